@@ -49,7 +49,7 @@ class AsyncAdministration(AsyncWrites):
             self._archive.forget()
 
     async def snapshot(self, *, full: bool = False, progress: Progress | None = None) -> Snapshot:
-        """Publish the current records, so that joins start from them. `full` uploads even unchanged parts."""
+        """Publish the current records, so that joins start from them. `full` uploads a whole new base."""
         from bucketlog.maintenance.snapshots import take_snapshot
 
         return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
@@ -61,7 +61,7 @@ class AsyncAdministration(AsyncWrites):
         """Delete what the log no longer needs.
 
         It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
-        call gave `remember=True`. History begins at a snapshot, so more may be kept. A commit records who
+        call gave `remember=True`. History begins at a base, so more may be kept. A commit records who
         dropped history or changed the setting.
         """
         from bucketlog.maintenance.collection import collect

@@ -37,7 +37,7 @@ from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import PartRef, decode_manifest
+from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
 from bucketlog.resets.erased import require_no_earlier_try
@@ -137,8 +137,8 @@ class Copier:
         parts: dict[str, PartRef] = {}
 
         async def copy_manifest(ref: SnapshotRef) -> None:
-            manifest = await self._copy(ref.key, partial(decode_manifest, self._store_id))
-            parts.update({part.key: part for part in manifest.parts if part.key not in self._sound})
+            manifest = await self._copy(ref.key, ref.decode_manifest)
+            parts.update({part.key: part for part in manifest.tables if part.key not in self._sound})
 
         await in_lanes(snapshots, copy_manifest)
         segments = [ref for ref in index.segments if ref.key not in self._sound]

@@ -11,21 +11,20 @@ from bucketlog.bucket.interface import Fetched
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.history import reading
-from bucketlog.local.disk import disk_errors, require_room
 from bucketlog.local.merge import select
 from bucketlog.local.table import Table
-from bucketlog.local.table_set import TableSet
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import key_range
 from bucketlog.protocol.frames import Frame, Note, key_mark
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.manifest import Manifest, PartRef, reaching
 from bucketlog.protocol.outlines import Outline, SegmentOutline
 from bucketlog.protocol.records import Changes, shared_prefix
 from bucketlog.protocol.segments import SegmentRef, decode_outline
+from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.stored_log.rounds import read_segment
-from bucketlog.stored_log.snapshots import read_manifest, read_part
+from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import in_lanes
 
 T = TypeVar("T")
@@ -93,9 +92,8 @@ class Archive:
             self._timer.cancel()
         self._segments: dict[SegmentRef, list[Frame]] = {}  # the longest unused first
         self._outlines: dict[str, SegmentOutline | None] = {}
-        self._manifests: dict[str, list[PartRef]] = {}
-        self._parts: dict[PartRef, Table] = {}
-        self._scratch: TableSet | None = None
+        self._manifests: dict[str, Manifest] = {}
+        self._scratch: ScratchTables | None = None
 
     async def refresh(self, commit: int | None = None, max_staleness_s: float = 0) -> Head:
         """Read `head`, unless one that was read within that time tells of the commit and of the same history."""
@@ -128,7 +126,7 @@ class Archive:
             if self._keeps:
                 self._timer = asyncio.get_running_loop().call_later(_KEPT_S, self.forget)
             else:
-                self._segments, self._parts, self._scratch = {}, {}, None
+                self._segments, self._scratch = {}, None
 
     async def round_of(self, commit: int) -> Frame:
         after, through = reading.round_before(self.head, commit), reading.round_after(self.head, commit)
@@ -184,34 +182,14 @@ class Archive:
                 outline = decode_outline(ref, checkout.store_id, reply.body) if isinstance(reply, Fetched) else None
         self._outlines[ref.key] = outline
 
-    async def parts_of(self, snapshot: SnapshotRef, start: bytes, end: bytes) -> list[PartRef]:
-        """Those that reach into [start, end), as its manifest lists them."""
-        if (refs := self._manifests.get(snapshot.key)) is None:
-            refs = self._manifests[snapshot.key] = (await read_manifest(self.checkout.client, snapshot)).parts
-        return [ref for ref in refs if ref.first < end and ref.last >= start]
+    async def manifest_of(self, snapshot: SnapshotRef) -> Manifest:
+        if (manifest := self._manifests.get(snapshot.key)) is None:
+            manifest = self._manifests[snapshot.key] = await read_manifest(self.checkout.client, snapshot)
+        return manifest
 
     async def open(self, refs: Sequence[PartRef]) -> list[Table]:
-        """From the local copy where that has the same file, and otherwise from the bucket."""
-        parts, scratch = self._parts, self._scratch or self.checkout.local.scratch()
-        self._scratch = scratch
-
-        async def fetch(ref: PartRef) -> None:
-            checkout, path = self.checkout, scratch.path_of(ref)
-            if twins := [part for part in checkout.local.view().tables.parts if part.ref.checksum == ref.checksum]:
-                with checkout.noting_damage():
-                    await checkout.env.offload(partial(twins[0].check, thorough=True))
-                    scratch.take(twins)
-                    parts[ref] = Table(scratch, ref)
-                    return
-            data = await read_part(checkout.client, ref)
-            require_room(checkout.env, scratch.path, len(data))
-            if not any(held.checksum == ref.checksum for held in parts):  # or someone may be reading that file
-                with disk_errors(path):
-                    path.write_bytes(data)
-            parts[ref] = Table(scratch, ref)
-
-        await in_lanes([ref for ref in refs if ref not in parts], fetch)
-        return [parts[ref] for ref in refs]
+        self._scratch = self._scratch or ScratchTables(self.checkout)
+        return await self._scratch.open(refs)
 
     async def imported_by(self, commit: int, start: bytes, end: bytes) -> AsyncGenerator[Changes, None]:
         """The records in [start, end) that a bulk import wrote, in key order. Only its snapshot holds them."""
@@ -226,7 +204,7 @@ class Archive:
             snapshot()
             return (await self.open([ref.at_version(commit)]))[0]
 
-        for ref in await self.replanning(lambda: self.parts_of(snapshot(), start, end)):
+        for ref in reaching((await self.replanning(lambda: self.manifest_of(snapshot()))).tables, start, end):
             if ref.imported and not ref.version:
                 for batch in (await self.replanning(partial(opened, ref))).stream(start, end):
                     yield select(batch, [version == commit for version in batch.versions])

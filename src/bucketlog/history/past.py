@@ -13,17 +13,18 @@ from msgspec.structs import replace
 from bucketlog.checkout import Checkout
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
-from bucketlog.local.merge import concatenate, cut, newest_by_key, select
+from bucketlog.local.merge import cut, select
 from bucketlog.local.table import Table
-from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import with_changes
 from bucketlog.local.view import LocalView, Tables, digest_after
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.records import Changes, Entry, Writes
+from bucketlog.protocol.manifest import Manifest, PartRef, reaching
+from bucketlog.protocol.records import Changes, Entry
 from bucketlog.snapshots.folding import parts_of
+from bucketlog.snapshots.scratch_tables import ScratchTables
 
 _MOST_UNDONE_KEYS: Final = 100_000
 _KEYS_PER_LOOKUP: Final = 20_000
@@ -58,7 +59,7 @@ class Past:
         return await self._archive.replanning(partial(self._entries, sorted_keys)) if sorted_keys else []
 
     async def _entries(self, keys: list[bytes]) -> list[Entry | None]:
-        """It asks the local copy, then the log backwards, then the parts of the snapshot."""
+        """It asks the local copy, then the log backwards, then the tables of the snapshot."""
         archive, snapshot = self._archive, snapshot_for(self._archive.head, self.commit)
         found: dict[bytes, Entry | None] = {}
         size = 0
@@ -91,10 +92,9 @@ class Past:
                     if not left:
                         break
         if missing := [key for key in missing if key not in found]:
-            refs = await archive.parts_of(snapshot, missing[0], missing[-1] + b"\0")
-            refs = [ref for ref in refs if bisect_left(missing, ref.first) < bisect_right(missing, ref.last)]
-            parts = await archive.open([ref.at_version(snapshot.reset_commit) for ref in refs])
-            await self._checkout.env.offload(partial(look_up, self._view_of(Tables(parts)), missing, True))
+            manifest = await self._manifest(snapshot)
+            parts, runs = [await archive.open(_around(missing, it)) for it in (manifest.parts, manifest.layer_tables)]
+            await self._checkout.env.offload(partial(look_up, self._view_of(Tables(parts, runs)), missing, True))
         return [found[key] for key in keys]
 
     async def view(self, start: bytes, end: bytes, reverse: bool = False, limit: int | None = None) -> LocalView:
@@ -109,20 +109,32 @@ class Past:
         if now.position.round > archive.head.position.round:
             await archive.refresh()
         snapshot = snapshot_for(archive.head, self.commit)
-        refs = [ref.at_version(snapshot.reset_commit) for ref in await archive.parts_of(snapshot, start, end)]
-        needed_bytes = sum(ref.size for ref in (refs if limit is None else refs[:1]))
-        if undone := await self._undone(now, wanted, needed_bytes // 4):
+        manifest = await self._manifest(snapshot)
+        refs, layers = reaching(manifest.parts, start, end), manifest.layer_tables
+        count = len(refs) if limit is None else 1
+
+        def first_parts() -> tuple[list[PartRef], tuple[bytes, bytes]]:
+            """In the scan's order, with the keys for which they are enough."""
+            if count >= len(refs):
+                return refs, (start, end)
+            if reverse:
+                return refs[-count:], (refs[-count - 1].last + b"\0", end)
+            return refs[:count], (start, refs[count].first)
+
+        some, known = first_parts()
+        if undone := await self._undone(now, wanted, sum(ref.size for ref in some + reaching(layers, *known)) // 4):
             return undone
-        runs, count = await self._replayed(snapshot, wanted), len(refs) if limit is None else 1
+        runs = await ScratchTables(self._checkout).sort(self._changes_within(snapshot, wanted))
         while True:
-            some, rest = (refs[-count:], refs[:-count]) if reverse else (refs[:count], refs[count:])
-            view = self._view_of(Tables(await archive.open(some), runs))
-            if not rest:
-                return view
-            known = (rest[-1].last + b"\0", end) if reverse else (start, rest[0].first)
-            if sum(1 for _ in islice(view.scan(*known), limit)) == limit:
+            parts, layered = await archive.open(some), await archive.open(reaching(layers, *known))
+            view = self._view_of(Tables(parts, layered + runs))
+            if count >= len(refs) or sum(1 for _ in islice(view.scan(*known), limit)) == limit:
                 return view
             count *= 2
+            some, known = first_parts()
+
+    async def _manifest(self, snapshot: SnapshotRef) -> Manifest:
+        return (await self._archive.manifest_of(snapshot)).at_version(snapshot.reset_commit)
 
     async def _undone(self, now: LocalView, wanted: Wanted, most_log_bytes: int) -> LocalView | None:
         """The local copy with the later changes taken back, if they are few. That spares the parts which they miss."""
@@ -159,22 +171,9 @@ class Past:
         view.layers = with_changes(now.layers, back)
         return view
 
-    async def _replayed(self, snapshot: SnapshotRef, wanted: Wanted) -> list[Table]:
-        """The wanted changes since the snapshot, as runs on disk, oldest first."""
-        env, scratch = self._checkout.env, self._checkout.local.scratch()
-        runs: list[Table | None] = []
-        held, size = list[Changes](), 0
-
-        def write() -> Table | None:
-            changes = newest_by_key(concatenate(held))
-            return write_run(scratch, iter([changes]), filter_for=len(changes.keys)) if changes.keys else None
-
+    async def _changes_within(self, snapshot: SnapshotRef, wanted: Wanted) -> AsyncGenerator[Changes, None]:
         async for changes in self._changes(snapshot, wanted):
-            held.append(changes := select(changes, [wanted.start <= key < wanted.end for key in changes.keys]))
-            if (size := size + Writes(changes.keys, changes.values).size()) > env.tuning.tail_bytes:
-                runs.append(await env.offload(write))
-                held, size = [], 0
-        return list(filter(None, [*runs, await env.offload(write)]))
+            yield select(changes, [wanted.start <= key < wanted.end for key in changes.keys])
 
     async def _changes(
         self, snapshot: SnapshotRef, wanted: Wanted, *, backwards: bool = False
@@ -192,6 +191,10 @@ class Past:
         status = (under or self._checkout.local.view()).status
         position = replace(status.position, commit=self.commit, lineage=self.lineage)
         return LocalView(replace(status, position=position), tables, under.layers if under else ())
+
+
+def _around(sorted_keys: list[bytes], tables: list[PartRef]) -> list[PartRef]:
+    return [ref for ref in tables if bisect_left(sorted_keys, ref.first) < bisect_right(sorted_keys, ref.last)]
 
 
 async def parts_at(checkout: Checkout, head: Head, commit: int) -> list[Table]:

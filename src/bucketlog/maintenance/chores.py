@@ -7,6 +7,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import DEFAULT_HISTORY_S
 from bucketlog.tuning import Tuning
 
 _OVERDUE = 4  # times what makes a chore due
@@ -29,7 +30,7 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     only_overdue = only_overdue or is_crowded
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
-        Chore.SNAPSHOT: _is_snapshot_due(head, now, tuning, only_overdue),
+        Chore.SNAPSHOT: _is_layer_due(head, now, tuning, only_overdue) or _is_base_due(head, now, tuning, only_overdue),
         Chore.COLLECT: _is_collection_due(head, clock, tuning, _OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]
@@ -51,16 +52,39 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
     return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.health.is_combining]
 
 
-def _is_snapshot_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
+def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -> bool:
+    """Whether the next snapshot should be one. A short-lived writer makes a layer first, which it has time for."""
+    now, tuning = checkout.clock.time(), checkout.env.tuning
+    if only_overdue:
+        return not _is_layer_due(head, now, tuning, only_overdue)
+    return not head.index.takes_layers(tuning) or _is_base_due(head, now, tuning, head.header().is_crowded(now, tuning))
+
+
+def _is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
+    is_long = head.replay_bytes() >= tuning.layer_log_bytes * (_OVERDUE if only_overdue else 1)
     newest = head.index.snapshots[-1]
-    if newest.commit == head.position.commit:
+    is_time = newest.commit < head.position.commit and abs(now - newest.time) >= tuning.layer_every_s
+    return is_long and is_time and head.index.takes_layers(tuning)
+
+
+def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
+    """Where layers serve, only so that the history can move on, or because they have grown large."""
+    index, base, newest = head.index, head.index.base, head.index.snapshots[-1]
+    if base.commit == head.position.commit:
         return False
-    due_bytes = max(tuning.snapshot_least_bytes, newest.size * tuning.snapshot_share)
-    if abs(now - newest.time) < tuning.snapshot_every_s:
+    age_s, factor = abs(now - base.time), _OVERDUE if only_overdue else 1
+    if not newest.is_base and age_s >= max(index.history_s, DEFAULT_HISTORY_S) * factor:
+        return True  # or a quiet store would keep what its layers have deleted for ever
+    is_spaced = age_s >= index.history_s / tuning.kept_snapshots * factor
+    is_outgrown = newest.layer_bytes + head.replay_bytes() >= base.size * tuning.layers_share
+    if head.index.takes_layers(tuning) and not (is_spaced or is_outgrown):
+        return False
+    due_bytes = max(tuning.snapshot_least_bytes, base.size * tuning.snapshot_share)
+    if age_s < tuning.snapshot_every_s:
         due_bytes *= _HASTY_SNAPSHOT
-    if only_overdue:  # the larger the store, the longer its snapshot holds up whoever takes it
-        due_bytes = max(due_bytes, tuning.snapshot_least_bytes * _OVERDUE, newest.size / _OVERDUE)
-    return head.replay_bytes() >= due_bytes
+    if only_overdue:  # the larger the store, the longer its base holds up whoever makes it
+        due_bytes = max(due_bytes, tuning.snapshot_least_bytes * _OVERDUE, base.size / _OVERDUE)
+    return head.replay_bytes(base) >= due_bytes
 
 
 def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:

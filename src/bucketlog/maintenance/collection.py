@@ -26,7 +26,7 @@ from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
-from bucketlog.maintenance.snapshots import is_outdated, take_snapshot
+from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
@@ -68,7 +68,7 @@ async def collect(
     before = await checkout.head()
     is_erasure = is_asked_for and history_s == 0
     known = before.index.snapshots
-    needs_snapshot = is_erasure and len(known) > 1 and await is_outdated(checkout, before, known[-1])
+    needs_snapshot = is_erasure and await lacks_base(checkout, before)
     done: list[str] = []  # what it has changed that users can see
     planned_from = partial(_Collector, checkout, history_s, remember, is_erasure, fences, done)
     if dry_run:
@@ -77,7 +77,7 @@ async def collect(
     with naming_writes():
         try:
             if needs_snapshot:
-                await take_snapshot(checkout, fences=fences)
+                await take_snapshot(checkout, as_base=True, fences=fences)
                 before = await checkout.head()
             while (collection := await planned_from(before).run(is_asked_for)) is None:
                 before = await checkout.head()
@@ -275,7 +275,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
 
     async def add_parts(snapshot: SnapshotRef) -> None:
-        needed.update([part.key for part in (await read_manifest(client, snapshot)).parts])
+        needed.update([part.key for part in (await read_manifest(client, snapshot)).tables])
 
     await in_lanes(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)

@@ -2,12 +2,13 @@
 
 Whoever sealed the newest segment has just seen all of `head`, can write, and is the only one: it goes first.
 The others step in only if a chore stays due through a random wait, which few draw short.
+In a large store, one that is far from the bucket first gives the nearer ones time to take a snapshot.
 The lease only spares them duplicate work. Safety rests on the edits of the index, which any of them may propose.
 """
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
@@ -15,10 +16,9 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
-from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer
+from bucketlog.maintenance.chores import Chore, calls_for_base, chores_for, due_chores, is_sealer
 from bucketlog.maintenance.merging import merge_segments
-from bucketlog.protocol.head import Head
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import SHORTAGES, stop
 from bucketlog.tuning import Tuning
@@ -38,12 +38,13 @@ class Maintainer:
         self._env = checkout.env
         self._tuning = checkout.env.tuning
         self._head: Head | None = None  # the newest whose index was read
-        self._looked_at: Position | None = None
+        self._looked_at: HeadHeader | None = None
         self._look_after = self._env.random.uniform(1, 4)  # segments' worth of log
         self._served_segment = ""
         self._act_at: float | None = None
         self._waits_for_generation: int | None = None  # None while it waits only to look
         self._examined = 0  # the last generation whose heartbeat it read
+        self._snapshot_due: tuple[str, float] | None = None  # the newest then, and when it first saw the next due
 
     async def run(self) -> None:
         retry = Retry(self._env)
@@ -66,12 +67,12 @@ class Maintainer:
             return False
         self._head = head = health.head or self._head
         if health.head or self._looked_at is None:
-            self._looked_at = health.header.position
+            self._looked_at = health.header
         if head and is_sealer(self._checkout, head) and head.index.segments[-1].key != self._served_segment:
             self._served_segment = head.index.segments[-1].key
-            return bool(due_chores(self._checkout, head, is_sealer=True) and await self._keep_up())
-        is_due = head is not None and bool(due_chores(self._checkout, head, is_sealer=False))
-        if not (is_due or self._has_moved_far(self._looked_at, health.header.position)):
+            return bool(self._has_chores(head, is_sealer=True) and await self._keep_up())
+        is_due = head is not None and self._has_chores(head)
+        if not (is_due or self._has_moved_far(self._looked_at, health.header)):
             self._act_at = None
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
             self._wait_for_others(is_due)
@@ -81,15 +82,29 @@ class Maintainer:
                 return await self._keep_up()
             if not health.header.is_crowded(self._checkout.clock.time(), self._tuning):
                 self._head = await self._checkout.head(only_index=True)
-                self._looked_at = self._head.position
+                self._looked_at = self._head.header()
         return False
 
-    def _has_moved_far(self, before: Position, now: Position) -> bool:
+    def _has_chores(self, head: Head, *, is_sealer: bool = False) -> bool:
+        return not all(self._leaves_to_nearer(it, head) for it in due_chores(self._checkout, head, is_sealer=is_sealer))
+
+    def _leaves_to_nearer(self, chore: Chore, head: Head) -> bool:
+        if chore is not Chore.SNAPSHOT or not head.index.takes_layers(self._tuning):
+            return False
+        newest, now = head.index.snapshots[-1].key, self._env.now()
+        if self._snapshot_due is None or self._snapshot_due[0] != newest:
+            self._snapshot_due = newest, now
+        wait_s = (self._checkout.client.distance_s - self._tuning.near_s) * self._tuning.far_wait_factor
+        return now - self._snapshot_due[1] < min(wait_s, _LONGEST_REST_S)
+
+    def _has_moved_far(self, before: HeadHeader, now: HeadHeader) -> bool:
         """Polls read only the end of `head`, which does not show what is due."""
-        segments = (now.log_bytes - before.log_bytes) / self._tuning.seal_bytes
+        segments = (now.position.log_bytes - before.position.log_bytes) / self._tuning.seal_bytes
+        layers = (now.attached_bytes - before.attached_bytes) / self._tuning.layer_log_bytes
+        rounds = now.position.round - before.position.round
         is_large_fleet = self._checkout.health.pace_s > self._tuning.quickest_poll_s  # a few of it are enough to look
         look_after = self._look_after**_LARGE_FLEET_POWER if is_large_fleet else self._look_after
-        return max(segments, (now.round - before.round) / _LOOK_AFTER_ROUNDS / 2) >= look_after
+        return max(segments, layers, rounds / _LOOK_AFTER_ROUNDS / 2) >= look_after
 
     def _wait_for_others(self, is_due: bool) -> None:
         longest_s = self._tuning.upkeep_stagger_s
@@ -109,10 +124,10 @@ class Maintainer:
         await self._checkout.require_home()
         if not self._checkout.health.swapped_round:  # a whole fleet sees a chore fall due, but not that it was done
             self._head = await self._checkout.head(only_index=True)
-            if not due_chores(self._checkout, self._head, is_sealer=False):
+            if not self._has_chores(self._head):
                 return False
             await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
-        done = await keep_up(self._checkout)
+        done = await keep_up(self._checkout, leaves=self._leaves_to_nearer)
         self._head = self._checkout.health.head or self._head
         if not done and generation and self._holder() == generation:
             # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
@@ -124,23 +139,31 @@ class Maintainer:
 
 
 async def keep_up(
-    checkout: Checkout, *, only_overdue: bool = False, eager: bool = False, fences: Sequence[Fence] = ()
+    checkout: Checkout,
+    *,
+    only_overdue: bool = False,
+    eager: bool = False,
+    fences: Sequence[Fence] = (),
+    leaves: Callable[[Chore, Head], bool] = lambda *_: False,
 ) -> list[Chore]:
     """Do what is due, and say what was done. Nothing is, while another process holds the lease."""
     from bucketlog.leases.acquire import acquire
 
     done: list[Chore] = []
 
+    def own_chores(head: Head) -> list[Chore]:
+        return [chore for chore in chores_for(checkout, head, only_overdue, eager) if not leaves(chore, head)]
+
     async def do_the_rest() -> None:
         for chore in Chore:  # each may make the next due, and the last holder may just have done them all
-            if chore in chores_for(checkout, await checkout.head(), only_overdue, eager):
-                done.append(await _do(checkout, chore, fences))
+            if chore in own_chores(head := await checkout.head()):
+                done.append(await _do(checkout, head, chore, only_overdue, fences))
 
     try:
         head = await checkout.head()
-        chores = chores_for(checkout, head, only_overdue, eager)
+        chores = own_chores(head)
         if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
-            done.append(await _do(checkout, chores.pop(0), fences))
+            done.append(await _do(checkout, head, chores.pop(0), only_overdue, fences))
         if chores:
             lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
             working, lost = asyncio.create_task(do_the_rest()), asyncio.create_task(lease.lost())
@@ -163,7 +186,7 @@ def _ttl_s(tuning: Tuning) -> float:
     return min(grants.DEFAULT_TTL_S, tuning.max_ttl_s)
 
 
-async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> Chore:
+async def _do(checkout: Checkout, head: Head, chore: Chore, only_overdue: bool, fences: Sequence[Fence]) -> Chore:
     from bucketlog.history.reading import replanning
     from bucketlog.maintenance.collection import collect
     from bucketlog.maintenance.snapshots import take_snapshot
@@ -173,7 +196,7 @@ async def _do(checkout: Checkout, chore: Chore, fences: Sequence[Fence]) -> Chor
         case Chore.MERGE:
             await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.health.head)
         case Chore.SNAPSHOT:
-            await take_snapshot(checkout, fences=fences)
+            await take_snapshot(checkout, as_base=calls_for_base(checkout, head, only_overdue), fences=fences)
         case Chore.COLLECT:
             await collect(checkout, fences=fences)
     return chore

@@ -45,11 +45,14 @@ def plan_floor(head: Head, now: float, history_s: float, tuning: Tuning) -> Rais
 
 
 def unwanted_snapshots(index: Index, now: float, history_s: float, tuning: Tuning) -> list[str]:
-    """The oldest that stays is from before the history begins, so that every commit in it can be rebuilt."""
-    snapshots, grace_s = index.snapshots, min(tuning.snapshot_every_s, history_s)
-    begins_at = now - history_s if history_s else math.inf
+    """The oldest that stays is a base from before the history begins, so that every commit in it can be rebuilt.
+
+    After it, only bases are thinned. Layered snapshots are a reset's, or replace one another.
+    """
+    snapshots = [snapshot for snapshot in index.snapshots if snapshot.is_base]
+    grace_s, begins_at = min(tuning.snapshot_every_s, history_s), now - history_s if history_s else math.inf
     oldest = max((n for n, snapshot in enumerate(snapshots) if _made_at(snapshot) <= begins_at), default=0)
-    unwanted = [snapshot.key for snapshot in snapshots[:oldest]]
+    unwanted = [snapshot.key for snapshot in index.snapshots[: index.snapshots.index(snapshots[oldest])]]
     kept_at = _made_at(snapshots[oldest])
     for snapshot, successor in pairwise(snapshots[oldest + 1 :]):
         is_spaced = abs(_made_at(snapshot) - kept_at) >= history_s / tuning.kept_snapshots

@@ -1,20 +1,23 @@
-"""Publishes the local copy as a snapshot, so that a join replays little."""
+"""Publishes a snapshot, so that a join replays little: the log as a layer, or the local copy as a new base."""
 
 from collections.abc import Sequence
 
-from bucketlog.bucket.client import Missing
+from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout, Fence, as_errand
 from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
+from bucketlog.local.view import LocalView
+from bucketlog.maintenance.chores import calls_for_base
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.folding import current, parts_of
+from bucketlog.snapshots.layers import upload_layered
 from bucketlog.snapshots.reports import Snapshot
-from bucketlog.snapshots.uploads import Uploader
+from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress
 
@@ -31,6 +34,14 @@ async def is_outdated(checkout: Checkout, head: Head, snapshot: SnapshotRef) -> 
         return True
 
 
+async def lacks_base(checkout: Checkout, head: Head) -> bool:
+    """Whether a snapshot has been published at which the history cannot begin, and no base since."""
+    index = head.index
+    if not index.snapshots[-1].is_base or index.base.position.round < index.layered_round:
+        return True
+    return len(index.snapshots) > 1 and await is_outdated(checkout, head, index.base)
+
+
 async def _make_a_round(checkout: Checkout, fences: Sequence[Fence]) -> None:
     """Only a later round can hold a second snapshot of the same commit. Its id must not pass for the snapshot's."""
     try:
@@ -41,38 +52,66 @@ async def _make_a_round(checkout: Checkout, fences: Sequence[Fence]) -> None:
 
 
 async def take_snapshot(
-    checkout: Checkout, *, full: bool = False, progress: Progress | None = None, fences: Sequence[Fence] = ()
+    checkout: Checkout,
+    *,
+    as_base: bool | None = None,
+    full: bool = False,
+    progress: Progress | None = None,
+    fences: Sequence[Fence] = (),
 ) -> Snapshot:
-    """On return the bucket has a snapshot of every commit that was saved before the call."""
+    """On return the bucket has a snapshot of every commit that was saved before the call.
+
+    Unless `as_base` says which, it is a base if one is due, and otherwise layered. A `full` base borrows no part.
+    """
     for fence in fences:
         fence.check()
-    uploader = Uploader(checkout.client, progress)
-    goal = (await checkout.head()).position.commit
+    uploader, head, retry = Uploader(checkout.client, progress), await checkout.head(), Retry(checkout.env)
+    goal = head.position.commit
+    if as_base is None:
+        as_base = full or calls_for_base(checkout, head)
 
     def report(position: Position, commit: int, manifest: Manifest) -> Snapshot:
-        records, lineage = sum(part.count for part in manifest.parts), position.lineage.hex()
-        return Snapshot(commit, lineage, records, len(manifest.parts), manifest.size, uploader.parts, uploader.bytes)
+        records, changes = (sum(ref.count for ref in refs) for refs in (manifest.parts, manifest.layer_tables))
+        sizes = len(manifest.tables), manifest.size, uploader.parts, uploader.bytes
+        return Snapshot(commit, position.lineage.hex(), records, *sizes, len(manifest.layers), changes)
 
     async def report_newest(head: Head) -> Snapshot:
         newest = head.index.snapshots[-1]
         return report(head.position, newest.commit, await read_manifest(checkout.client, newest))
 
-    for _ in range(_TRIES):
+    for tries_left in reversed(range(_TRIES)):
         head, view = await current(checkout)
         await uploader.delete_unused(head.index)
-        newest = head.index.snapshots[-1]
+        newest = head.index.base if as_base else head.index.snapshots[-1]
         if newest.commit >= goal and not full and not await is_outdated(checkout, head, newest):
-            return await replanning(checkout, report_newest)
+            return await replanning(checkout, report_newest, head)
         try:
-            with checkout.noting_damage():
-                parts = await parts_of(checkout, view)
-                now = await checkout.head()
-                lenders = [] if full else now.index.snapshots[-1:]
-                uploaded = await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
-                edit = uploaded.edit(view.position, head.index, checkout.clock.time())
-                await checkout.commit(Request(edit=edit, lineage=view.position.lineage), fences)
-                return report(view.position, view.position.commit, uploaded.manifest)
+            if as_base:
+                uploaded = await _upload_base(checkout, uploader, view, full)
+            else:
+                uploaded = await upload_layered(checkout, uploader, head)
+        except (Missing, Corrupt) as error:
+            if as_base:
+                raise
+            as_base = isinstance(error, Corrupt) or tries_left <= _TRIES // 2  # a base needs nothing that is lost
+            await retry.pause()
+            continue
+        try:
+            if uploaded:
+                edit = uploaded.edit(at := uploaded.manifest.position, head.index, checkout.clock.time())
+                with checkout.noting_damage():
+                    await checkout.commit(Request(edit=edit, lineage=at.lineage), fences)
+                    return report(at, at.commit, uploaded.manifest)
         except Conflict:  # overtaken by another snapshot, a reset or a collection
             if full:
                 await _make_a_round(checkout, fences)
     raise Conflict("Other upkeep, or damage to the local copy, kept spoiling the snapshot. Run `bucketlog verify`.")
+
+
+async def _upload_base(checkout: Checkout, uploader: Uploader, view: LocalView, full: bool) -> Uploaded | None:
+    """None if the local copy is damaged."""
+    with checkout.noting_damage():
+        parts, now = await parts_of(checkout, view), await checkout.head()
+        lenders = [] if full else [now.index.base]
+        return await uploader.upload(parts, view.position, now.position, now.index.floor, lenders)
+    return None

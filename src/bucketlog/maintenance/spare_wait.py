@@ -32,4 +32,4 @@ async def set_wait_for_spares(checkout: Checkout, waits: bool, fences: Sequence[
         raise Unfinished(
             "The store was moved or recovered meanwhile", advice="Check `bucketlog status`, and run it again."
         )
-    raise Conflict("The setting was changed back. Release 0.2.3 and older turn the wait on whenever they write.")
+    raise Conflict("The setting was changed back by someone else. Check `bucketlog status`.")

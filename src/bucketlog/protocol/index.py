@@ -2,6 +2,9 @@
 
 The floor rule makes collection safe however long a collector is paused: a new head refers only to objects
 that its predecessor refers to, or that are named at or above the floor.
+
+History begins only at a base, and layers rest only on the newest. So the log under a layer is kept, in case the layer
+is wrong, and nothing that was deleted before the history is left under one.
 """
 
 from msgspec import Struct
@@ -14,8 +17,11 @@ from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
+from bucketlog.tuning import Tuning
 
 DEFAULT_HISTORY_S = 14 * 86400.0
+_NEWEST_KEPT = 3  # snapshots, so that an upload which builds on one has time to land
+_APPROACHED_BASES = 2  # the layers that lead up to so many stay, for checkouts that are catching up
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -52,6 +58,11 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
         """Then its records were checked against the digest, and none of them is covered by a later change."""
         return not self.layer_bytes
 
+    @property
+    def is_dispensable(self) -> bool:
+        """The log gives the same records from an earlier snapshot, and the history cannot begin here."""
+        return not (self.is_base or self.reset_commit)
+
     def decode_manifest(self, data: bytes) -> Manifest:
         manifest = decode_manifest(self.position.store_id, data)
         if self.checksum not in (b"", checksum_of(data)):
@@ -70,6 +81,7 @@ class Index(Struct, frozen=True, array_like=True):
     collected: Position | None = None  # where the last collection began
     home: Home | None = None  # only a store of the first release has none, until it is upgraded
     waits_for_spares: bool = True  # a write is saved only once its round is stored outside `head` too
+    layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
 
     @property
     def first_round(self) -> int:
@@ -85,6 +97,9 @@ class Index(Struct, frozen=True, array_like=True):
     def base(self) -> SnapshotRef:
         """The newest. History begins at one, so only an index that a recovery has pieced together may have none."""
         return next((snapshot for snapshot in reversed(self.snapshots) if snapshot.is_base), self.snapshots[0])
+
+    def takes_layers(self, tuning: Tuning) -> bool:
+        return self.base.size >= tuning.layered_least_bytes
 
     def with_sealed(self, segment: SegmentRef) -> "Index | None":
         if segment.first_round != self.sealed_through + 1 or not names.named_from(segment.key, self.floor):
@@ -102,14 +117,23 @@ class AddSnapshot(_Edit, frozen=True, tag="AddSnapshot"):
     borrows_from: list[str]  # the manifests whose parts it reuses
 
     def is_safe_from_collection(self, index: Index) -> bool:
-        listed = {snapshot.key for snapshot in index.snapshots}
-        return self.oldest_upload >= index.floor and listed.issuperset(self.borrows_from)
+        lenders = index.snapshots if self.snapshot.is_base else index.snapshots[index.snapshots.index(index.base) :]
+        return self.oldest_upload >= index.floor and {ref.key for ref in lenders}.issuperset(self.borrows_from)
 
     def apply(self, index: Index, at: Position) -> Index | None:
-        is_newest = index.snapshots[-1].position.round < self.snapshot.position.round <= at.round
-        if not (is_newest and self.is_safe_from_collection(index)):
+        new, round, older = self.snapshot, self.snapshot.position.round, index.snapshots
+        if new.is_base:  # it is slow to make, and frequent layers would overtake it every time
+            older = [ref for ref in older if not ref.is_dispensable or ref.position.round < round]
+        if not (older[-1].position.round < round <= at.round and self.is_safe_from_collection(index)):
             return None
-        return replace(index, snapshots=[*index.snapshots, self.snapshot])
+        layered_round = index.layered_round if new.is_base else round
+        return replace(index, snapshots=_without_replaced([*older, new]), layered_round=layered_round)
+
+
+def _without_replaced(snapshots: list[SnapshotRef]) -> list[SnapshotRef]:
+    bases = [at for at, ref in enumerate(snapshots) if ref.is_base][-_APPROACHED_BASES:]
+    newest = len(snapshots) - _NEWEST_KEPT
+    return [ref for at, ref in enumerate(snapshots) if not ref.is_dispensable or at >= newest or at + 1 in bases]
 
 
 class MergeSegments(_Edit, frozen=True, tag="MergeSegments"):
@@ -142,6 +166,8 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
             return None
         *older, newest = index.snapshots
         snapshots = [snapshot for snapshot in older if snapshot.key not in self.drop_snapshots] + [newest]
+        if not (snapshots[0].is_base and index.base in snapshots):
+            return None
         segments = [segment for segment in index.segments if segment.last_round > snapshots[0].position.round]
         floor = max(index.floor, min(self.floor, at.round))
         sealed = max(index.sealed_through, snapshots[0].position.round)  # earlier rounds need no segment

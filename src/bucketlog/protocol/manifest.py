@@ -50,6 +50,11 @@ def total_digest(parts: Iterable[PartRef]) -> bytes:
     return digest_bytes(sum(int.from_bytes(part.digest) for part in parts))
 
 
+def reaching(tables: Iterable[PartRef], start: bytes, end: bytes) -> list[PartRef]:
+    """Those that reach into [start, end)."""
+    return [ref for ref in tables if ref.first < end and ref.last >= start]
+
+
 class Layer(Struct, frozen=True, array_like=True):
     """The last change to each key in a stretch of the log, deletions included.
 

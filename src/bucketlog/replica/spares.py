@@ -100,7 +100,7 @@ class Spares:
         retry = Retry(self._client.env)
         while (head := self._unspared) and retry.failures < _UPLOAD_TRIES:
             at, self._unspared = head.position, None
-            after = max(self._spared_through, head.index.snapshots[-1].position.round)  # an erasure may be under way
+            after = max(self._spared_through, head.index.base.position.round)  # an erasure may be under way
             if frames := [frame for frame in head.unsealed() if frame.round > after]:
                 reply = await self.put(key := names.spare(at.lineage, at.round, at.chain), frames)
                 if isinstance(reply, Stored):

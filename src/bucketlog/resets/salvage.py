@@ -185,7 +185,7 @@ class Salvage:
 
     async def _note_snapshot(self, key: str) -> None:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
-        if total_digest(manifest.parts) == manifest.position.digest:  # or it is of an import or a rewind
+        if total_digest(manifest.tables) == manifest.position.digest:  # or it is of an import or a rewind
             self._bridges.append(head := self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
             self.snapshots.append(FoundSnapshot(head, self._listed.get(key, 0) + _DATE_ROUNDING_S))
 

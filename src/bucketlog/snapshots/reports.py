@@ -8,11 +8,13 @@ class Snapshot(Struct, frozen=True):
 
     commit: int
     lineage: str
-    records: int  # leases and jobs included
-    parts: int
+    records: int  # in its base, leases and jobs included
+    parts: int  # with its layers' tables
     size: int
     uploaded_parts: int
     uploaded_bytes: int
+    layers: int = 0
+    changes: int = 0  # to the base's records, in those layers
 
 
 class Collection(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""Puts a whole set of parts, and the manifest that lists them, in the bucket."""
+"""Puts a snapshot's tables, and the manifest that lists them, in the bucket."""
 
 import asyncio
 from collections.abc import Sequence
@@ -54,29 +54,35 @@ class Uploader:
         self._sent -= unused
         with suppress(Unavailable, Corrupt):  # the next collection takes them
             for snapshot in index.snapshots if unused else ():
-                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).parts)}
+                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).tables)}
             await self._client.delete(sorted(unused))
 
     async def upload(
         self, parts: Sequence[Table], built_at: Position, at: Position, floor: int, lenders: Sequence[SnapshotRef]
     ) -> Uploaded:
-        """`at` is a recent position, which names the new objects. Parts that a lender has are only listed."""
-        for checksum in [checksum for checksum, key in self._keys.items() if not names.named_from(key, floor)]:
-            del self._keys[checksum]
+        """A base. `at` is a recent position, which names the new objects. Parts that a lender has are only listed."""
         on_offer = await self._offers(lenders)
         loans = [None if _is_unnumbered(part.ref) else on_offer.get(part.ref.content) for part in parts]
         own = [part for part, loan in zip(parts, loans, strict=True) if loan is None]
-        await self._send([part for part in own if part.ref.checksum not in self._keys], at)
-        refs = [
-            loan[1] if loan else replace(part.ref, key=self._keys[part.ref.checksum])
-            for part, loan in zip(parts, loans, strict=True)
-        ]
-        manifest, key = Manifest(built_at, refs), names.new_object("snapshots", at, self._client.env.random)
-        await self._client.create(key, data := manifest.encode())
+        next_own = iter(own_refs := await self.upload_tables(own, at, floor))
+        manifest = Manifest(built_at, [loan[1] if loan else next(next_own) for loan in loans])
+        return await self.upload_manifest(manifest, at, own_refs, sorted({loan[0] for loan in loans if loan}))
+
+    async def upload_tables(self, tables: Sequence[Table], at: Position, floor: int) -> list[PartRef]:
+        for checksum in [checksum for checksum, key in self._keys.items() if not names.named_from(key, floor)]:
+            del self._keys[checksum]
+        await self._send([table for table in tables if table.ref.checksum not in self._keys], at)
+        return [replace(table.ref, key=self._keys[table.ref.checksum]) for table in tables]
+
+    async def upload_manifest(
+        self, manifest: Manifest, at: Position, own: Sequence[PartRef], borrows_from: list[str]
+    ) -> Uploaded:
+        """Its tables are its `own`, or else those of the manifests that it `borrows_from`."""
+        key, data = names.new_object("snapshots", at, self._client.env.random), manifest.encode()
+        await self._client.create(key, data)
         self._sent.add(key)
-        oldest = min((names.round_of(self._keys[part.ref.checksum]) or 0 for part in own), default=at.round)
-        borrows_from = sorted({loan[0] for loan in loans if loan})
-        return Uploaded(manifest, key, min(oldest, at.round), borrows_from, checksum_of(data))
+        oldest = min([at.round, *(names.round_of(ref.key) or 0 for ref in own)])
+        return Uploaded(manifest, key, oldest, borrows_from, checksum_of(data))
 
     async def _offers(self, lenders: Sequence[SnapshotRef]) -> dict[tuple[bytes, int], tuple[str, PartRef]]:
         offers = {}

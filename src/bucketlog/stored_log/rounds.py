@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -21,6 +21,7 @@ _READ_AHEAD_BYTES = 16 << 20
 _READ_AHEAD_SEGMENTS = 16
 _GENTLE_AHEAD_BYTES = 32 << 10
 _MOST_FOR_A_RANGE = 0.9  # of a segment. The whole is of more use to the machine's other checkouts
+_BATCH_ATTACHED_BYTES = 8 << 20
 _ATTACHMENT_LANES = 32  # most are small, so a far checkout waits on round trips and not on its link
 
 
@@ -96,3 +97,15 @@ async def read_attachments(
     if payloads:
         await in_lanes(list(payloads), read, 1 if is_gentle else min(len(payloads), _ATTACHMENT_LANES))
     return payloads
+
+
+def split_after_attachments(frames: list[Frame]) -> Iterator[list[Frame]]:
+    """Few attachments are in memory at a time. With one, a far checkout would fall ever further behind a busy log."""
+    start = size = 0
+    for end, frame in enumerate(frames, 1):
+        for _, note in frame.commit_notes() if frame.has_attachments else ():
+            if note.attachment:
+                size += note.outline.size if note.outline else _BATCH_ATTACHED_BYTES
+        if size >= _BATCH_ATTACHED_BYTES or end == len(frames):
+            yield frames[start:end]
+            start, size = end, 0

@@ -9,14 +9,18 @@ from bucketlog_lab.simulation.client import Activity, Client
 
 async def snapshot(client: Client) -> None:
     with client.operation("snapshot"):
-        await client.node.db.snapshot(full=client.rng.random() < 0.2)
+        made = await client.node.db.snapshot(full=client.rng.random() < 0.2)
+        client.stage.snapshot_commit = max(client.stage.snapshot_commit, made.commit)
 
 
 async def collect(client: Client) -> None:
     with client.operation("gc"):
         keep_s = client.rng.choice((0, 0, 5, None))
         client.stage.is_history_shortened |= keep_s is not None
-        await client.node.db.gc(keep_history=keep_s, remember=keep_s is not None and client.rng.random() < 0.3)
+        erases_to, remember = client.stage.snapshot_commit, keep_s is not None and client.rng.random() < 0.3
+        done = await client.node.db.gc(keep_history=keep_s, remember=remember)
+        if keep_s == 0 and done.oldest_commit < erases_to and not client.stage.was_bucket_lost:
+            client.stage.fail("erased value kept", f"history begins at {done.oldest_commit}, and not at {erases_to}")
 
 
 async def verify(client: Client) -> None:

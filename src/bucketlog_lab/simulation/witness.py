@@ -24,6 +24,7 @@ from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.relocation import BACKUP, COPY, FOREIGN, PLACES
+from bucketlog_lab.simulation.snapshot_audit import SnapshotAudit
 
 _GRANTS = lease_key("")
 _RAISED = b"ValueError: "  # and a message, which may have been masked
@@ -44,6 +45,7 @@ class Witness:
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
+        self._snapshots = SnapshotAudit(stage)
         self._slots: set[str] = set()  # the ids of scheduled jobs
         self._outputs: dict[str, tuple[int, bytes]] = {}  # by key: the commit that called it shared, and its bytes
 
@@ -173,7 +175,7 @@ class Witness:
         for key in manifests:
             if key not in self._parts and key in objects:
                 self._parts[key] = [
-                    part.key for part in decode_manifest(head.position.store_id, objects[key].body).parts
+                    part.key for part in decode_manifest(head.position.store_id, objects[key].body).tables
                 ]
         needed = {
             *manifests,
@@ -183,6 +185,8 @@ class Witness:
         }
         if missing := sorted(needed - objects.keys()):
             self._stage.fail("live object deleted", f"round {head.position.round} needs {missing} at {place.url}")
+        else:
+            self._snapshots.check(place, head)
         return needed
 
     def _require_outputs(self, place: VirtualBucket, head: bytes) -> None:

@@ -39,9 +39,11 @@ from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
+from bucketlog.local.merge import select, without_deletions
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_runs import SharedRuns
 from bucketlog.local.view import Tables
+from bucketlog.maintenance import collection
 from bucketlog.places import whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.answers import Answer
@@ -61,6 +63,8 @@ from bucketlog.resets import recovery
 from bucketlog.resets.head_status import examine
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.salvage import Salvage
+from bucketlog.snapshots import layers
+from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
@@ -715,6 +719,40 @@ def a_revert_expects_only_its_first_key(plan_at, *args):
     plan = plan_at(*args)
     del plan.request.expect[1:]
     return plan
+
+
+# Layers
+
+LAYERING = {"layered_least_bytes": 0, "layers_share": 20.0, "snapshot_least_bytes": 2 << 20}
+SNAPSHOTS = ["put", "put many", "delete prefix", "snapshot"]
+
+
+@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, **LAYERING)
+def a_layer_drops_a_write(write_layer, table_set, stream, digest):
+    batches = list(stream)
+    lost = next((key for it in batches for key, value in zip(it.keys[1:], it.values[1:], strict=True) if value), None)
+    return write_layer(table_set, (select(it, [key != lost for key in it.keys]) for it in batches), digest)
+
+
+@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, **LAYERING)
+def a_layer_drops_its_deletions(write_layer, table_set, stream, digest):
+    return write_layer(table_set, without_deletions(stream), digest)
+
+
+@plant(collection, "read_manifest", breaks=["live object deleted"], needs=SNAPSHOTS, collect_every_s=2.0, **LAYERING)
+async def collection_overlooks_layers(read_manifest, client, snapshot):
+    return replace(await read_manifest(client, snapshot), layers=[])
+
+
+@plant(collection, "lacks_base", breaks=["erased value kept"], needs=[*SNAPSHOTS, "collect"], **LAYERING)
+async def an_erasure_makes_no_base(lacks_base, checkout, head):
+    return False
+
+
+@plant(Uploaded, "edit", breaks=["erased value kept"], needs=[*SNAPSHOTS, "collect"], **LAYERING)
+def layers_pass_for_a_base_and_outlive_an_erasure(edit, uploaded, *args):
+    made = edit(uploaded, *args)
+    return replace(made, snapshot=replace(made.snapshot, layer_bytes=0))
 
 
 # Backups and moves

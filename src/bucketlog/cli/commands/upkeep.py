@@ -11,14 +11,15 @@ from bucketlog.history.commits import undone_by_rewind
 from bucketlog.snapshots.reports import spell_span
 
 
-@takes(Option("--full", "upload every part afresh, which replaces a damaged one"))
+@takes(Option("--full", "upload a whole new base, which replaces a damaged part"))
 async def snapshot(session: Session) -> None:
     async with session.open() as db:
         with session.console.progress("uploading") as progress:
             made = await db.snapshot(full=session.args.full, progress=progress)
+        layered = f" and {text.counted(made.changes, 'later change')}" * bool(made.changes)
         session.console.done(
             made,
-            f"The snapshot at commit {made.commit} has {text.counted(made.records, 'record')} in "
+            f"The snapshot at commit {made.commit} has {text.counted(made.records, 'record')}{layered} in "
             f"{text.size(made.size)}; {text.size(made.uploaded_bytes)} had to be uploaded.",
         )
 
