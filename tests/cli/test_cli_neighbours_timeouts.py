@@ -43,6 +43,15 @@ async def held_up(job):
     open(job.id, "w").close()
     await is_free.wait()
 
+async def block(job):
+    while not os.path.exists("one"):
+        await asyncio.sleep(0.05)
+    time.sleep(16)
+    for _ in range(25):  # turns in which the runner sees what time it is
+        await asyncio.sleep(0.1)
+    is_free.set()
+    open("end", "w").close()
+
 async def main():
     functions = {"thread": thread, "ended": ended, "held_up": held_up}
     jobs = {name: JobDefinition(function=function, timeout=12) for name, function in functions.items()}
@@ -50,14 +59,8 @@ async def main():
     jobs["command"] = JobDefinition(command=["sh", "-c", script], timeout=12)
     async with aio.open() as db:
         await db.jobs.submit(sys.argv[1], "one")
-        working = asyncio.create_task(db.work(jobs, ttl=4))
-        while not os.path.exists("one"):
-            await asyncio.sleep(0.05)
-        time.sleep(16)
-        for _ in range(25):  # turns in which the runner sees what time it is
-            await asyncio.sleep(0.1)
-        is_free.set()
-        open("end", "w").close()
+        await db.jobs.submit("block")
+        working = asyncio.create_task(db.work(jobs | {"block": block}, ttl=4, concurrency=2))
         print((await db.jobs.wait("one")).attempts[0].outcome, flush=True)
         os._exit(0)
 
