@@ -14,11 +14,13 @@ from bucketlog.local.staging import StagedCopy
 from bucketlog.protocol.encoding import Kind, wrap
 from bucketlog.protocol.frames import Draft, Note, Verdict, attachment_payload, encode_attachment
 from bucketlog.protocol.head import CombinerInfo, Head
-from bucketlog.protocol.index import Index, SnapshotRef
+from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.records import END, SYSTEM, Writes, digest_bytes, record_hash
+from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.restore import restore
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, VirtualEnvironment
 
@@ -173,6 +175,19 @@ class Published:
     async def restore(self, copy, head=None, client="client", **options):
         head = head or self.head()
         await restore(self.client(copy, client), copy, head, Confirmation(head.position, '"e"', 5.0), **options)
+
+    async def catch_up(self, copy, name, **options):
+        client, head = self.client(copy, name), self.head()
+        head = replace(head, index=replace(head.index, lineages=[Lineage(START.lineage, None, "init")]))
+        copy.env.tuning = replace(copy.env.tuning, replay_bias_bytes=0)
+        catching_up = CatchUp(client, copy, SharedObjects(client, copy.files.shared, START.store_id))
+        if options:
+            await catching_up.restore(head, Confirmation(head.position, '"e"', 5.0), **options)
+        else:
+            await catching_up.reach(copy.status().position, head, Confirmation(head.position, '"e"', 5.0))
+        assert everything(copy.view()) == self.log.rows()
+        copy.check(thorough=True)
+        return {r.key for r in self.bucket.requests if r.client == name and r.key.startswith("parts/")}
 
     def downloads(self, client=None):
         return self.bucket.count("GET", "parts/", client)

@@ -4,20 +4,15 @@ from itertools import pairwise
 from random import Random
 
 import pytest
-from local_model import START, Log, Published, empty_copy, everything, layered_copy, virtual_copy
-from msgspec.structs import replace
+from local_model import Log, Published, empty_copy, everything, layered_copy, virtual_copy
 
-from bucketlog.local.copy import Confirmation
 from bucketlog.local.merge import newest_by_key
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import records_digest, write_layer
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import LocalView, Tables
-from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.manifest import Layer, Manifest
 from bucketlog.protocol.records import END, Changes, digest_bytes
-from bucketlog.replica.catch_up import CatchUp
-from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog_lab.simulation import virtual
 
 
@@ -72,20 +67,6 @@ def publish_layer(store, rounds):
     return layer
 
 
-async def catch_up(store, copy, name, **options):
-    client, head = store.client(copy, name), store.head()
-    head = replace(head, index=replace(head.index, lineages=[Lineage(START.lineage, None, "init")]))
-    copy.env.tuning = replace(copy.env.tuning, replay_bias_bytes=0)
-    catching_up = CatchUp(client, copy, SharedObjects(client, copy.files.shared, START.store_id))
-    if options:
-        await catching_up.restore(head, Confirmation(head.position, '"e"', 5.0), **options)
-    else:
-        await catching_up.reach(copy.status().position, head, Confirmation(head.position, '"e"', 5.0))
-    assert everything(copy.view()) == store.log.rows()
-    copy.check(thorough=True)
-    return {r.key for r in store.bucket.requests if r.client == name and r.key.startswith("parts/")}
-
-
 @virtual
 async def test_a_restore_takes_the_base_and_every_layer_and_later_folds_them(tmp_path):
     store, copy = Published(tmp_path / "source"), virtual_copy(tmp_path / "copy")
@@ -93,7 +74,7 @@ async def test_a_restore_takes_the_base_and_every_layer_and_later_folds_them(tmp
     for rounds in 60, 20, 5:
         publish_layer(store, rounds)
     store.advance(5)
-    assert await catch_up(store, copy, "join", repair=False) == {ref.key for ref in store.manifest.tables}
+    assert await store.catch_up(copy, "join", repair=False) == {ref.key for ref in store.manifest.tables}
     assert copy.files.state().folded_round == base_round
     store.log.feed(copy, 100)
     assert copy.files.state().folded_round > base_round and everything(copy.view()) == store.log.rows()
@@ -115,7 +96,7 @@ async def test_a_copy_that_is_behind_lays_only_the_later_layers_over_its_own_rec
         store.advance(2)
         store.snapshot()
     store.advance(5)
-    assert await catch_up(store, copy, "behind") == {ref.key for layer in later for ref in layer.tables}
+    assert await store.catch_up(copy, "behind") == {ref.key for layer in later for ref in layer.tables}
     store.log.feed(copy, 100)
     copy.check(thorough=True)
 
@@ -127,6 +108,6 @@ async def test_the_base_and_the_log_stand_in_for_the_layers(tmp_path, reason):
     layer = publish_layer(store, 50)
     if reason == "a lost layer":
         del store.objects[layer.tables[0].key]
-    downloaded = await catch_up(store, copy, "restorer", repair=reason == "a repair")
+    downloaded = await store.catch_up(copy, "restorer", repair=reason == "a repair")
     assert reason != "a repair" or downloaded == {ref.key for ref in store.manifest.parts}
     assert not any(run.ref.key for run in copy.view().tables.runs)

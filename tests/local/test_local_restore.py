@@ -213,7 +213,9 @@ async def test_the_cache_drops_parts_that_no_checkout_uses(store, tmp_path):
     copy = virtual_copy(tmp_path / "copy", cache)
     copy.env.tuning = replace(copy.env.tuning, cache_bytes=0)
     await store.restore(copy)
-    assert {path.name for path in cache.glob("*/*")} == {ref.checksum.hex() for ref in store.manifest.parts}
+    assert {path.name for path in cache.glob("bucketlog-parts/*")} == {
+        ref.checksum.hex() for ref in store.manifest.parts
+    }
 
 
 @virtual

@@ -118,6 +118,7 @@ def test_short_lived_processes_erase_it_from_their_files_and_the_machines_cache(
 
 def test_what_a_short_command_leaves_of_a_large_copy_is_erased_by_a_later_sync(url, tmp_path, monkeypatch):
     monkeypatch.setattr("bucketlog.local.compaction._QUICK_FOLD_BYTES", 0)
+    monkeypatch.setenv("BUCKETLOG_CACHE", "off")  # or it would take its neighbour's fold at once
     bucketlog.init(url, tmp_path / "a")
     with bucketlog.open(tmp_path / "a", follow=False) as db:
         db.commit(put={"token": SECRET, "other": 1})

@@ -8,6 +8,7 @@ from xxhash import xxh3_64_hexdigest
 from bucketlog.local.disk import add_flag, entries
 from bucketlog.local.files import Files
 from bucketlog.local.machine_cache import machine_cache
+from bucketlog.local.shared_tables import SharedTables
 
 
 class CachePurges:
@@ -28,6 +29,9 @@ class CachePurges:
         return False
 
     def purge(self, round: int) -> None:
+        shared = SharedTables(self._files)
+        if (offer := shared.offer(self._files.state().position.store_id)) and offer.folded_round < round:
+            shared.withdraw(offer)  # it names each table's first and last keys
         for pool in machine_cache(self._files.env, self._files.folder), self._files.shared.pool:
             if pool:
                 pool.trim(0)

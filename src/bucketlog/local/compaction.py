@@ -1,7 +1,8 @@
 """Moves changes down the stack: from the tail into a run, from runs into larger runs, and into the parts.
 
 Each step builds beside the live files and swaps the state, so two processes may compact at once.
-The lock only saves them the work. It also purges the files of what the store's history no longer holds.
+The lock only saves them the work, as do the turns that a machine's checkouts take.
+It also purges the files of what the store's history no longer holds.
 """
 
 import math
@@ -11,7 +12,6 @@ import threading
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from contextlib import closing, nullcontext, suppress
-from functools import partial
 from itertools import chain, compress, repeat
 from operator import is_
 from pathlib import Path
@@ -28,10 +28,10 @@ from bucketlog.local.fold import fold
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
-from bucketlog.local.shared_runs import SharedRuns
+from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.state import CopyState
 from bucketlog.local.table import Table
-from bucketlog.local.table_set import TableSet
+from bucketlog.local.table_set import TableSet, jitter
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Level, Tables, levels_of, require_digest
@@ -48,7 +48,9 @@ _OVERDUE_UNREAD: Final = 16  # a tail that nobody has indexed costs little, so i
 _CORES_PER_FLUSH: Final = 8
 _ASK_AGAIN_S: Final = 3.0
 _SWEEP_AGAIN_S: Final = 30.0
+_LOOK_AGAIN_S: Final = 20.0  # for a neighbour's fold
 _OVERDUE_PURGE_S: Final = 600.0
+_OVERDUE_FOLD_S: Final = 3600.0
 _LONG_STRETCH: Final = re.compile(b"\x01{64,}")
 _READS_A_LOOK_UP: Final = 8  # a scan passes this many records in the time that one key takes to find
 _QUICK_FOLD_BYTES: Final = 16 << 20
@@ -70,11 +72,11 @@ class Compactor:
         self._unpin_old_files = unpin_old_files
         self._files = files
         self._tuning = files.env.tuning
-        self._shared = SharedRuns(files.shared)
+        self._shared = SharedTables(files)
         self._cache = CachePurges(files)
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
-        self._purge_overdue_at = math.inf
+        self._look_at = self._purge_overdue_at = self._fold_overdue_at = math.inf
 
     def _tail_fullness(self, state: CopyState) -> float:
         tuning = self._tuning
@@ -82,7 +84,7 @@ class Compactor:
             state.tail_changes / tuning.tail_changes,
             state.tail_bytes / tuning.tail_bytes,
             (state.position.round - state.base.round) / tuning.tail_rounds,
-        ) / _jitter(state.runs)
+        ) / jitter(state.runs)
 
     def is_due(self, state: CopyState) -> bool:
         now = self._files.env.now()
@@ -90,7 +92,9 @@ class Compactor:
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
         can_purge = state.purged_round < state.history_round and now >= self._purge_at
         can_purge = can_purge or self._cache.is_due(state.purged_round)
-        return can_flush or can_sweep or can_purge or self._files.database.needs_rewriting()
+        if self._look_at == math.inf or (now >= self._look_at and not self._shared.has_other_parts(state)):
+            self._look_at = now + _LOOK_AGAIN_S
+        return can_flush or can_sweep or can_purge or now >= self._look_at or self._files.database.needs_rewriting()
 
     def sweep(self) -> None:
         self._unpin_old_files()
@@ -98,11 +102,13 @@ class Compactor:
 
     def compact(self, quick: bool, is_indexed: bool, aside_from: float) -> None:
         files = self._files
+        self._look_at = files.env.now() + _LOOK_AGAIN_S
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)
         with closing(lock) if lock else nullcontext(), suppress(Stopped):
             must_purge = self._is_purge_overdue(state := files.state())
             if lock or must_purge or self._tail_fullness(state) >= _OVERDUE:
+                self._shared.exchange()
                 if turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD):
                     with closing(turn):
                         is_long = files.state().tail_changes >= aside_from
@@ -116,8 +122,10 @@ class Compactor:
     def move_down(self, may_merge: bool) -> None:
         files = self._files
         self._flush_tail()
-        if may_merge or len(files.consistently(files.tables).levels) >= _OVERDUE_LEVELS:
-            files.consistently(self._compact)
+        is_overdue = len(files.consistently(files.tables).levels) >= _OVERDUE_LEVELS
+        is_wanted = is_overdue or (may_merge and not self._shared.is_ahead_of(files.state()))
+        if is_wanted and (self._fold() or is_overdue):  # a neighbour's fold would not fit under merged runs
+            files.consistently(self._merge)
 
     def _move_down_aside(self, may_merge: bool) -> None:
         """A thread would take the interpreter at each of the loop's reads of a table, and stall it for a second."""
@@ -142,10 +150,8 @@ class Compactor:
         if state.folded_round < history_round:
             if quick and files.consistently(files.tables).size > _QUICK_FOLD_BYTES:
                 return
-            while files.state().base.round < state.position.round:
-                raise_if_stopped(files.closed)
-                files.consistently(self._flush)
-            files.consistently(partial(self._fold, is_wanted=True, can_wait=can_wait))
+            if not self._fold(through=history_round, can_wait=can_wait):
+                self._purge_at = files.env.now() + _ASK_AGAIN_S
         self._unpin_old_files()
         if files.state().folded_round < history_round:
             return
@@ -174,7 +180,8 @@ class Compactor:
         cache = machine_cache(env, folder) if 1 <= self._tail_fullness(state) < overdue else None
         if cache is None:
             return PoolClaim(folder, None)
-        turn = cache.claim(f"flush-{state.base.chain[0] % max(1, (os.cpu_count() or 1) // _CORES_PER_FLUSH)}")
+        name = f"flush-{state.base.chain[0] % max(1, (os.cpu_count() or 1) // _CORES_PER_FLUSH)}"
+        turn = None if self._shared.is_ahead_of(state) else cache.claim(name)
         if turn is None:
             self._ask_at = env.now() + _ASK_AGAIN_S * env.random.uniform(0.5, 1.5)
         return turn
@@ -184,6 +191,7 @@ class Compactor:
         while (state := self._files.state()).base.round < goal and self._tail_fullness(state) >= 1:
             raise_if_stopped(self._files.closed)
             self._files.consistently(self._flush)
+            self._shared.exchange()
 
     def _flush(self, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
@@ -197,57 +205,68 @@ class Compactor:
         if not rounds.frames:
             return
         table_set = files.new_table_set()
-        rounds = Rounds.of(self._shared.first_run(state.base, rounds.frames), rounds.attachments)
-        change_count, expanded_bytes = rounds.change_count, rounds.expanded_bytes
-        build = partial(run_of, table_set, rounds, state.base.digest, tables)
         base = rounds.frames[-1].position(state.position.store_id)
-        runs = table_set.seal([*tables.runs, *self._shared.run_of(table_set, state.base, rounds.frames, build)], base)
-        forget_through = min(base.round, files.database.newest_forgettable(state.position.round))
-        while (now := files.state()).table_sets == state.table_sets:
-            left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
-            if files.database.swap(now, replace(now, runs=runs, base=base, **left), forget_through=forget_through):
-                remove_tree(files.folder / DOWNLOADS)  # a copy that moves on by replay has given up that restore
-                return
+        runs = table_set.seal([*tables.runs, *run_of(table_set, rounds, state.base.digest, tables)], base)
+        files.move_base(state, replace(state, runs=runs), rounds)
 
-    def _compact(self, state: CopyState) -> None:
+    def _merge(self, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
-        if not self._fold(state) and (first := _first_to_merge(tables.levels, self._tuning)) is not None:
+        if (first := _first_to_merge(tables.levels, self._tuning)) is not None:
             beneath = Tables(tables.parts, tables.runs[:first])
-            table_set, newer = files.new_table_set(), tables.runs[first:]
-            build = partial(merged_run, table_set, beneath, newer, files.closed)
-            merged = self._shared.merged(table_set, state.base, newer, build)
+            merged = merged_run(files.new_table_set(), beneath, tables.runs[first:], files.closed)
             self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
 
-    def _fold(self, state: CopyState, *, is_wanted: bool = False, can_wait: bool = True) -> bool:
-        """False if it is not due, or must wait."""
-        files, tables = self._files, self._files.tables(state)
-        if (turn := self._turn_to_fold(state, tables, is_wanted, can_wait)) is None:
+    def _fold(self, *, through: int = 0, can_wait: bool = True) -> bool:
+        """If that is due, or the parts must reach `through`, and there is room. False while a neighbour is at it."""
+        files = self._files
+
+        def urgency(state: CopyState) -> float:
+            fullness = _fold_fullness(files.tables(state), self._tuning) / jitter(state.parts)
+            return max(fullness, state.folded_round < through)
+
+        if files.consistently(urgency) < 1:
+            return True
+        cache = machine_cache(files.env, files.folder)
+        turn = cache.claim("fold") if cache else PoolClaim(files.folder, None)
+        if turn is None and can_wait and not self._has_waited_to_fold():
             return False
-        with closing(turn):
-            table_set = files.new_table_set()
-            parts = fold(table_set, tables, files.closed)
-        require_digest(Tables(parts).digest, tables.digest)
-        self._replace_runs(state, tables.runs, [], table_set.seal(parts), state.base.round)
+        self._fold_overdue_at = math.inf
+        with closing(turn) if turn else nullcontext():
+            self._shared.exchange()  # the last to have the turn may have done it
+            if files.consistently(urgency) >= 1 and self._has_room_to_fold(is_wanted=bool(through)):
+                goal = files.state().position.round if through else 0
+                while files.state().base.round < goal:
+                    raise_if_stopped(files.closed)
+                    files.consistently(self._flush)
+                self._shared.exchange(only_new_runs=True)
+                files.consistently(self._fold_runs)
         return True
 
-    def _turn_to_fold(self, state: CopyState, tables: Tables, is_wanted: bool, can_wait: bool) -> PoolClaim | None:
-        """A fold can wait: for room to spare, and for the machine's other checkouts to finish theirs."""
-        env, folder = self._files.env, self._files.folder
-        fullness = _fold_fullness(tables, self._tuning) / _jitter(state.parts)
-        if fullness < 1 and not is_wanted:
-            return None
+    def _has_waited_to_fold(self) -> bool:
+        """For so long that whoever has the turn is taken to be stopped."""
+        now = self._files.env.now()
+        self._fold_overdue_at = min(self._fold_overdue_at, now + _OVERDUE_FOLD_S)
+        return now >= self._fold_overdue_at
+
+    def _has_room_to_fold(self, *, is_wanted: bool) -> bool:
+        files = self._files
         self.sweep()  # a fold that was killed may have left as much again
-        with disk_errors(folder):
-            if env.free_disk_bytes(folder) < (1 if is_wanted else 2) * tables.size:
-                return None
-        cache = machine_cache(env, folder) if can_wait and fullness < _OVERDUE else None
-        return cache.claim("fold") if cache else PoolClaim(folder, None)
+        size = files.consistently(files.tables).size
+        with disk_errors(files.folder):
+            return files.env.free_disk_bytes(files.folder) >= (1 if is_wanted else 2) * size
+
+    def _fold_runs(self, state: CopyState) -> None:
+        files, tables = self._files, self._files.tables(state)
+        parts = fold(table_set := files.new_table_set(), tables, files.closed)
+        require_digest(Tables(parts).digest, tables.digest)
+        self._replace_runs(state, tables.runs, [], table_set.seal(parts), state.base.round)
 
     def _replace_runs(
         self, began: CopyState, old: Sequence[Table], new: Sequence[Table], parts: str, folded_round: int
     ) -> None:
-        """Runs that another process has added meanwhile stay on top."""
+        """Runs that another process or a neighbour has added meanwhile stay on top."""
         files = self._files
+        self._shared.exchange(only_new_runs=True)
         while (state := files.state()).parts == began.parts:
             runs = files.tables(state).runs
             if [run.ref for run in runs[: len(old)]] != [run.ref for run in old]:
@@ -256,12 +275,8 @@ class Compactor:
             name = table_set.seal([*new, *runs[len(old) :]], state.base)
             while (now := files.state()).table_sets == state.table_sets:
                 if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
+                    self._shared.exchange()
                     return
-
-
-def _jitter(set_name: str) -> float:
-    """From 0.6 to 1, so that a fleet does not compact in step. A set's name is random, and shared by processes."""
-    return 0.6 + 0.4 * int(set_name[:2], 16) / 255
 
 
 def is_one_runful(change_count: int, expanded_bytes: int, tuning: Tuning) -> bool:

@@ -5,10 +5,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
-from bucketlog.local.disk import damaged, disk_errors
-from bucketlog.local.machine_cache import SharedFiles
+from bucketlog.local.disk import damaged, disk_errors, remove_tree
+from bucketlog.local.machine_cache import DOWNLOADS, SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
 from bucketlog.local.table import Table
@@ -79,6 +81,18 @@ class Files:
             yield rounds
         if after != through:
             raise damaged(f"{self.database.path} lacks some of the rounds up to {through.round}")
+
+    def move_base(self, began: CopyState, new: CopyState, rounds: Rounds) -> None:
+        """Switch to the tables of `new`, which take in these rounds of the tail. Another switch may come first."""
+        base = rounds.frames[-1].position(began.base.store_id) if rounds.frames else began.base
+        change_count, expanded_bytes = rounds.change_count, rounds.expanded_bytes
+        forget_through = min(base.round, self.database.newest_forgettable(began.position.round))
+        while (now := self.state()).table_sets == began.table_sets:
+            moved = replace(now, parts=new.parts, runs=new.runs, folded_round=new.folded_round, base=base)
+            left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
+            if self.database.swap(now, replace(moved, **left), forget_through=forget_through):
+                remove_tree(self.folder / DOWNLOADS)  # a copy that moves on by replay has given up that restore
+                return
 
     def new_table_set(self) -> TableSet:
         return TableSet.create(self.folder, self.env)

@@ -1,4 +1,4 @@
-"""What a user's checkouts on one machine share to spare downloads and work: parts, and small files about the log.
+"""What a user's checkouts on one machine share to spare downloads and work: tables, and small files about the log.
 
 It is only a saving. Its files are hashed before use, each checkout keeps its own link or copy, and errors are ignored.
 """
@@ -98,12 +98,13 @@ class SharedFiles:
     They are written in place, since some file systems flush a file that is renamed over another.
     """
 
-    def __init__(self, env: Environment) -> None:
+    def __init__(self, env: Environment, folder_name: str = "bucketlog-log") -> None:
         self._env = env
+        self._folder_name = folder_name
 
     @lazy
     def pool(self) -> PartPool | None:
-        return PartPool(folder) if (folder := private_folder(self._env, "bucketlog-log")) else None
+        return PartPool(folder) if (folder := private_folder(self._env, self._folder_name)) else None
 
     def read(self, name: str) -> bytes | None:
         """None if it is missing, damaged or half written."""

@@ -6,12 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, DiskError
 from bucketlog.local.compaction import is_one_runful, run_of
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
 from bucketlog.local.folder import keep_from_git
 from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
+from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
 from bucketlog.local.table import Table, has_checksum
 from bucketlog.local.table_set import SHELVES
@@ -246,7 +247,15 @@ class StagedCopy:
             may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
             if database.restart(held, state, added, may_replace=may_replace):
                 database.make_durable()
+                self._share(repair)
                 return True
+
+    def _share(self, repair: bool) -> None:
+        shared = SharedTables(self._files)
+        if repair and (offer := shared.offer(self.position.store_id)):
+            shared.withdraw(offer)  # the damage may have come from there
+        with suppress(DiskError):
+            shared.exchange()
 
     def _readable_state(self, repair: bool) -> CopyState | None:
         try:

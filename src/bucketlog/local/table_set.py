@@ -41,12 +41,15 @@ class TableSet:
         self._cancel_removal: Callable[[], object] = lambda: None
 
     @classmethod
-    def create(cls, folder: Path, env: Environment) -> "TableSet":
-        """An empty set. Unless it is sealed, it is deleted once neither it nor its tables are referenced."""
+    def create(cls, folder: Path, env: Environment, like: str = "") -> "TableSet":
+        """An empty set. Unless it is sealed, it is deleted once neither it nor its tables are referenced.
+
+        Given the name of a set that it is `like`, it has the same `jitter`.
+        """
         with disk_errors(folder):
             (folder / SHELVES).mkdir(exist_ok=True)
             while True:
-                path = folder / SHELVES / env.random.randbytes(16).hex()
+                path = folder / SHELVES / (like[:2] + env.random.randbytes(16).hex())[:32]
                 path.mkdir()
                 with suppress(FileNotFoundError):  # a sweeper may come between the two steps
                     if (lock := try_lock(path)) and path.exists():
@@ -85,6 +88,11 @@ class TableSet:
                 disk.sync(path)
         self._cancel_removal()
         return self.path.name
+
+
+def jitter(name: str) -> float:
+    """From 0.6 to 1, so that a fleet's machines do not compact in step. A set's name is random."""
+    return 0.6 + 0.4 * int(name[:2], 16) / 255
 
 
 def _remove_own(path: Path, pid: int) -> None:

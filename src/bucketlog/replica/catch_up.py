@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from itertools import count
@@ -16,7 +15,7 @@ from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.replica.routes import Routes
-from bucketlog.stored_log.rounds import read_attachments, read_rounds
+from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
 
@@ -29,7 +28,6 @@ _REPLAY_COST_PER_BYTE = 16
 _BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further away, bytes are paid for
 _FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
-_BATCH_ATTACHED_BYTES = 8 << 20
 
 
 class CatchUp:
@@ -40,6 +38,7 @@ class CatchUp:
         self._objects = objects
         self._local = local
         self._tailfuls = 0.0  # applied by this catch-up since it last compacted
+        self._has_asked_again = False
         self.left_uncompacted = False  # it made runs, and did not merge them
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
@@ -47,7 +46,7 @@ class CatchUp:
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
         if confirmation and not frames:
             self._local.confirm(confirmation)
-        for batch in _split_after_attachments(frames):
+        for batch in split_after_attachments(frames):
             attachments = await read_attachments(self._objects, store_id, batch, is_gentle=self._must_be_gentle)
             is_last = batch[-1] is frames[-1]
             self._local.append(batch, attachments, confirmation if is_last else None)
@@ -99,6 +98,9 @@ class CatchUp:
         from bucketlog.replica.restore import restore
 
         planner, limit = planner or self._planner(head), self.limit_bytes_per_s
+        if not self._has_asked_again and planner.offer_beyond_head():
+            self._has_asked_again = True  # once, since the offer may be of a history that the bucket has lost
+            raise Missing("Another checkout on this machine has seen a newer head")
         run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
         try:
             await run(plan=await planner.plan(held, only_resets=repair), repair=repair, limit_bytes_per_s=limit)
@@ -223,15 +225,3 @@ class CatchUp:
                 await self.apply(frames, held.store_id, None)
                 held = frames[-1].position(held.store_id)
         return True
-
-
-def _split_after_attachments(frames: list[Frame]) -> Iterator[list[Frame]]:
-    """Few attachments are in memory at a time. With one, a far checkout would fall ever further behind a busy log."""
-    start = size = 0
-    for end, frame in enumerate(frames, 1):
-        for _, note in frame.commit_notes() if frame.has_attachments else ():
-            if note.attachment:
-                size += note.outline.size if note.outline else _BATCH_ATTACHED_BYTES
-        if size >= _BATCH_ATTACHED_BYTES or end == len(frames):
-            yield frames[start:end]
-            start, size = end, 0

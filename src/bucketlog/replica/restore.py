@@ -1,7 +1,7 @@
 """Builds a copy of the records from a snapshot and the rounds after it."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import aclosing
 from functools import partial
 from typing import Final, NamedTuple
@@ -27,7 +27,7 @@ _CLAIM_SILENCE_S: Final = 4.0
 class Plan(NamedTuple):
     """The records that a restore starts from, and the layers that it takes in place of stretches of the log."""
 
-    start: Callable[[], Awaitable[StagedCopy]]
+    start: StagedCopy
     overlays: Sequence[Overlay] = ()
 
 
@@ -49,8 +49,7 @@ async def restore(
     Raises `Missing` when it should be tried again with a newer head.
     """
     offload = client.env.offload
-    start, overlays = plan or Plan(partial(stage_of, client, local, head.index.snapshots[-1]))
-    stage = await start()
+    stage, overlays = plan or Plan(await stage_of(client, local, head.index.snapshots[-1]))
     await _advance(client, stage, head, None, overlays, progress, limit_bytes_per_s)
     if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
         if repair:
@@ -59,7 +58,6 @@ async def restore(
             local.confirm(confirmation)
     client.forget_progress()
     await offload(stage.release_downloads)
-    del stage  # which pins the files that it replaced
     await offload(local.sweep)
 
 

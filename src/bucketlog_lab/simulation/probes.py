@@ -12,6 +12,7 @@ from bucketlog.jobs.runner.chores import Chores
 from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
+from bucketlog.local.shared_tables import SharedTables
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.head_read import HeadRead
@@ -26,6 +27,8 @@ _CALLS = {
     "local: run written": (tidy, "run_of"),
     "local: runs merged": (tidy, "merged_run"),
     "local: folded": (tidy, "fold"),
+    "local: neighbour's tables taken": (SharedTables, "_take"),
+    "local: layer laid on": (stage.StagedCopy, "overlay"),
     "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
     "poll: aimed by a glance": (HeadRead, "aim_by"),

@@ -41,7 +41,7 @@ from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
 from bucketlog.local.owed import OwedRound
-from bucketlog.local.shared_runs import SharedRuns
+from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.view import Tables
 from bucketlog.maintenance import collection
 from bucketlog.places import whereabouts
@@ -490,8 +490,8 @@ def split_ids_all_get_the_same_first_half(ids, frame, numbers):
 
 
 @plant(
-    SharedRuns,
-    "_once",
+    SharedTables,
+    "_take",
     breaks=["wrong read", "groundless error"],
     needs=["put", "scan", "empty disk"],
     processes=[1] * 4,
@@ -501,8 +501,8 @@ def split_ids_all_get_the_same_first_half(ids, frame, numbers):
     tail_changes=20,
     snapshot_least_bytes=4000,
 )
-def a_shared_run_is_named_by_its_end_alone(once, runs, table_set, name, build):
-    return once(runs, table_set, name.split()[-1], build)
+def a_neighbours_runs_are_taken_in_the_wrong_order(take, shared, pool, state, offer, *rest):
+    return take(shared, pool, state, replace(offer, runs=offer.runs[::-1]), *rest)
 
 
 # Writes

@@ -85,7 +85,7 @@ def damaged_disk(phase: FaultPhase) -> None:
 def damaged_cache(phase: FaultPhase) -> None:
     """It may only cost time, so nothing is excused by it. Parts are spared: checkouts link to the same files."""
     machine, rng = phase.member().machine, phase.rng
-    if not machine.cache or not (files := sorted(filter(Path.is_file, machine.cache.glob("bucketlog-log/*")))):
+    if not machine.cache or not (files := sorted(filter(Path.is_file, machine.cache.glob("bucketlog-[!p]*/*")))):
         return
     how = rng.choice(("deleted", "flipped", "cut short", "swapped", "put back"))
     phase.stage.note(f"the cache of {machine.name} is {how}")
