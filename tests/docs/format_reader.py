@@ -68,7 +68,7 @@ def frame_rows(get, frame):
     for commit, note in enumerate(committed, frame.commit - len(committed) + 1):
         if attachment := filled(note, "", "", "")[2]:
             data = payload(ATTACHMENT, get(attachment))
-            for page in decode(data)[1] if data[0] == 0x92 else [data]:
+            for page in [data] if data[0] == 0x28 else decode(data)[1]:
                 yield from ((key, value, commit) for key, value in zip(*decode(decompress(page)), strict=True))
         yield from (row for row in zip(*changes, strict=True) if row[2] == commit)
 
@@ -86,8 +86,9 @@ def read_store(get):
     _, snapshots, segments, *_ = decode(payload(INDEX, head[50 + len(front) :]))
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)
 
-    parts = decode(decompress(payload(MANIFEST, get(manifest))))[1] if manifest else []
-    rows = [row for ref in parts for row in part_rows(get, ref, reset_commit)]
+    _, parts, layers = filled(decode(decompress(payload(MANIFEST, get(manifest)))) if manifest else [], None, [], [])
+    tables = parts + [ref for layer in layers for ref in layer[0]]
+    rows = [row for ref in tables for row in part_rows(get, ref, reset_commit)]
     sealed = [frame for key, _, last, *_ in segments if last > round for frame in frames(payload(SEGMENT, get(key)))]
     for frame in [*sealed, *frames(inline)]:
         if frame.round > round:

@@ -2,7 +2,9 @@ import asyncio
 import io
 import json
 
+import pytest
 from format_reader import read_store
+from msgspec.structs import replace
 
 from bucketlog import aio
 from bucketlog.tuning import Tuning
@@ -22,9 +24,10 @@ SMALL = Tuning(
 )
 
 
+@pytest.mark.parametrize("tuning", [SMALL, replace(SMALL, layered_least_bytes=0)], ids=["bases", "layers"])
 @virtual
-async def test_a_reader_written_from_the_page_reads_every_kind_of_store():
-    with World(tuning=SMALL) as world:
+async def test_a_reader_written_from_the_page_reads_every_kind_of_store(tuning):
+    with World(tuning=tuning) as world:
         node = await world.start("a", follow=False)
         db = node.db
 

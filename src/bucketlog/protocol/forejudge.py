@@ -27,7 +27,7 @@ class Forejudgement:
     def __init__(self, request: Request, uploaded: Writes, state: State, get_many: GetMany, at: Position) -> None:
         self._state = state
         self._uploaded = dict(zip(uploaded.keys, uploaded.values, strict=True))
-        self._outline = AttachmentOutline.of(uploaded) if request.attachment else None
+        self._outline = AttachmentOutline.of(uploaded, request.attachment_index) if request.attachment else None
         self._expect = dict(request.expect)
         self._prefixes = Prefixes(request.prefixes)
         self._operands = [dict(each) for each in (request.adds, request.patches, request.at_least, request.at_most)]

@@ -28,7 +28,7 @@ from bucketlog.protocol.encoding import (
     unwrap,
     wrap,
 )
-from bucketlog.protocol.outlines import AttachmentOutline
+from bucketlog.protocol.outlines import MOST_OUTLINED_KEYS, AttachmentOutline
 from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
@@ -403,7 +403,10 @@ def require_chained(frames: Sequence[Frame]) -> None:
 
 
 def encode_attachment(writes: Writes, at: Position, *, paged: bool = False) -> bytes:
-    return wrap(Kind.ATTACHMENT, at.store_id, at.lineage, pack(Pages.of(writes)) if paged else compress(pack(writes)))
+    """One with too many keys for its outline's filter has pages too, but copies read it by them only if `paged`."""
+    has_pages = paged or len(writes.keys) > MOST_OUTLINED_KEYS
+    payload = pack(Pages.of(writes, paged)) if has_pages else compress(pack(writes))
+    return wrap(Kind.ATTACHMENT, at.store_id, at.lineage, payload)
 
 
 def attachment_payload(store_id: bytes, data: bytes) -> bytes:
@@ -411,8 +414,8 @@ def attachment_payload(store_id: bytes, data: bytes) -> bytes:
 
 
 def attachment_writes(payload: bytes) -> Writes:
-    return pages.whole() if (pages := Pages.in_payload(payload)) else unpack(expand(payload), Writes)
+    return pages.whole() if (pages := Pages.decode(payload)) else unpack(expand(payload), Writes)
 
 
 def attachment_expanded_bytes(payload: bytes) -> int:
-    return pages.expanded_bytes if (pages := Pages.in_payload(payload)) else expanded_size(payload)
+    return pages.expanded_bytes if (pages := Pages.decode(payload)) else expanded_size(payload)

@@ -236,7 +236,7 @@ class Judge:
             return self._refuse(draft, proposal, Verdict.MALFORMED, None)
         note = Note(proposal.author, request.message, request.attachment)
         if uploaded:
-            note.outline = AttachmentOutline.of(uploaded)
+            note.outline = AttachmentOutline.of(uploaded, request.attachment_index)
             draft.attached_changes += len(uploaded.keys)
         draft.decide(proposal.id, Verdict.COMMITTED, note)
         draft.changes.extend(keys, values, [commit] * len(keys))

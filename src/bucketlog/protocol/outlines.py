@@ -11,6 +11,7 @@ from xxhash import xxh3_128_intdigest
 from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
 
 FIRST_KEYS: Final = 10
+MOST_OUTLINED_KEYS: Final = 500  # by a filter in a note; a larger attachment holds its own
 _FIRST_KEYS_BYTES: Final = 500
 _LONGEST_PREFIX: Final = 64
 
@@ -42,6 +43,7 @@ class AttachmentOutline(Struct, frozen=True, array_like=True):
     count: int  # of users' keys
     size: int  # of all its keys and values
     first: Writes  # the lowest users' keys, then the lowest system keys, with null for each value that is put
+    index: bytes = b""  # a pointer to the index of its pages, if it has one
 
     @property
     def unlisted(self) -> int:
@@ -49,12 +51,13 @@ class AttachmentOutline(Struct, frozen=True, array_like=True):
         return self.count - sum(key < SYSTEM for key in self.first.keys)
 
     @classmethod
-    def of(cls, writes: Writes) -> "AttachmentOutline":
+    def of(cls, writes: Writes, index: bytes) -> "AttachmentOutline":
         keys = sorted(writes.keys)
         users, system = keys[: (count := bisect_left(keys, SYSTEM))], keys[count:]
         first = [*_first(users), *_first(system)]
         values = [None if writes.values[writes.keys.index(key)] is None else b"null" for key in first]
-        return cls(Outline.of(users, most_prefixes=8, most_filtered=500), count, writes.size(), Writes(first, values))
+        outline = Outline.of(users, most_prefixes=8, most_filtered=MOST_OUTLINED_KEYS)
+        return cls(outline, count, writes.size(), Writes(first, values), index)
 
 
 class SegmentOutline(Struct, frozen=True, array_like=True):

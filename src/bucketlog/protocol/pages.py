@@ -1,14 +1,17 @@
-"""A very large commit's writes, in sorted pages, so that a reader of a few keys need not decode them all."""
+"""A large commit's writes, in sorted pages, so that a reader of a few keys need not fetch or decode them all."""
 
+from collections.abc import Iterator
 from typing import Final
 
 from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+from zstandard import FRAME_HEADER
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES, compress, expand, expanded_size, pack, unpack
+from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES, PAYLOAD_AT, compress, expand, expanded_size, pack, unpack
 from bucketlog.protocol.records import Writes
+from bucketlog.protocol.tables import POINTER, FilterBuilder, IndexPage
 
-_ARRAY_OF_TWO: Final = b"\x92"  # no compressed data starts so
 _PAGE_BYTES: Final = 16 << 10  # before compression, on average
 _LEAST_PAGES: Final = 4
 
@@ -16,26 +19,41 @@ _LEAST_PAGES: Final = 4
 class Pages(Struct, array_like=True):
     last_keys: list[bytes]
     pages: list[bytes]  # each a compressed `Writes`
+    is_read_by_page: bool = True  # even by a copy that holds it, since it is too large to index in memory
+    filter: bytes = b""  # older formats have neither this nor an index
+    index: bytes = b""  # an `IndexPage`, which points to the pages and the filter in the object
 
     def __post_init__(self) -> None:
         if len(self.last_keys) != len(self.pages):
             raise ValueError("columns differ in length")
 
     @classmethod
-    def of(cls, writes: Writes) -> "Pages":
+    def of(cls, writes: Writes, is_read_by_page: bool) -> "Pages":
         order = sorted(range(len(writes.keys)), key=writes.keys.__getitem__)
-        step, paged = max(1, len(order) // max(_LEAST_PAGES, writes.size() // _PAGE_BYTES)), cls([], [])
+        step, paged = (
+            max(1, len(order) // max(_LEAST_PAGES, writes.size() // _PAGE_BYTES)),
+            cls([], [], is_read_by_page),
+        )
         for start in range(0, len(order), step):
             places = order[start : start + step]
             page = Writes([writes.keys[at] for at in places], [writes.values[at] for at in places])
             paged.last_keys.append(page.keys[-1])
             paged.pages.append(bytes(memoryview(compress(pack(page)))))  # or it keeps a buffer of the expanded size
+        (filter := FilterBuilder(len(order))).add(writes.keys)
+        paged.filter = filter.words.tobytes()
+        *to_pages, to_filter = _pointers(pack(paged), [*paged.pages, paged.filter])  # the index comes after them
+        paged.index = pack(IndexPage(paged.last_keys, b"".join(to_pages), to_filter))
         return paged
 
     @classmethod
-    def in_payload(cls, payload: bytes) -> "Pages | None":
+    def decode(cls, payload: bytes) -> "Pages | None":
         """None for an attachment that is in one piece."""
-        return unpack(payload, cls) if payload.startswith(_ARRAY_OF_TWO) else None
+        return None if payload.startswith(FRAME_HEADER) else unpack(payload, cls)
+
+    @classmethod
+    def in_payload(cls, payload: bytes) -> "Pages | None":
+        """None unless a copy that holds the attachment should read it by its pages."""
+        return pages if (pages := cls.decode(payload)) and pages.is_read_by_page else None
 
     @property
     def expanded_bytes(self) -> int:
@@ -52,3 +70,16 @@ class Pages(Struct, array_like=True):
             writes.keys += page.keys
             writes.values += page.values
         return writes
+
+
+def index_pointer(payload: bytes) -> bytes:
+    """Empty for an attachment that is in one piece."""
+    pages = Pages.decode(payload)
+    return next(_pointers(payload, [pages.index], len(payload) - len(pages.index))) if pages else b""
+
+
+def _pointers(payload: bytes, pieces: list[bytes], end: int = 0) -> Iterator[bytes]:
+    """To pieces that lie in this order, after `end`."""
+    for piece in pieces:
+        end = (at := payload.index(piece, end)) + len(piece)
+        yield POINTER.pack(PAYLOAD_AT + at, len(piece), xxh3_64_intdigest(piece))

@@ -11,6 +11,7 @@ from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Writes
+from bucketlog.protocol.tables import POINTER
 
 Expectation = tuple[bytes, int]  # a key and its version; 0 for absent
 
@@ -46,6 +47,7 @@ class Request(Struct, array_like=True, gc=False):
     at_most: list[tuple[bytes, bytes]] = []
     prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
     announces: str = ""  # an object that followers may fetch ahead, instead of any change
+    attachment_index: Annotated[bytes, Meta(max_length=POINTER.size)] = b""  # for its outline
 
     def size(self) -> int:
         return self.writes.size() + self.operand_size()

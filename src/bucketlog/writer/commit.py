@@ -24,6 +24,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.pages import index_pointer
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.records import Writes
@@ -360,11 +361,16 @@ class Committer:
         key = names.new_object("attachments", at, env.random)
         # Then each copy soon sorts it into a run.
         paged = len(writes.keys) >= env.tuning.tail_changes or writes.size() >= env.tuning.tail_bytes
-        data = await env.offload(partial(encode_attachment, writes, at, paged=paged))
+
+        def encode() -> tuple[bytes, bytes, bytes]:
+            payload = attachment_payload(at.store_id, data := encode_attachment(writes, at, paged=paged))
+            return data, payload, index_pointer(payload)
+
+        data, payload, index = await env.offload(encode)
         await self._client.create(key, data)
         if len(data) >= env.tuning.announced_bytes:
             await self._replica.objects.share(key, data)
-        return replace(request, writes=Writes(), attachment=key), {key: attachment_payload(at.store_id, data)}
+        return replace(request, writes=Writes(), attachment=key, attachment_index=index), {key: payload}
 
     async def _announce(self, key: str, size: int) -> float:
         """Nobody can write past a commit without it. Gives the time by which those who are writing should have it."""
