@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, newest_manifest, with_a_base
 from upkeep_helpers import fill, head_of, joined_records, records, recover, until
 
+from bucketlog import Corrupt
+from bucketlog.local.merge import merge, without_deletions
 from bucketlog.protocol.manifest import Layer
 from bucketlog.snapshots.layers import first_to_merge
 from bucketlog_lab.simulation import true_time, virtual
@@ -156,7 +158,7 @@ async def test_a_far_checkout_takes_a_snapshot_only_if_no_near_one_has(has_near)
 
 
 @virtual
-async def test_short_commands_on_a_slow_link_keep_a_large_stores_snapshot_fresh():
+async def test_short_commands_alone_keep_a_large_stores_snapshot_fresh():
     with World(tuning=LAYERED_UNASKED) as world:
         await (await with_a_base(world)).db.close()
         base = newest_manifest(world).parts
@@ -165,7 +167,36 @@ async def test_short_commands_on_a_slow_link_keep_a_large_stores_snapshot_fresh(
             await db.put(f"k/{n * 7 % 100:04d}", n)
             await db.keep_up(only_if_overdue=True)
             await db.close()
+            await asyncio.sleep(1)
         assert head_of(world).index.snapshots[-1].commit > 100 and newest_manifest(world).parts == base
+
+
+@virtual
+async def test_a_short_command_leaves_the_layer_of_its_own_large_write_to_others():
+    with World(tuning=LAYERED_UNASKED) as world:
+        db = (await with_a_base(world)).db
+        await asyncio.sleep(100)
+        await db.put("large", Random(0).randbytes(20_000).hex())
+        assert await db.keep_up(only_if_overdue=True) == []
+        assert "snapshot" in await db.keep_up()
+
+
+@virtual
+async def test_a_wrong_layer_is_found_and_loses_nothing(monkeypatch):
+    with World(tuning=LAYERED) as world:
+        db = (await with_a_base(world)).db
+        with monkeypatch.context() as patch:
+            patch.setattr("bucketlog.snapshots.layers.merge", lambda streams: without_deletions(merge(streams)))
+            await add_layers(db, 1)
+        await add_layers(db, 4)
+        await asyncio.sleep(100)
+        await db.gc(keep_history=1)
+        with pytest.raises(Corrupt, match="snapshot --full"):
+            await db.verify(bucket=True)
+        misled = (await world.start("misled", follow=False)).db
+        assert (await misled.verify()).repaired and await records(misled) == await records(db)
+        await (await world.start("also misled", follow=False)).db.snapshot(full=True)
+        assert await joined_records(world) == await records(db)
 
 
 @pytest.mark.parametrize("loss", ["damaged", "deleted"])
@@ -241,3 +272,14 @@ def test_a_snapshot_that_is_killed_at_any_request_leaves_the_store_whole(work, f
     while attempt(requests):
         requests += 1
     assert requests > 4
+
+
+@virtual
+async def test_a_follower_notices_a_log_that_grows_only_by_attachments():
+    with World() as world:
+        writer, _, random = await world.start("writer", follow=False), await world.start("follower"), Random(0)
+        await asyncio.sleep(30)
+        for n in range(20):
+            await writer.db.put(f"k{n}", random.randbytes(300_000).hex())
+            await asyncio.sleep(1)
+        await until(lambda: head_of(world).index.snapshots[-1].commit, limit_s=90)

@@ -7,7 +7,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import DEFAULT_HISTORY_S
+from bucketlog.protocol.index import DEFAULT_HISTORY_S, SnapshotRef
 from bucketlog.tuning import Tuning
 
 _OVERDUE = 4  # times what makes a chore due
@@ -27,10 +27,11 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     is_crowded = head.header().is_crowded(now, tuning)
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
     merge_factor = 1 if is_sealer else _OVERDUE if only_overdue else 2
+    is_layer_due = _is_layer_due(head, now, tuning, only_overdue)
     only_overdue = only_overdue or is_crowded
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
-        Chore.SNAPSHOT: _is_layer_due(head, now, tuning, only_overdue) or _is_base_due(head, now, tuning, only_overdue),
+        Chore.SNAPSHOT: is_layer_due or _is_base_due(head, now, tuning, only_overdue),
         Chore.COLLECT: _is_collection_due(head, clock, tuning, _OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]
@@ -61,10 +62,22 @@ def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -
 
 
 def _is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
-    is_long = head.replay_bytes() >= tuning.layer_log_bytes * (_OVERDUE if only_overdue else 1)
-    newest = head.index.snapshots[-1]
-    is_time = newest.commit < head.position.commit and abs(now - newest.time) >= tuning.layer_every_s
-    return is_long and is_time and head.index.takes_layers(tuning)
+    """One large write makes it due, but not overdue: its writer's exit should not wait for what others will do."""
+    newest, log_bytes = head.index.snapshots[-1], head.replay_bytes()
+    if not head.index.takes_layers(tuning) or abs(now - newest.time) < tuning.layer_every_s:
+        return False
+    factor = _OVERDUE if only_overdue or head.header().is_crowded(now, tuning) else 1
+    if newest.commit == head.position.commit or log_bytes < tuning.layer_log_bytes * factor:
+        return False
+    if not only_overdue or log_bytes >= _overdue_bytes(newest, tuning):
+        return True
+    later = [ref for ref in head.index.segments if ref.first_round > newest.position.round]
+    return sum(ref.size for ref in later if now - ref.last_time >= tuning.snapshot_every_s) >= tuning.layer_log_bytes
+
+
+def _overdue_bytes(snapshot: SnapshotRef, tuning: Tuning) -> float:
+    """The larger the store, the longer its snapshot may hold up whoever takes it."""
+    return max(tuning.snapshot_least_bytes * _OVERDUE, snapshot.size / _OVERDUE)
 
 
 def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
@@ -82,8 +95,8 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
     due_bytes = max(tuning.snapshot_least_bytes, base.size * tuning.snapshot_share)
     if age_s < tuning.snapshot_every_s:
         due_bytes *= _HASTY_SNAPSHOT
-    if only_overdue:  # the larger the store, the longer its base holds up whoever makes it
-        due_bytes = max(due_bytes, tuning.snapshot_least_bytes * _OVERDUE, base.size / _OVERDUE)
+    if only_overdue:
+        due_bytes = max(due_bytes, _overdue_bytes(base, tuning))
     return head.replay_bytes(base) >= due_bytes
 
 
