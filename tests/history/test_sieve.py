@@ -8,6 +8,7 @@ import pytest
 from bucketlog.history.events import LineageChanged
 from bucketlog.history.feed import Feed
 from bucketlog.jobs.ledger import ledger
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -15,7 +16,7 @@ from bucketlog_lab.simulation.world import World
 @pytest.mark.parametrize("watches", [3, 60])
 @virtual
 async def test_a_watch_sleeps_through_others_keys_and_misses_none_of_its_own(watches, monkeypatch):
-    with World() as world:
+    with World(tuning=Tuning(upkeep_check_s=1e6)) as world:  # whose lease would make commits too
         a, b, random = await world.start("a"), await world.start("b"), Random(watches)
         prefixes = [f"w{number}" for number in range(watches)]  # some start with others
         seen, written, reads, events = {prefix: [] for prefix in prefixes}, [], [], Feed._events

@@ -101,7 +101,7 @@ async def test_a_small_rewind_costs_a_follower_what_it_changed(undone, is_busy):
             await asyncio.sleep(0.08)
             await other.db.put(f"k{number}00", "meanwhile")
         assert (await rewinding).commit == (await follower.db.sync()).commit
-        assert sum(sizes) < size / 100 if undone == 3 else sum(sizes) > size / 2
+        assert sum(sizes) < size / (100 if undone == 3 else 3)
         for node in follower, await world.start("newcomer"):
             assert [(record.key, record.value, record.version) async for record in await node.db.scan()] == before
             assert not (await node.db.verify()).repaired

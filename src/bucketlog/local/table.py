@@ -30,11 +30,11 @@ from bucketlog.protocol.tables import POINTER, IndexPage, Words
 
 MAGIC: Final = b"BKLG table 1\n"
 BLOCK_BYTES: Final = 32 << 10  # before compression; one larger record gets a block to itself
+PASSES_ALL: Final = memoryview(b"\xff" * 4).cast("I")  # a filter
 
 _MAX_OPEN_FILES: Final = 192
 _BATCH_RECORDS: Final = 1024
 _BATCH_BYTES: Final = 256 << 10
-_PASSES_ALL: Final = b"\xff" * 4
 
 
 def has_checksum(path: Path, ref: PartRef) -> bool:
@@ -98,7 +98,7 @@ class Table:
 
     @lazy
     def filter(self) -> Words:
-        return memoryview(self._follow(self.root.filter) if self.root.filter else _PASSES_ALL).cast("I")
+        return memoryview(self._follow(self.root.filter)).cast("I") if self.root.filter else PASSES_ALL
 
     def _decode(self, expanded: bytes) -> Changes:
         block = unpack(expanded, Changes)

@@ -57,7 +57,8 @@ from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.outputs import list_outputs, send_outputs
-from bucketlog.resets.reset import Replacement, decide_reset
+from bucketlog.resets.replacement import Replacement
+from bucketlog.resets.reset import decide_reset
 from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
 from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.resets.second_names import note_own_alias, require_another_server

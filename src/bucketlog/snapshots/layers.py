@@ -15,6 +15,7 @@ from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.manifest import Layer, Manifest, total_digest
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, Changes, digest_bytes
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.scratch_tables import ScratchTables
@@ -32,7 +33,7 @@ async def upload_layered(
     first = first_to_merge(old.layers, most if own is None else 2 * most - 1)  # a reset leaves merging to upkeep
     kept, merged = Manifest(at, old.parts, old.layers[:first]), old.layers[first:]
     scratch = ScratchTables(checkout)
-    async with aclosing(_changes_after_newest(checkout, head)) as rounds:  # first, since segments are soon replaced
+    async with aclosing(changes_between(checkout, head, newest.position, at)) as rounds:  # segments are soon replaced
         runs = await scratch.sort(rounds)
     runs = [*await scratch.open([ref for layer in merged for ref in layer.tables]), *runs]
     moved = digest_bytes(int.from_bytes(at.digest) - int.from_bytes(total_digest(kept.tables)))
@@ -63,9 +64,11 @@ def first_to_merge(layers: Sequence[Layer], most: int) -> int:
     return first
 
 
-async def _changes_after_newest(checkout: Checkout, head: Head) -> AsyncGenerator[Changes, None]:
-    before = head.index.snapshots[-1].position
-    async with aclosing(read_rounds(checkout.client, head, before.round)) as batches:
+async def changes_between(
+    checkout: Checkout, head: Head, before: Position, end: Position
+) -> AsyncGenerator[Changes, None]:
+    """Of a reset, only those that its round carries."""
+    async with aclosing(read_rounds(checkout.client, head, before.round, end.round)) as batches:
         async for frames in batches:
             if not frames[0].follows(before):
                 break
@@ -73,7 +76,7 @@ async def _changes_after_newest(checkout: Checkout, head: Head) -> AsyncGenerato
                 attachments = await read_attachments(checkout.client, checkout.store_id, some)
                 yield await checkout.env.offload(partial(_changes_in, some, attachments))
             before = frames[-1].position(checkout.store_id)
-    if before != head.position:
+    if before != end:
         raise Corrupt("The bucket's rounds do not lead to its head", advice="Run `bucketlog verify --bucket`.")
 
 

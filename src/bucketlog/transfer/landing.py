@@ -1,5 +1,6 @@
-"""Commits a large import's runs as a new snapshot, using the parts and uploads that an interrupted try has left."""
+"""Commits a large import's runs as a layer or a new base, using the work that an interrupted try has left."""
 
+import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -9,14 +10,18 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, DiskError
+from bucketlog.local.fold import with_tail_as_run
+from bucketlog.local.imported_layer import imported_layer
 from bucketlog.local.table import Table
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.index import Index
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
-from bucketlog.resets.reset import Replacement, Reset, until_not_overtaken
-from bucketlog.snapshots.folding import current, parts_of
+from bucketlog.resets.replacement import LayeredReplacement, Replacement
+from bucketlog.resets.reset import Reset, until_not_overtaken
+from bucketlog.snapshots.folding import current, in_thread, parts_of
 from bucketlog.tasks import Progress, unreported
 from bucketlog.transfer.workspace import Workspace, name_of
 
@@ -55,23 +60,31 @@ class Landing:
 
         async def attempt() -> Decision:
             nonlocal builds
-            _, view = await current(checkout)
+            head, view = await current(checkout)
             if view.position.lineage != lineage:
                 raise Conflict("The store was rewound or recovered, so nothing was imported. Run the import again.")
             try:
                 records = None if builds else await self._env.offload(partial(self._recall_parts, view.position))
                 builds += 1
-                records = records or await self._build(view)
+                records = records or await self._build(view, head.index)
                 return await Reset(checkout, records, message, self._note_progress, self._uploads.keys).commit(fences)
             finally:
                 self._note_uploads()
 
         return await until_not_overtaken(checkout, attempt)
 
-    async def _build(self, view: LocalView) -> Replacement:
+    async def _build(self, view: LocalView, index: Index) -> Replacement:
+        tuning, size = self._env.tuning, sum(run.ref.size for run in self._runs)
+        if index.takes_layers(tuning) and size < tuning.layers_share * index.snapshots[-1].size:
+            return await in_thread(self._checkout, partial(self._build_layer, view))
         parts = await parts_of(self._checkout, view, self._runs)
         await self._env.offload(partial(self._keep, parts, view.position))
         return Replacement(parts, view.position)
+
+    def _build_layer(self, view: LocalView, stop: threading.Event) -> Replacement:
+        """Its files depend only on the runs, so a second try finds them uploaded."""
+        beneath = with_tail_as_run(scratch := self._checkout.local.scratch(), view)
+        return LayeredReplacement(beneath, imported_layer(scratch, beneath, self._runs, stop), view.position)
 
     def _keep(self, parts: list[Table], at: Position) -> None:
         if older := self._workspace.recall(self._name, _Built):

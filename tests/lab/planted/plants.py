@@ -702,7 +702,7 @@ def collection_has_no_floor(named_from, key, floor):
 
 @plant(Replacement, "carry", breaks=["wrong read"], needs=["import", "put many", "scan"])
 def an_import_drops_the_writes_made_during_it(carry, replacement, changes):
-    if replacement.went_back_to is not None or not any(part.ref.imported for part in replacement.parts):
+    if replacement.went_back_to is not None or replacement.digest(0) == replacement.digest(1):
         carry(replacement, changes)
 
 
