@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 _FLAGS = os.O_NONBLOCK | os.O_NOFOLLOW
+_DRAINED_BYTES = 256
 _ABANDONED_S = 86400  # another group's FIFO may be in use on a machine that shares the folder
 
 
@@ -26,18 +27,21 @@ class Wakeups:
 
     def listen(self, name: str, wake: Callable[[], None]) -> None:
         """Have `wake` called on this loop. Call it again now and then, in case the folder has been deleted."""
-        if self._descriptor is not None and self._name == name and os.access(self._path, os.F_OK):
-            return
-        self.leave()
-        self._name, self._path = name, f"{self._folder}/{self._prefix}{name}"
+        old, self._name, self._path = self._path, name, f"{self._folder}/{self._prefix}{name}"
+        if self._descriptor is not None:
+            with suppress(OSError):
+                return os.rename(old, self._path)
+            self.leave()
         with suppress(OSError):
             os.makedirs(self._folder, 0o700, exist_ok=True)
             os.mkfifo(self._path, 0o600)
             self._descriptor = descriptor = os.open(self._path, os.O_RDWR | _FLAGS)
 
             def drain() -> None:
-                with suppress(BlockingIOError):
-                    os.read(descriptor, 1 << 16)
+                try:
+                    os.read(descriptor, _DRAINED_BYTES)
+                except BlockingIOError:
+                    return
                 wake()
 
             asyncio.get_running_loop().add_reader(descriptor, drain)

@@ -83,7 +83,7 @@ async def test_news_forgets_the_rounds_that_were_collected():
     with World() as world:
         a, _ = await two_neighbours(world)
         await put(a, "to be erased")
-        [frame] = a.frames_after(a.position.round - 1)
+        [frame] = a.local.frames_after(a.position.round - 1)
         await put(a, "kept")
         assert frame.data in news_at(a).log
         db = (await world.start("elsewhere")).db
@@ -107,7 +107,7 @@ async def test_a_damaged_copy_takes_no_news():
 async def test_news_from_the_place_that_a_process_has_left_is_no_news():
     with World() as world:
         a, b = await two_neighbours(world)
-        await b.relocate(b.bucket.at("s3://virtual/elsewhere"))
+        await b.rebuilder.relocate(b.bucket.at("s3://virtual/elsewhere"))
         await put(a, 1)
         await b._replica.take_news()
         assert b.position.commit == 0
@@ -119,9 +119,9 @@ async def test_a_reply_from_the_place_that_a_process_has_left_is_not_told_to_the
         await two_neighbours(world)
         b = checkout_of((await world.start("b", follow=False)).db)  # which has yet to hear from either
         reply = world.bucket.inject("hold_reply", "GET", "head", count=1)
-        polling = asyncio.create_task(b.poll())
+        polling = asyncio.create_task(b.poller.poll())
         await asyncio.sleep(0.05)
-        await b.relocate(b.bucket.at("s3://virtual/elsewhere"))
+        await b.rebuilder.relocate(b.bucket.at("s3://virtual/elsewhere"))
         reply.release()
         assert await polling
         assert Bulletin.of(b.client, b._local.files.shared, b.folder, b.store_id, b"other").news() is None

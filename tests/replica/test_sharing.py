@@ -287,3 +287,49 @@ async def test_a_slow_neighbour_is_overtaken_but_not_by_all_who_are_as_slow(own_
         await asyncio.sleep(2 if own_s == 0 else 6)
         assert sum(node.db.position.commit == commit for node in nodes) >= 7
         assert world.bucket.count("GET", "lineages/") - before <= most_downloads
+
+
+@virtual
+async def test_a_checkout_that_nobody_watches_leaves_the_news_until_it_is_read():
+    with World() as world:
+        writer, nodes = await neighbours(world, 3)
+        world.machine("unwatched").beside(world.machine("m0"))
+        unwatched = await world.start("unwatched")
+        was_behind = 0
+        for number in range(10):
+            await asyncio.sleep(6)
+            began = true_time()
+            await writer.db.put("number", number)
+            await lag_s(writer, nodes)
+            was_behind += unwatched.db.position.commit < nodes[0].db.position.commit
+            assert (await unwatched.run(unwatched.db.get("number"))).value == number
+            assert "unwatched" not in polls_since(world, began)
+            assert await lag_s(writer, [unwatched]) < PACE_S + 0.05  # it is being read again
+        assert was_behind >= 8
+
+
+@virtual
+async def test_a_lone_follower_shares_its_next_news_with_one_that_has_just_come():
+    with World() as world:
+        writer, _ = await neighbours(world, 1)
+        world.machine("new").beside(world.machine("m0"))
+        new = await world.start("new", poll_interval=3600)
+        await new.run(new.db.sync())
+        new.spawn(anext(new.db.watch("never")))
+        for _ in range(10):
+            assert await lag_s(writer, [new]) < PACE_S + 0.05
+
+
+@virtual
+async def test_a_lone_followers_reads_count_from_its_last_poll_though_it_seldom_stores_that():
+    with World() as world:
+        _, [lone] = await neighbours(world, 1, max_staleness=1.5 * PACE_S, timeout=1)
+        began = true_time()
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            await lone.db.get("k")
+        assert polls_since(world, began).total() < 1.05 * 10 / PACE_S
+        world.bucket.inject("outage")
+        await asyncio.sleep(1.5 * PACE_S)
+        with pytest.raises(Unavailable):
+            await lone.db.get("k")

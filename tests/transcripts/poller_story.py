@@ -48,7 +48,8 @@ class PollerStory(Story):
 
     def step(self, end):
         for process in list(self.processes.values()):
-            facts = Facts(process.known, process.is_awake, latency_s=0.025, name=process.name, rota=self.rota)
+            pace_ms = header.pace_ms if (header := process.known.header) else 0
+            facts = Facts(process.known, pace_ms, process.is_awake, latency_s=0.025, name=process.name, rota=self.rota)
             due = process.schedule.next(facts, self.now)
             if due.at <= self.now + 0.001:
                 if self.rota and not due.is_retry:

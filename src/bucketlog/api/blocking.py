@@ -299,11 +299,12 @@ class Database(Writes):
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""
         self._thread.require_same_process()
         checkout, max_staleness = self._inner._checkout, self._inner._max_staleness
-        if checkout.poller.note_read():
-            call_on(self._thread.loop, checkout.poller.wake)
-        with checkout.noting_damage():
-            if view := checkout.fresh_view(max_staleness):
-                return reader(view)
+        if not checkout.poller.may_lack_news:
+            if checkout.poller.note_read():
+                call_on(self._thread.loop, checkout.poller.wake)
+            with checkout.noting_damage():
+                if view := checkout.fresh_view(max_staleness):
+                    return reader(view)
         return self._thread.run(checkout.read(reader, max_staleness))
 
     def __enter__(self) -> Self:

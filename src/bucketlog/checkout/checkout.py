@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
@@ -70,7 +70,7 @@ class Health(NamedTuple):
     etag: str
     confirmed_at: float  # when the last request that confirmed it was sent
     head_requests: int
-    slowdown: float  # by how much failures have stretched its polls
+    slowdown: float  # above 1 while its polls show an outage or an overload
     pace_s: float  # between a machine's polls, by the store's budget
     is_behind: bool  # the log is busy, and its polls are late, as on a full link
     is_awake: bool
@@ -301,7 +301,9 @@ class Checkout:
 
     async def read(self, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
-        was_idle = self._poller.note_read()
+        was_idle = self._poller.note_read() or self._poller.may_lack_news
+        if self._poller.may_lack_news:
+            await self._poller.hear_news()
 
         async def read_once() -> T:
             try:
@@ -497,18 +499,21 @@ class Checkout:
         give_up_at = math.inf if timeout_s is None else self.env.work_time() + timeout_s
         if not self._is_closing:
             self._start_tending()
-        with nullcontext() if self._is_closing else self._poller.following(), self._poller.watching():
-            while (position := await self._sound_position()).round <= after and self.env.left_s(give_up_at):
-                await self._replica.changed.wait(None if timeout_s is None else self.env.left_s(give_up_at))
-                if self._poller.error:
-                    raise self._poller.error
-        return position
+        while True:
+            if (position := self._sound_position() or await self.sync()).round > after:
+                return position
+            if (left_s := None if timeout_s is None else self.env.left_s(give_up_at)) == 0:
+                return position
+            await (self._replica.advanced.wait(left_s) if self._is_closing else self._poller.watch(left_s))
+            if error := self._poller.error:
+                raise error
 
-    async def _sound_position(self) -> Position:
-        if not (self._replica.is_damaged or self._is_closed):
-            with self.noting_damage():
-                return self.position
-        return await self.sync()
+    def _sound_position(self) -> Position | None:
+        try:
+            return None if self._replica.is_damaged or self._is_closed else self.position
+        except Corrupt as error:
+            self.note_damage(error)
+            return None
 
     async def retire(self) -> None:
         """Give up the combiner's role, and stay open."""
@@ -530,7 +535,7 @@ class Checkout:
                     await self.env.offload(lambda: self._local.compact(quick=True))
         finally:
             self._is_closed = True
-            self._replica.changed.notify()
+            self._replica.wake_all()
             await stop(*self._readings)
             await self._log.close()
             self._local.close()

@@ -37,6 +37,7 @@ __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 _PURGE_TRIES: Final = 4
 _LARGE_TAIL_BYTES: Final = 8 << 20
 _MOST_LAYERS_PER_TAIL: Final = 8
+_UNSTORED_STAMP_S: Final = 1.0
 _ROUNDS_PER_WRITE: Final = 256  # they are read back and forgotten together
 
 
@@ -64,11 +65,13 @@ class LocalCopy:
         self._database = self.files.database
         self._newest: tuple[CopyState, LocalView] | None = None
         self._layers: tuple[CopyState, Sequence[AnyLayer]] | None = None  # that view's, which may outlast its tables
+        self._status: tuple[CopyState, str, CopyStatus] | None = None  # in a boot; `redate` moves its stamp
+        self._appended: tuple[Position, Position, Rounds] | None = None  # the last, so that no view reads them back
         _copies.add(self)
 
     def close(self) -> None:
         """Views stay valid. A `compact` or `folded_parts` in another thread stops soon."""
-        self._newest = self._layers = None
+        self._newest = self._layers = self._appended = None
         self.files.close()
 
     def has_files(self) -> bool:
@@ -84,30 +87,39 @@ class LocalCopy:
     def status(self) -> CopyStatus | None:
         """None if the copy has never been restored."""
         state = self._state()
-        return state.status(self.env.boot_id()) if state else None
+        return self._status_of(state) if state else None
+
+    def _status_of(self, state: CopyState) -> CopyStatus:
+        known, boot_id = self._status, self.env.boot_id()
+        if not (known and known[0] is state and known[1] == boot_id):
+            known = self._status = state, boot_id, state.status(boot_id)
+        return known[2]
 
     def _state(self) -> CopyState | None:
         state, newest = self._database.state(), self._newest
         if state:  # a process that no longer reads must not pin old files
             self.files.release_all_but(state)
-            if newest and newest[0].table_sets != state.table_sets:
+            if not (newest and newest[0].parts == state.parts and newest[0].runs == state.runs):
                 self._newest = None
-            self._layers_for(state)
+                self._layers_for(state)
         return state
 
     def view(self) -> LocalView:
         newest = self._newest
-        if newest and newest[0] is self._database.state():
+        if newest and newest[0] is self._database.state() and newest[1].status is self._status_of(newest[0]):
             return newest[1]
         return self.files.consistently(self._view_of)
 
     def _view_of(self, state: CopyState) -> LocalView:
-        newest, held = self._newest, self._layers_for(state)
+        newest, held, appended = self._newest, self._layers_for(state), self._appended
         tables = newest[1].tables if newest and newest[0].table_sets == state.table_sets else self.files.tables(state)
         layers, at = (held[1], held[0].position) if held else ([], state.base)
-        added = Rounds.joined(self.files.tail(at, state.position))
-        view = LocalView(state.status(self.env.boot_id()), tables, with_rounds(layers, added))
-        self._newest, self._layers = (state, view), (state, view.layers)
+        if appended and appended[0] == at and appended[1] == state.position:
+            layers = with_rounds(layers, appended[2])
+        elif at != state.position:
+            layers = with_rounds(layers, Rounds.joined(self.files.tail(at, state.position)))
+        view = LocalView(self._status_of(state), tables, layers)
+        self._newest, self._layers, self._appended = (state, view), (state, layers), None
         return view
 
     def _layers_for(self, state: CopyState) -> tuple[CopyState, Sequence[AnyLayer]] | None:
@@ -129,13 +141,18 @@ class LocalCopy:
         if guess := self._database.last_state:  # the swap itself finds out if it is stale, which saves a read
             with suppress(Corrupt, Diverged, ValueError):
                 new, rounds = self._advanced(guess, frames, attachments, confirmation)
-                if new != guess and self._database.swap(guess, new, rounds) and new.position.round >= last_round:
+                if new != guess and self._swap(guess, new, rounds) and new.position.round >= last_round:
                     return
         while True:
             state = self.files.state()
             new, rounds = self._advanced(state, frames, attachments, confirmation)
-            if new == state or (self._database.swap(state, new, rounds) and new.position.round >= last_round):
+            if new == state or (self._swap(state, new, rounds) and new.position.round >= last_round):
                 return
+
+    def _swap(self, state: CopyState, new: CopyState, rounds: Rounds) -> bool:
+        if (is_done := self._database.swap(state, new, rounds)) and rounds.frames:
+            self._appended = (state.position, new.position, rounds) if self._layers and not rounds.attachments else None
+        return is_done
 
     def _advanced(
         self,
@@ -184,6 +201,21 @@ class LocalCopy:
     def confirm(self, confirmation: Confirmation) -> None:
         """Stamp the copy, if it holds that position or a later one."""
         self.append([], {}, confirmation)
+
+    def redate(self, confirmation: Confirmation) -> None:
+        """Like `confirm`, but if it only makes a recent stamp later, it is kept from the disk and other processes."""
+        state, sent_at = self._database.last_state, confirmation.sent_at
+        if state and (stamp := (status := self._status_of(state)).confirmed_at) is not None:
+            is_same = state.etag == confirmation.etag and state.position == confirmation.position
+            if (
+                is_same
+                and confirmation.history_round <= state.history_round
+                and stamp <= sent_at < state.confirmed_at + _UNSTORED_STAMP_S
+            ):
+                later = replace(status, confirmed_at=sent_at, confirmed_wall=confirmation.sent_wall)
+                self._status = state, state.boot_id, later
+                return
+        self.confirm(confirmation)
 
     def distrust(self) -> None:
         """It has diverged. Until it is confirmed again, nobody may take it for a prefix without asking the bucket."""

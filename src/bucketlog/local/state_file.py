@@ -89,7 +89,8 @@ class Contents(NamedTuple):
         A bad entry at the end may still be under way, so the next call comes back to it.
         """
         file, inode, mark, done, number, checksum, next_mark, state, old_rows, row_bytes = self
-        rows, at = list(old_rows), done
+        rows: list[Row] = []
+        at = done
         data, view, base = b"", memoryview(b""), at  # the file from `base` on
         while (body := at + _HEADER_BYTES) <= size:
             if body > base + len(data):
@@ -111,14 +112,14 @@ class Contents(NamedTuple):
                 raise Corrupt("an entry is missing")
             number, checksum, next_mark, state = place, own, seal, data[body - base : body - base + states]
             if forget >= 0:
-                rows = [row for row in rows if row.last_round > forget]
+                old_rows, rows = (), [row for row in (*old_rows, *rows) if row.last_round > forget]
                 row_bytes = sum(row.frames_bytes + row.attachments_bytes for row in rows)
             if last:
                 rows.append(Row(last, body + states, frames, extras))
                 row_bytes += frames + extras
             if counted is not None:
                 counted.append(own)
-        return Contents(file, inode, mark, done, number, checksum, next_mark, state, tuple(rows), row_bytes)
+        return Contents(file, inode, mark, done, number, checksum, next_mark, state, old_rows + tuple(rows), row_bytes)
 
 
 class StateFile:
@@ -179,7 +180,8 @@ class StateFile:
 
     def _append(self, known: Contents, change: Change) -> bool:
         """Whether it counts. In any other file than the known one it lacks the mark, and is passed over."""
-        entry, counted = known.entry(change), list[bytes]()
+        entry = known.entry(change)
+        counted: list[bytes] = []
         try:
             _append_to(self._name, entry)
             now = known.read_on(os.fstat(known.file.number).st_size, counted)

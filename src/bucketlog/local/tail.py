@@ -90,14 +90,14 @@ class Layer:
 class LazyLayer:
     """Rounds that are searched one by one, until searching has cost as much as indexing them would."""
 
-    def __init__(self, rounds: Rounds, earlier: "LazyLayer | None" = None) -> None:
-        """`earlier` is a layer of the first of these rounds, whose searches count here too."""
+    def __init__(self, rounds: Rounds, earlier: "LazyLayer | None" = None, earlier_count: int = 0) -> None:
+        """`earlier` is a layer of so many of these rounds, whose searches count here too."""
         self.contents: Rounds | Layer = rounds  # one attribute, so that threads need no lock
         self.spent: int = earlier.spent if earlier else 0
         # By key: how many of the frames have been searched for it, and its last change in those.
         self._searches: dict[bytes, tuple[int, Versioned | None]] = earlier._searches if earlier else {}
         self._opened: tuple[Frame | None, Changes] = earlier._opened if earlier else (None, Changes())  # the last
-        self.weight = _price_of(rounds.frames)
+        self.weight: int = (earlier.weight if earlier else 0) + _price_of(rounds.frames[earlier_count:])
 
     @property
     def indexed_count(self) -> int:
@@ -232,7 +232,8 @@ def _with_lazy(stack: list[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
     if stack and isinstance(top := stack[-1], LazyLayer):
         stack.pop()
         if isinstance(contents := top.contents, Rounds):
-            return [*stack, LazyLayer(Rounds.joined([contents, rounds]), top)]
+            joined = Rounds(contents.frames + rounds.frames, contents.attachments | rounds.attachments)
+            return [*stack, LazyLayer(joined, top, len(contents.frames))]
         entries = contents.entries
         while stack and isinstance(below := stack[-1], Layer) and len(below.entries) <= 2 * len(entries):
             entries = below.entries | entries

@@ -5,6 +5,7 @@ from contextlib import suppress
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Error
 from bucketlog.replica.replica import Replica
+from bucketlog.replica.state import after_round
 from bucketlog.tasks import SHORTAGES
 
 _NEWS_S = 10.0  # after that, the commit has probably been made or given up
@@ -14,9 +15,9 @@ async def fetch_announced(replica: Replica, client: BucketClient) -> None:
     """It only fills the machine's cache. Nothing is applied, and the commit may never come."""
     seen = replica.known.round
     while True:
-        if seen == replica.known.round:
-            await replica.changed.wait()
-        frames, seen = [frame for frame in replica.latest if frame.round > seen], replica.known.round
+        if replica.announced_round <= seen:
+            await replica.announced.wait()
+        frames, seen = after_round(replica.latest, seen), replica.known.round
         with suppress(Error, *SHORTAGES):
             for key in (key for it in frames for key in it.announced() if client.time() - it.time < _NEWS_S):
                 await replica.catch_up.fetch_ahead(key, replica.store_id)

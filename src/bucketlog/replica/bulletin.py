@@ -5,6 +5,8 @@ reply of one's own that is as old, because its checksum covers everything that c
 the store, the bucket's address, and the boot whose clock dated it. The folder is one user's alone.
 
 No lock is held and no file is waited for. Whatever is missing, torn or damaged reads as no news.
+
+A process that is its machine's only listener reads none of it, and writes only now and then for the others.
 """
 
 import enum
@@ -27,6 +29,7 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HeadHeader, continuation
 from bucketlog.protocol.position import Position
 from bucketlog.replica.schedule import Rota
+from bucketlog.replica.state import after_round
 from bucketlog.wakeups import Wakeups
 
 T = TypeVar("T")
@@ -36,10 +39,12 @@ _UNHEARD_BYTES: Final = _KEPT_BYTES // 2  # then all are woken, while the news s
 _MOST_BYTES: Final = 8 << 20
 _CROWDED_WAKE_S: Final = 0.25  # a burst has a dozen rounds a second, and waking all for each would fill the cores
 _COUNT_EVERY_S: Final = 2.0
+_LONE_POST_S, _LONE_SIGN_S = 2.0, 10.0
+_GREETED: Final = 2  # among more listeners than this, none takes itself for the only one
 _RACING_S: Final = 2.0  # newer news may be replaced after this long, since the bucket may have been rolled back
 
 
-class Interest(enum.Enum):
+class Interest(enum.StrEnum):
     """For which rounds a process is woken. Each includes those after it."""
 
     ALL = "a"
@@ -80,9 +85,15 @@ class Bulletin:
         self._wakeups = wakeups
         self._group = group
         self.name = name
-        self.leave = wakeups.leave
+        self.is_following = False  # it listens for more than its own verdicts,
+        self.is_alone = False  # and has seen no sign that another process listens
+        self._interest: Interest | None = None
+        self._listened_at = self._signed_at = -math.inf
+        self._posted: News | None = None
+        self._rota = Rota()  # as it was last read or signed
         self._can_post = True  # if not, others must not rely on this process's polls
         self._counted_at, self._awake, self._neighbours = -math.inf, set[str](), 0
+        self.sharers = 1  # `awake_checkouts`, when they were last counted
         self._is_crowded = False
 
     @classmethod
@@ -98,24 +109,43 @@ class Bulletin:
         return cls(env, files, env.wakeups(listeners, group), group, name)
 
     def listen(self, interest: Interest | None, wake: Callable[[], None]) -> None:
+        """Call it again now and then, which keeps `is_alone` and `sharers` up to date."""
+        now = self._env.now()
+        if interest is self._interest and 0 <= now - self._listened_at < _COUNT_EVERY_S:
+            return
+
+        def woken() -> None:
+            self.is_alone, self._neighbours = False, self._neighbours or 1
+            wake()
+
+        is_new, self._interest, self._listened_at = not self._interest, interest, now
         if interest:
-            self._wakeups.listen(
-                f"{self.name}-{(Interest.SYSTEM if interest is Interest.IDLE else interest).value}", wake
-            )
+            self._wakeups.listen(f"{self.name}-{Interest.SYSTEM if interest is Interest.IDLE else interest}", woken)
         else:
             self.leave()
+        self.others_awake()
+        self.is_following = interest not in (None, Interest.VERDICTS)
+        self.is_alone = self.is_following and not self._neighbours
+        if interest and is_new and 0 < self._neighbours <= _GREETED:
+            self._wakeups.wake_others(bool)
+
+    def leave(self) -> None:
+        self._interest, self.is_following, self.is_alone = None, False, False
+        self._wakeups.leave()
 
     def others_awake(self) -> set[str]:
         """The checkouts of the machine's other processes that are awake."""
         if not 0 <= self._env.now() - self._counted_at < _COUNT_EVERY_S:
             others = [name for name in self._wakeups.listeners() if not name.startswith(self.name)]
-            self._awake = {name.partition("-")[0] for name in others if not name.endswith(Interest.VERDICTS.value)}
+            self._awake = {name.partition("-")[0] for name in others if not name.endswith(Interest.VERDICTS)}
             self._counted_at, self._neighbours = self._env.now(), len(others)
+            self.sharers = len(self._awake | {self.name.partition("-")[0]})
         return self._awake
 
     def awake_checkouts(self) -> int:
         """This one included."""
-        return len(others := self.others_awake()) + (self.name.partition("-")[0] not in others)
+        self.others_awake()
+        return self.sharers
 
     @property
     def _is_unheard(self) -> bool:
@@ -130,20 +160,22 @@ class Bulletin:
         is_recent = self._env.age_s(Moment(news.sent_at, news.sent_wall)) < self._env.tuning.idle_poll_s
         return news if is_recent else None
 
-    def post(self, header: HeadHeader, frames: Sequence[Frame], confirmation: Confirmation) -> None:
+    def post(self, header: HeadHeader, frames: list[Frame], confirmation: Confirmation) -> None:
         """Tell of a reply to this process. `frames` end at its position."""
         self._is_crowded = header.combining.crowd >= self._env.tuning.burst_crowd
-        if self._is_unheard:
+        now, at, old = self._env.now(), header.position, self._posted if self.is_alone else None
+        is_too_soon = old and now - old.heard_at < _LONE_POST_S and old.header.history_round == header.history_round
+        if is_too_soon or self._is_unheard:
             return
-        now, old, at = self._env.now(), self.news(), header.position
+        old = self.news()
         is_outrun = old and (old.header.position.round, old.sent_at) >= (at.round, confirmation.sent_at)
         if old and is_outrun and now - old.heard_at < _RACING_S:
             return
-        frames = [frame for frame in frames if frame.round > header.history_round and frames[-1].chain == at.chain]
+        frames = after_round(frames, header.history_round) if frames and frames[-1].chain == at.chain else []
         log, woke_at, woke_bytes, is_system = b"", -math.inf, (0, 0), True
         if old and old.header.history_round == header.history_round:  # or it may hold what must now be erased
             before = old.header.position
-            added = [frame for frame in frames if frame.round > before.round]
+            added = after_round(frames, before.round)
             if before == at or (added and added[0].follows(before)):
                 frames, log, woke_at, woke_bytes = added, old.log, old.woke_at, old.woke_bytes
                 is_system = old.is_system_unheard or any(frame.may_change_system for frame in frames)
@@ -155,12 +187,13 @@ class Bulletin:
             woken = {Interest.ALL, Interest.SYSTEM} if is_system else {Interest.ALL}
             woke_at, woke_bytes, is_system = now, (woke_bytes[1], at.log_bytes), False
         told = confirmation.etag, confirmation.sent_at, confirmation.sent_wall
-        self._can_post = self.write("news", News(header, *told, now, woke_at, woke_bytes, is_system, log))
-        if self._can_post and (woken or frames):
+        self._posted = News(header, *told, now, woke_at, woke_bytes, is_system, log)
+        self._can_post = self.write("news", self._posted)
+        if self._can_post and (woken or frames) and not self.is_alone:
             self._wake(woken, frames)
 
     def _wake(self, interests: set[Interest], frames: Sequence[Frame]) -> None:
-        endings, ids = tuple(interest.value for interest in interests), b"".join(map(Frame.id_bytes, frames))
+        endings, ids = tuple(interests), b"".join(map(Frame.id_bytes, frames))
 
         def is_concerned(name: str) -> bool:
             with suppress(ValueError, IndexError):
@@ -170,10 +203,15 @@ class Bulletin:
         self._wakeups.wake_others(is_concerned)
 
     def rota(self) -> Rota:
-        return Rota() if self._is_unheard else self.read("rota", Rota) or Rota()
+        if not self.is_alone:
+            self._rota = (not self._is_unheard and self.read("rota", Rota)) or Rota()
+        return self._rota
 
     def sign(self, rota: Rota) -> None:
-        if self._can_post and not self._is_unheard:
+        self._rota = rota
+        is_too_soon = self.is_alone and rota.polled_at < self._signed_at + _LONE_SIGN_S
+        if not is_too_soon and self._can_post and not self._is_unheard:
+            self._signed_at = rota.polled_at
             self.write("rota", rota)
 
     def write(self, topic: str, content: object) -> bool:

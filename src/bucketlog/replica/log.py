@@ -22,6 +22,7 @@ from bucketlog.replica.replica import Replica
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 
 _INDEX_GROWTH_BYTES = 512
+_PAUSE_S = 0.5  # the longest between a read's tries, until the polls show an outage or an overload
 
 
 class Log:
@@ -85,7 +86,7 @@ class Log:
                 self._client.require_keys()
                 if denials.are_lasting:
                     raise self._client.unavailable(f"read {self._client.bucket.url}")
-                await retry.pause(first_s=0.1)
+                await retry.pause(first_s=0.1, longest_s=_PAUSE_S * self.poller.schedule.slowdown)
 
     async def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
         """Batches of the rounds in (after, through], which must have been seen; from the bucket if not held."""

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Final
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, logger
@@ -18,6 +19,17 @@ from bucketlog.tasks import Children, Flag, Signal, retrieve_failure
 
 _DOZE_S: Final = 4.0, 5.0
 _SPIKE_S: Final = 0.3
+_REPEATING_S: Final = 2.0  # for so long, a lone process that hears nothing new polls without planning
+_READING_S: Final = 3.0  # after its last read, a process that is not watched leaves the news until its next
+_STANDING_PLAN_S: Final = 0.4  # news only puts a poll off, so one that is further away than this is not planned again
+
+
+class _Repeats(Struct, gc=False):
+    """Polls that are planned together."""
+
+    gap_s: float
+    until: float
+    most_flying: int
 
 
 class Poller:
@@ -32,7 +44,12 @@ class Poller:
         self._error: Error | None = None
         self._children = Children()
         self._woken, self._landed = Flag(), Signal()
-        self._is_dozing, self._roused = False, Signal()
+        self._is_dozing = False
+        self._resting: dict[Flag, float] = {}  # each with the time from which it may be woken
+        self._due_at = -math.inf  # of the next poll, while the plan for it stands
+        self._repeats: _Repeats | None = None
+        self._alarm: asyncio.TimerHandle | None = None
+        self.may_lack_news = False  # it is not woken for every round: call `hear_news` before a read
         self._read_at = env.now()
         self._watchers = dict.fromkeys(Interest, 0)
         self._asked: asyncio.Future[bool] | None = None  # the end of the next poll
@@ -75,15 +92,16 @@ class Poller:
 
     def unfollow(self) -> None:
         self.schedule.is_following = False
-        self._woken.set()
+        self._plan_again()
 
-    @contextmanager
-    def following(self) -> Iterator[None]:
-        """For a call that waits on the log, in a process that may follow it at no other time."""
+    async def watch(self, timeout_s: float | None) -> None:
+        """Wait until the copy may have advanced, even in a process that follows the log at no other time."""
         self.follow()
+        self._begin_watching(Interest.ALL)
         try:
-            yield
+            await self._replica.advanced.wait(timeout_s)
         finally:
+            self._end_watching(Interest.ALL)
             self._followers -= 1
             if not self._followers:
                 self.unfollow()
@@ -99,48 +117,58 @@ class Poller:
 
     @property
     def is_awake(self) -> bool:
-        return self._is_read or sum(self._watchers.values()) > self._watchers[Interest.VERDICTS]
+        is_read = self._env.now() - self._read_at < self._env.tuning.idle_after_s
+        return is_read or sum(self._watchers.values()) > self._watchers[Interest.VERDICTS]
 
     @property
     def awaits_verdicts(self) -> bool:
         return self._watchers[Interest.VERDICTS] > 0
 
-    @property
-    def _is_read(self) -> bool:
-        return self._env.now() - self._read_at < self._env.tuning.idle_after_s
-
     def note_read(self) -> bool:
         """Safe from any thread. True if it was not being read: call `wake` on its loop."""
-        was_read, self._read_at = self._is_read, self._env.now()
-        return not was_read
+        before, self._read_at = self._read_at, self._env.now()
+        return self._read_at - before >= self._env.tuning.idle_after_s
 
     def wake(self) -> None:
         self.note_read()
         self._wake()
 
+    async def hear_news(self) -> None:
+        """Take the rounds that it was not woken for. It never waits."""
+        if bulletin := self._replica.bulletin:
+            bulletin.listen(Interest.ALL, self._woken.set)
+            await self._replica.take_news(may_wait=False)
+        self.may_lack_news = False
+
     @contextmanager
     def watching(self, interest: Interest = Interest.ALL) -> Iterator[None]:
         """Keeps the process woken for the news that concerns it."""
+        self._begin_watching(interest)
+        try:
+            yield
+        finally:
+            self._end_watching(interest)
+
+    def _begin_watching(self, interest: Interest) -> None:
         before = self._interest()
         if interest is Interest.IDLE:
             self._read_at = -math.inf  # the reads with which it started up
         self._watchers[interest] += 1
         if self._interest() is not before:
             self._wake()
-        try:
-            yield
-        finally:
-            self._watchers[interest] -= 1
-            if interest is Interest.ALL:
-                self.note_read()
+
+    def _end_watching(self, interest: Interest) -> None:
+        self._watchers[interest] -= 1
+        if interest is Interest.ALL:
+            self.note_read()
 
     async def rest(self, seconds: float) -> None:
-        """For loops that look round now and then. If the process is dozing, they wait until it wakes anyway."""
-        if self._is_dozing:
-            began_at = self._env.now()
-            await self._roused.wait()
-            seconds -= self._env.now() - began_at
-        await asyncio.sleep(seconds)
+        """For loops that look round now and then. They wait somewhat longer, until the process wakes anyway."""
+        self._resting[woken := Flag()] = self._env.now() + seconds
+        try:
+            await woken.wait(seconds + (_DOZE_S[1] if self._is_dozing else min(seconds / 2, _DOZE_S[1])))
+        finally:
+            del self._resting[woken]
 
     async def close(self) -> None:
         await self._children.close()
@@ -150,48 +178,95 @@ class Poller:
     # The loop
 
     def _wake(self) -> None:
-        self._woken.set()
+        self._plan_again()
         if not self.schedule.has_nothing_to_do:
             self._children.ensure(self._run)
 
+    def _plan_again(self) -> None:
+        self._due_at, self._repeats = -math.inf, None
+        self._woken.set()
+
+    def _ring(self) -> None:
+        repeats, bulletin, now = self._repeats, self._replica.bulletin, self._env.now()
+        if (
+            repeats
+            and bulletin
+            and bulletin.is_alone
+            and now < repeats.until
+            and self.schedule.flying < repeats.most_flying
+        ):
+            self._send(now)
+            self._due_at = now + repeats.gap_s
+            self._set_alarm(repeats.gap_s)
+            self._end_rests(now)
+            return
+        self._plan_again()
+        if not bulletin:
+            self._replica.wake_all()  # another process may have advanced the copy
+
+    def _end_rests(self, now: float) -> None:
+        for woken, rested_at in self._resting.items():
+            if rested_at <= now:
+                woken.set()
+
     def _interest(self) -> Interest | None:
-        if self.schedule.is_following and self._is_read:
+        watchers = self._watchers
+        unread_s = self._env.now() - self._read_at if self.schedule.is_following else math.inf
+        if watchers[Interest.ALL]:
             return Interest.ALL
-        return next((interest for interest, count in self._watchers.items() if count), None)
+        if unread_s >= self._env.tuning.idle_after_s:
+            return next((interest for interest, count in watchers.items() if count), None)
+        if unread_s < _READING_S or not (bulletin := self._replica.bulletin) or bulletin.is_alone:
+            return Interest.ALL
+        return Interest.SYSTEM if watchers[Interest.SYSTEM] or watchers[Interest.VERDICTS] else Interest.IDLE
 
     async def _run(self) -> None:
         replica, schedule = self._replica, self.schedule
-        while not schedule.has_nothing_to_do or self._interest():
-            self._woken.clear()
+        try:
+            while (interest := self._interest()) or not schedule.has_nothing_to_do:
+                self._woken.clear()
+                if bulletin := replica.bulletin:
+                    bulletin.listen(interest, self._woken.set)
+                    self.may_lack_news = schedule.is_following and interest is not Interest.ALL
+                    if not (bulletin.is_alone or schedule.is_asked or self._wholes):  # news would outrun the reply
+                        await replica.take_news()
+                now = self._env.now()
+                if self._due_at < now + _STANDING_PLAN_S or replica.lacks_news or self._is_dozing:
+                    self._plan(now)
+                self._end_rests(now)
+                await self._woken.wait(math.inf)
             if bulletin := replica.bulletin:
-                bulletin.listen(self._interest(), self._woken.set)
-                if not (schedule.is_asked or self._wholes):  # news would outrun the reply
-                    await replica.take_news()
-            facts, now = self._facts(), self._env.now()
-            due = schedule.next(facts, now)
-            if due.at <= now + 0.001:
-                if bulletin and (rota := facts.rota) and not due.is_retry:
-                    if schedule.is_poller(facts):
-                        rota = replace(rota, poller=facts.name, failure_share=schedule.failure_share)
-                    bulletin.sign(replace(rota, polled_at=now))
-                self._send(now)
-                continue
-            if bulletin and facts.rota and due.is_deputy and facts.rota.deputy_at != due.at:
-                bulletin.sign(replace(facts.rota, deputy=facts.name, deputy_at=due.at))
-            if self._may_doze(facts, due):
-                self._is_dozing = True
-                await self._woken.wait(max(due.at - now, self._env.random.uniform(*_DOZE_S)))
-                self._is_dozing = False
-                self._roused.notify()
-            elif not await self._woken.wait(due.at - now) and not bulletin:
-                replica.changed.notify()  # another process may have advanced the copy
-        if bulletin := replica.bulletin:
-            bulletin.leave()
+                bulletin.leave()
+        finally:
+            self.may_lack_news = self._is_dozing = False
+            self._set_alarm(math.inf)
+
+    def _plan(self, now: float) -> None:
+        """Send any poll that is due, and set the alarm for the next."""
+        schedule, bulletin, facts = self.schedule, self._replica.bulletin, self._facts()
+        while (due := schedule.next(facts, now)).at <= now + 0.001:
+            if bulletin and (rota := facts.rota) and not due.is_retry:
+                if schedule.is_poller(facts):
+                    rota = replace(rota, poller=facts.name, failures=schedule.failures)
+                facts.rota = replace(rota, polled_at=now)
+                bulletin.sign(facts.rota)
+            self._send(now)
+            facts.is_busy |= self._wholes > 0
+        if bulletin and facts.rota and due.is_deputy and facts.rota.deputy_at != due.at:
+            bulletin.sign(replace(facts.rota, deputy=facts.name, deputy_at=due.at))
+        self._repeats = _Repeats(due.gap_s, now + _REPEATING_S, max(1, schedule.flying)) if due.gap_s else None
+        self._due_at, self._is_dozing = due.at, self._may_doze(facts, due)
+        self._set_alarm(max(due.at - now, self._env.random.uniform(*_DOZE_S) if self._is_dozing else 0))
+
+    def _set_alarm(self, delay_s: float) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm = asyncio.get_running_loop().call_later(delay_s, self._ring) if delay_s < math.inf else None
 
     def _may_doze(self, facts: Facts, due: Next) -> bool:
         """Whether a poller and its deputy are both at work, and will wake this process for all that it wants."""
         rota = facts.rota
-        if not rota or self._interest() is not Interest.IDLE or facts.name in (rota.poller, rota.deputy):
+        if not rota or facts.name in (rota.poller, rota.deputy) or self._interest() is not Interest.IDLE:
             return False
         is_well = facts.knows_time and not (facts.lacks_news or facts.is_stuck or due.is_retry or due.is_deputy)
         return is_well and rota.deputy_at > self._env.now()
@@ -204,16 +279,17 @@ class Poller:
                 stamp = ((status := self._local.status()) and status.confirmed_at) or stamp
         return Facts(
             replica.known,
+            header.pace_ms if (header := replica.known.header) else 0,
             self.is_awake,
             bool(replica.applying or self._wholes),
             is_stuck,
             replica.lacks_news,
-            client.clock.is_settled,
+            not bulletin or bulletin.is_alone or client.clock.is_settled,
             stamp,
             replica.requests.reply_bytes,
             client.distance_s,
             client.latency_s,
-            bulletin.awake_checkouts() if bulletin else 1,
+            bulletin.sharers if bulletin else 1,
             *((bulletin.name, bulletin.rota()) if bulletin else ("", None)),
         )
 
@@ -225,7 +301,7 @@ class Poller:
         self._children.start(self._poll(asked, whole, now))
 
     async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, sent_at: float) -> None:
-        succeeded = True
+        succeeded, before = True, (self._replica.known.header, self._replica.bulletin, self._error)
         try:
             succeeded, self._error = await self._replica.read_head(whole), None
             if asked:
@@ -245,15 +321,17 @@ class Poller:
             raise
         finally:
             if self.error:
-                self._replica.changed.notify()
+                self._replica.wake_all()
             if asked:
                 asked.cancel()
             self._wholes -= whole
             now = self._env.now()
             self._took_s = self._took_s[1], now - sent_at
-            self.schedule.ended(succeeded, now - sent_at >= HEAD_TIMEOUT_S and not succeeded, now)
+            is_sooner = self.schedule.ended(succeeded, now - sent_at >= HEAD_TIMEOUT_S and not succeeded, now)
             bulletin = None if succeeded else self._replica.bulletin
             if bulletin and (rota := bulletin.rota()).polled_at == sent_at:
-                bulletin.sign(replace(rota, failure_share=self.schedule.failure_share))  # for the next poller
+                bulletin.sign(replace(rota, failures=self.schedule.failures))  # for the next poller
             self._landed.notify()
-            self._woken.set()
+            has_changed = before != (self._replica.known.header, self._replica.bulletin, self._error)
+            if is_sooner or has_changed or asked or self._due_at == math.inf:
+                self._plan_again()

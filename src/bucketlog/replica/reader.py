@@ -1,7 +1,8 @@
 """Sends this process's requests for `head`, and turns each read into a finding. It changes nothing on disk."""
 
 from functools import partial
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, NotModified, Stored, Unknown
@@ -14,7 +15,7 @@ _OUT_OF_RANGE = 416
 _LATE_S = 0.8
 
 
-class Sent(NamedTuple):
+class Sent(Struct, gc=False):
     """A request for `head`."""
 
     number: int
@@ -23,7 +24,7 @@ class Sent(NamedTuple):
     bucket: Bucket
 
 
-class Answer(NamedTuple):
+class Answer(Struct, gc=False):
     sent: Sent
     etag: str
     found: Finding | None  # None for a 304

@@ -1,6 +1,7 @@
 """Keeps a local copy in step with `head`. The copy changes only here, by applying the log."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
@@ -19,8 +20,8 @@ from bucketlog.places.moves import find_moved
 from bucketlog.places.residence import Residence
 from bucketlog.places.whereabouts import is_own_server
 from bucketlog.protocol import divergence
-from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.frames import Frame, Verdict
+from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.head_read import Finding, HeadRead, OtherStore, Step
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.proposals import TAG_BYTES
@@ -29,7 +30,7 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.spares import Spares
-from bucketlog.replica.state import Known
+from bucketlog.replica.state import Known, after_round
 from bucketlog.stored_log.rounds import list_rounds
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Signal
@@ -37,6 +38,7 @@ from bucketlog.tasks import Signal
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
 _REMEMBERED_ROUNDS = 32
+_UNCHANGED_NOTICE_S = 5.0  # tidying also falls due by the clock
 
 ConfirmSwap = Callable[[Head, str, Moment], Awaitable[None]]
 
@@ -62,6 +64,9 @@ class Replica:
         self.residence = Residence(client, local.folder)
         self.spares = Spares(client, store_id)
         self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
+        self.advanced = Signal()  # the same, but only now and then for those that brought no round
+        self._advance_told_at = -math.inf
+        self.announced, self.announced_round = Signal(), -1  # a round named an upload that is about to be proposed
         self.known = Known()
         self.is_joining = False  # there may be no copy yet, and it is to be restored
         self.is_damaged = False  # it is to be restored, and answers no read until then
@@ -120,9 +125,9 @@ class Replica:
             self._client.note_failure("read head", answer)
         return isinstance(answer, Answer)
 
-    async def take_news(self) -> None:
-        """Apply what the machine has heard, if it continues this copy. Only a reply of its own can fault a copy."""
-        news = self.bulletin.news() if self.bulletin and not self.is_damaged else None
+    async def take_news(self, *, may_wait: bool = True) -> None:
+        """Apply what the machine has heard. Unless it `may_wait`, it leaves news that would take a request."""
+        news = bulletin.news() if (bulletin := self.bulletin) and not self.is_damaged else None
         if news is None or (news.header.position.round, news.sent_at) <= (self.known.round, self.known.confirmed_at):
             return
         self.lacks_news = True
@@ -133,10 +138,24 @@ class Replica:
             if is_outdated or held.position.round > news.header.position.round:
                 self.lacks_news = False
                 return
-            found = Finding(Step.APPLY, news.header, news.frames_after(held.position), None)
-            await self._apply(found, held, news.confirmation())
-            self._see(found, news.etag)
-            self._note_confirmed(news.sent_at, news.sent_wall)
+            frames = news.frames_after(held.position)
+            if may_wait or not any(frame.has_attachments for frame in frames):
+                await self._take_relayed(news.header, frames, held, news.confirmation())
+
+    async def _take_relayed(
+        self, header: HeadHeader, frames: list[Frame], held: CopyStatus, confirmation: Confirmation
+    ) -> None:
+        """Rounds that continue the copy. Only a reply from `head` itself can fault it, so callers ignore any error."""
+        if not frames and confirmation.etag == self._etag_of(held):  # as good as a 304
+            self._local.redate(confirmation)
+        else:
+            await self._apply(found := Finding(Step.APPLY, header, frames, None), held, confirmation)
+            self._see(found, confirmation.etag)
+        self._note_confirmed(confirmation.sent_at, confirmation.sent_wall)
+
+    def wake_all(self) -> None:
+        self.changed.notify()
+        self.advanced.notify()
 
     async def swap(
         self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend, confirm: ConfirmSwap
@@ -242,7 +261,7 @@ class Replica:
         return await self._read_whole()
 
     async def _take(self, answer: Answer, held: CopyStatus | None) -> None:
-        sent, etag, found = answer
+        sent, etag, found = answer.sent, answer.etag, answer.found
         if found:
             await self.before_showing(found, etag, held)
             await self._apply(found, held, confirmation := Confirmation.of(found.header, etag, sent.at, sent.wall))
@@ -251,7 +270,8 @@ class Replica:
             if found.head and held:  # a join notes it itself
                 self.residence.notice(found.head.index.home)
         elif held:
-            self._local.confirm(confirmation := Confirmation(held.position, etag, sent.at, sent.wall))
+            stamp = self._local.redate if self._bulletin and self._bulletin.is_following else self._local.confirm
+            stamp(confirmation := Confirmation(held.position, etag, sent.at, sent.wall))
             self._confirm(sent, confirmation, [])
 
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
@@ -301,9 +321,14 @@ class Replica:
         return status
 
     def _see(self, found: Finding, etag: str) -> None:
-        if fresh := [frame for frame in found.frames if frame.round > self.known.round]:
+        if found.frames or found.step is not Step.APPLY or found.header.position.round > self.known.round:
+            self._advance_told_at = -math.inf
+        if fresh := after_round(found.frames, self.known.round):
             continues = self.latest and fresh[0].follows(self.latest[-1])
             self.latest = (self.latest + fresh if continues else fresh)[-_REMEMBERED_ROUNDS:]
+            if Verdict.ANNOUNCED in b"".join(map(Frame.verdicts, fresh)):
+                self.announced_round = fresh[-1].round
+                self.announced.notify()
             if fresh[-1].leaves_wait_on != self.known.waits_for_spares:
                 self.known = replace(self.known, waits_for_spares=fresh[-1].leaves_wait_on)
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
@@ -323,5 +348,8 @@ class Replica:
 
     def _note_confirmed(self, sent_at: float, sent_wall: float, number: int = 0) -> None:
         self.known, self.lacks_news = self.known.confirming(sent_at, number, sent_wall), False
-        self._client.trim_progress()
         self.changed.notify()
+        if sent_at > self._advance_told_at + _UNCHANGED_NOTICE_S:
+            self._advance_told_at = sent_at
+            self._client.trim_progress()
+            self.advanced.notify()

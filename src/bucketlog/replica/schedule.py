@@ -9,12 +9,13 @@ answer is due, and steps in if there is none. The rest sleep until there is news
 
 import math
 from random import Random
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec import Struct
 
 from bucketlog.protocol.polling import machine_pace_s
 from bucketlog.protocol.position import Position
+from bucketlog.replica.failures import GREATEST_SLOWDOWN, Failures
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 
@@ -26,8 +27,6 @@ _NAP_S: Final = 1.0
 _UNHEARD_NAPS: Final = 3  # then a process polls, whatever the rota says
 _OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
 _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket's reads
-_TOLERATED_FAILURE_SHARE: Final = 0.25  # above one failure among recent polls
-_GREATEST_SLOWDOWN: Final = 8.0
 _TROUBLED_S: Final = 5.0
 
 
@@ -36,13 +35,14 @@ class Rota(Struct, array_like=True, gc=False):
 
     poller: str = ""  # which polls at the pace
     polled_at: float = -math.inf  # when any of them last sent a poll
-    failure_share: float = 0.0  # of the poller's recent polls
+    failures: Failures = Failures()
     deputy: str = ""
     deputy_at: float = -math.inf  # when it will look again
 
 
-class Facts(NamedTuple):
+class Facts(Struct, gc=False):
     known: Known
+    pace_ms: int  # the store's, for a machine with one share of the polls; 0 for the quickest
     is_awake: bool = True
     is_busy: bool = False  # a reply is being taken in
     is_stuck: bool = False  # the last poll could not be applied, and waiting may not help
@@ -57,10 +57,11 @@ class Facts(NamedTuple):
     rota: Rota | None = None  # None if the machine shares nothing
 
 
-class Next(NamedTuple):
+class Next(Struct, gc=False):
     at: float  # poll then, unless something happens first
     is_deputy: bool = False  # say so in the rota
     is_retry: bool = False  # which the rota leaves out, so that a deputy may try too
+    gap_s: float = 0.0  # at which polls may go on for a while, if nothing happens but that each gets a 304
 
 
 class Heat:
@@ -78,13 +79,13 @@ class Heat:
         self._usual_per_s = 0.0
         self.until = -math.inf
 
-    def note(self, position: Position, sent_at: float, is_crowded: bool) -> None:
+    def note(self, position: Position, sent_at: float, crowd: int) -> None:
         before, before_at = self._last = self._last or (position, sent_at)
         if (elapsed_s := sent_at - before_at) < self._SAMPLE_S:
             return
         self._last, commits = (position, sent_at), position.commit - before.commit
         least_per_s = max(self._tuning.hot_commits_per_s, self._TIMES_USUAL * self._usual_per_s)
-        if is_crowded:  # the writers need the bucket's reads, and far sites their links
+        if crowd >= self._tuning.burst_crowd:  # the writers need the bucket's reads, and far sites their links
             self.until = -math.inf
         elif commits > max(2, least_per_s * elapsed_s):
             self.until = sent_at + self._tuning.hot_s
@@ -99,14 +100,15 @@ class Schedule:
         self._heat = Heat(tuning)
         self._jitter = 1.0
         self._pace_ms = 0
-        self._failures = 0  # in a row
-        self._ended_at = self._flying_since = self._troubled_at = -math.inf
+        self._failures = 0  # of its own polls, in a row
+        self._flying_since = self._troubled_at = -math.inf
         self._look_since = math.inf
         self._has_followed = self.is_following = False
         self.is_asked = False  # a caller waits for a poll that has not been sent
         self.sent_at = -math.inf
         self.flying = 0
-        self.failure_share = 0.0  # of recent polls
+        self.failures = Failures()
+        self.slowdown = 1.0  # theirs
 
     # Events
 
@@ -127,36 +129,38 @@ class Schedule:
         self.sent_at, self._look_since, self.is_asked = now, math.inf, False
         self._flying_since = self._flying_since if self.flying else now
         self.flying += 1
+        spread = 0.3 if self.slowdown > 1 else 0.15 if self._pace_ms > 1000 else 0.02
+        self._jitter = self._random.uniform(1 - spread, 1 + spread)  # or a fleet would keep in step
 
-    def ended(self, succeeded: bool, was_slow: bool, now: float) -> None:
-        """Retries close together meet the same spike, so they count for less than failures over seconds do."""
-        weight = 0.2 if succeeded else 0.2 * min(1, 4 * max(0, now - self._ended_at))
-        self.failure_share += weight * ((not succeeded) - self.failure_share)
-        self._flying_since = now
-        self.flying, self._ended_at, self._failures = self.flying - 1, now, 0 if succeeded else self._failures + 1
-        if was_slow or self.slowdown > 1:
+    def ended(self, succeeded: bool, was_slow: bool, now: float) -> bool:
+        """Whether the next poll may now be due sooner."""
+        is_sooner = not succeeded or self._failures > 0 or self.is_asked or self._look_since < math.inf
+        if self.failures.share or not succeeded:
+            is_sooner |= self.slowdown > 1
+            self._note_failures(self.failures.after_answer() if succeeded else self.failures.after_failure(now), now)
+        self.flying, self._flying_since, self._failures = self.flying - 1, now, 0 if succeeded else self._failures + 1
+        if was_slow:
             self._troubled_at = now
-        spread = 0.5 if self.slowdown > 1 else 0.15 if self._pace_ms > 1000 else 0.02  # or a fleet would keep in step
-        self._jitter = self._random.uniform(1 - spread, 1 + spread)
+        return is_sooner
+
+    def _note_failures(self, failures: Failures, now: float) -> None:
+        if max(self.slowdown, slowdown := failures.slowdown) > 1:
+            self._troubled_at = now
+        self.failures, self.slowdown = failures, slowdown
 
     # Answers
-
-    @property
-    def slowdown(self) -> float:
-        """By how much failures stretch a second between polls."""
-        return min(_GREATEST_SLOWDOWN, math.pow(2, 6 * max(0, self.failure_share - _TOLERATED_FAILURE_SHARE)))
 
     @property
     def has_nothing_to_do(self) -> bool:
         return not (self.is_following or self.is_asked or self.flying) and self._look_since == math.inf
 
     def was_troubled(self, now: float) -> bool:
-        """Whether there may have been an outage just now. A few quick polls are enough to end a slowdown."""
+        """Whether there may have been an outage just now. One answer is enough to end its slowdown."""
         return self.slowdown > 1 or now - self._troubled_at < _TROUBLED_S
 
     def next(self, facts: Facts, now: float) -> Next:
         self._note_news(facts, now)
-        if self.flying >= (_MOST_FLYING if self._may_overlap(facts) else 1):
+        if self.flying and self.flying >= (_MOST_FLYING if self._may_overlap(facts) else 1):
             return Next(math.inf)
         # Looks overlap to hide a link's delay. If the bucket itself is slow, they would only make it slower.
         may_look = not self.flying or now - self._flying_since < 1.25 * facts.distance_s
@@ -180,12 +184,15 @@ class Schedule:
 
     def gap_s(self, facts: Facts, now: float) -> float:
         """Between polls, as this process wants them."""
-        tuning, stretch_s = self._tuning, self.slowdown - 1
+        tuning, failures, stretch_s = self._tuning, self.failures, 0.0
         if now - facts.known.advanced_at < _NAP_S:
-            stretch_s += _STRETCH_S_A_WRITER * facts.known.combining.crowd
-        pace_s = machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning)
-        is_hot = now < self._heat.until and not self._interval_s
-        gap_s = self.interval_s(pace_s) / (tuning.hot_factor if is_hot else 1) + stretch_s * (self._interval_s or 1)
+            stretch_s = _STRETCH_S_A_WRITER * facts.known.combining.crowd
+        gap_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning))
+        if now < self._heat.until and not self._interval_s:
+            gap_s /= tuning.hot_factor
+        if failures.share:
+            gap_s += min(gap_s * (failures.pace_factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
+        gap_s += (stretch_s + failures.outage_s) * (self._interval_s or 1)
         return gap_s if facts.is_awake else max(gap_s, tuning.idle_poll_s)
 
     def is_poller(self, facts: Facts) -> bool:
@@ -197,23 +204,26 @@ class Schedule:
 
     def _note_news(self, facts: Facts, now: float) -> None:
         known, rota = facts.known, facts.rota
-        polled_at = max(
-            self.sent_at, known.confirmed_at, rota.polled_at if rota and not facts.lacks_news else -math.inf
-        )
-        if self._look_since <= polled_at <= now:
-            self._look_since = math.inf
-        if known.header:
-            self._heat.note(known.header.position, known.confirmed_at, self._is_crowded(known))
-            if known.header.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
-                self._jitter = self._random.random()
-            self._pace_ms = known.header.pace_ms
-
-    def _is_crowded(self, known: Known) -> bool:
-        return known.combining.crowd >= self._tuning.burst_crowd
+        if self._look_since < math.inf:
+            shared_at = rota.polled_at if rota and not facts.lacks_news else -math.inf
+            if self._look_since <= max(self.sent_at, known.confirmed_at, shared_at) <= now:
+                self._look_since = math.inf
+        failures = self.failures
+        if rota and not facts.lacks_news and max(self.sent_at, now - self._tuning.idle_poll_s) < rota.polled_at <= now:
+            failures = rota.failures
+        if known.confirmed_at > failures.since:
+            failures = failures.after_answer()
+        if failures != self.failures:
+            self._note_failures(failures, now)
+        if header := known.header:
+            self._heat.note(header.position, known.confirmed_at, header.combining.crowd)
+        if facts.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
+            self._jitter = self._random.random()
+        self._pace_ms = facts.pace_ms
 
     def _may_overlap(self, facts: Facts) -> bool:
         is_well = self.slowdown == 1 and not (self._failures or facts.is_stuck or facts.is_busy)
-        is_light = facts.reply_bytes <= _SMALL_REPLY_BYTES and not self._is_crowded(facts.known)
+        is_light = facts.reply_bytes <= _SMALL_REPLY_BYTES and facts.known.combining.crowd < self._tuning.burst_crowd
         return is_well and is_light and facts.known.header is not None
 
     def _in_the_rota(self, facts: Facts, rota: Rota, gap_s: float, now: float) -> Next:
@@ -221,9 +231,10 @@ class Schedule:
         if facts.lacks_news:
             return Next(self.sent_at + gap_s * self._jitter)
         if rota.poller in (facts.name, "") or rota.polled_at > now:
-            return Next(heard_at + gap_s * self._jitter + 3 * _GRACE_S * bool(self._failures))  # others may fare better
-        if self.sent_at < rota.polled_at > now - self._tuning.idle_poll_s:
-            self.failure_share = rota.failure_share
+            if self._failures:
+                return Next(heard_at + gap_s * self._jitter + 3 * _GRACE_S)  # others may fare better
+            is_passing = now < self._heat.until or facts.known.combining.crowd >= self._tuning.burst_crowd
+            return Next(heard_at + gap_s * self._jitter, gap_s=0.0 if is_passing else gap_s * self._jitter)
         nap_s = max(gap_s, _NAP_S)
         own_poll_s = max(_OWN_POLL_S, gap_s) if facts.knows_time else nap_s
         alone_at = min(heard_at + _UNHEARD_NAPS * nap_s, self.sent_at + own_poll_s * self._jitter)

@@ -6,8 +6,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Moment
+from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
 from bucketlog.tuning import Tuning
+
+
+def after_round(frames: list[Frame], round: int) -> list[Frame]:
+    """Of consecutive frames."""
+    return frames[max(0, round + 1 - frames[0].round) :] if frames else frames
 
 
 class Known(Struct, frozen=True, gc=False):
@@ -57,7 +63,7 @@ class Known(Struct, frozen=True, gc=False):
         return self
 
     def confirming(self, sent_at: float, number: int = 0, sent_wall: float = 0.0) -> "Known":
-        at, wall = max(self.confirmed, (sent_at, sent_wall))
+        at, wall = max((self.confirmed_at, self.confirmed_wall), (sent_at, sent_wall))
         return replace(self, confirmed_at=at, confirmed_wall=wall, confirmed_by=max(self.confirmed_by, number))
 
     def distrusted(self) -> "Known":

@@ -46,7 +46,7 @@ async def keep_compact(
 
     is_unfinished = False
     while True:
-        await replica.changed.wait()
+        await replica.advanced.wait()
         try:
             is_owed = is_unfinished or replica.catch_up.left_uncompacted
             if replica.is_damaged or not (local.needs_compacting() or (is_owed and not is_crowded())):
