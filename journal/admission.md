@@ -53,5 +53,8 @@ When it is short and full, its free slots leave the line, so no job waits for th
 
 The test's jobs end by the clock, so four batches take longer than one. Jobs with a fixed amount of work should not, since the core is full either way.
 
+The doubling has a cost. On four cores at the default TTL, 400 sleeping commands took 4.7 to 4.9 s from the first start to the last,
+and 2.8 to 3.3 s without the limit, in three alternating runs each.
+
 Two cases remain, in which leases lapse as before. Jobs that wait at first and later all compute have already been taken. And other
 programs can starve even the smallest number of jobs. Nice would help with the first, but nothing that a process may do without privileges reserves it a share.
