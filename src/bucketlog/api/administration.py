@@ -65,6 +65,7 @@ class AsyncAdministration(AsyncWrites):
         dropped history or changed the setting.
         """
         from bucketlog.maintenance.collection import collect
+        from bucketlog.maintenance.mirror import erase_mirrors
 
         if keep_history is None:
             if remember:
@@ -74,7 +75,7 @@ class AsyncAdministration(AsyncWrites):
         self._forget_past()
         if remember and not dry_run:
             await self._checkout.settle_abandoned_writes()
-        return await collect(
+        collection = await collect(
             self._checkout,
             dry_run=dry_run,
             history_s=keep_history,
@@ -82,6 +83,9 @@ class AsyncAdministration(AsyncWrites):
             is_asked_for=True,
             fences=ambient_fences(self._checkout),
         )
+        if keep_history == 0 and not dry_run:
+            await erase_mirrors(self._checkout)
+        return collection
 
     @ordered
     async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
@@ -111,6 +115,28 @@ class AsyncAdministration(AsyncWrites):
         if not isinstance(wait, bool):
             raise InvalidInput(f"wait must be True or False, not {wait!r}.")
         return Saved.of(await set_wait_for_spares(self._checkout, wait, ambient_fences(self._checkout)))
+
+    @ordered
+    async def set_mirror(self, url: str, *, copies: int = 1) -> Saved:
+        """Commit that every checkout is to poll a copy of the newest commits in that directory bucket of S3 Express.
+
+        With more `copies`, the machines spread their polls over as many objects.
+        """
+        from bucketlog.maintenance.mirror import set_mirror
+
+        if not isinstance(url, str):
+            raise InvalidInput("`url` must be text.")
+        return Saved.of(await set_mirror(self._checkout, url, copies, ambient_fences(self._checkout)))
+
+    @ordered
+    async def remove_mirror(self, *, force: bool = False) -> Saved:
+        """Commit that the store has no mirror, and empty it.
+
+        One that cannot be reached is left for the next erasure to empty, or with `force`, is forgotten.
+        """
+        from bucketlog.maintenance.mirror import remove_mirror
+
+        return Saved.of(await remove_mirror(self._checkout, force, ambient_fences(self._checkout)))
 
     async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
         """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""

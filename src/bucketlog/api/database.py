@@ -203,14 +203,16 @@ class AsyncDatabase(AsyncAdministration):
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
         from bucketlog.jobs.ages import Ages
+        from bucketlog.maintenance.mirror import examine_mirror
 
         checkout = self._checkout
         state: SyncState = "offline"
-        bucket = problem = copy_of = None
+        bucket = problem = copy_of = mirror = None
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
                 copy_of = await _copy_of(checkout, head.index.home)
+                mirror = None if copy_of else await examine_mirror(checkout, head)
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
@@ -229,6 +231,7 @@ class AsyncDatabase(AsyncAdministration):
             bucket=bucket,
             kept_copies=list(map(str, kept_copies(checkout.folder))),
             copy_of=copy_of,
+            mirror=mirror,
             **ages._asdict(),
         )
 

@@ -14,6 +14,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.records import SYSTEM
+from bucketlog.snapshots.reports import MirrorStatus
 from bucketlog.tuning import Tuning
 
 _DOLLARS_A_MONTH_PER_POLL_PER_S = 30 * 86400 * 0.0004 / 1000
@@ -210,6 +211,7 @@ class Status(Struct, frozen=True):
     oldest_lease: str | None = None  # other than a job's
     oldest_lease_s: float = 0.0
     overdue_schedules: dict[str, float] = {}  # for how long each has had a slot that no runner has submitted
+    mirror: MirrorStatus | None = None  # None if the store has none, or the state is not "current"
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

@@ -378,6 +378,11 @@ class Checkout:
         """As a write would before it builds on that `head`. If its last round has a rival, this stops the store."""
         await self._log.confirmer.confirm_last(head)
 
+    async def refresh_mirror(self) -> None:
+        """Try once to copy `head` to the mirror that it names, if it names one."""
+        if mirror := self._log.mirror.current():
+            await mirror.refresh()
+
     async def require_home(self) -> None:
         """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
         await self.residence.require(self.head)

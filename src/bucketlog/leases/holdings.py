@@ -115,7 +115,7 @@ class Holdings:
                 elif commit >= lease.generation and lease.state is LeaseState.HELD:
                     found = read_grant(view, lease.name)
                     lease.stop(BROKEN if found and found.token == lease.grant.token else GRANT_CLOSED)
-            return status.age_s(self._env)
+            return status.confirmed_age_s(self._env)
         return math.inf
 
 

@@ -207,11 +207,11 @@ class LocalCopy:
         state, sent_at = self._database.last_state, confirmation.sent_at
         if state and (stamp := (status := self._status_of(state)).confirmed_at) is not None:
             is_same = state.etag == confirmation.etag and state.position == confirmation.position
-            if (
-                is_same
-                and confirmation.history_round <= state.history_round
-                and stamp <= sent_at < state.confirmed_at + _UNSTORED_STAMP_S
-            ):
+            is_same &= confirmation.history_round <= state.history_round
+            if vouched := confirmation.vouched:
+                if is_same and state.vouched and vouched <= state.vouched:
+                    return
+            elif is_same and stamp <= sent_at < state.confirmed_at + _UNSTORED_STAMP_S:
                 later = replace(status, confirmed_at=sent_at, confirmed_wall=confirmation.sent_wall)
                 self._status = state, state.boot_id, later
                 return

@@ -21,10 +21,13 @@ class Confirmation(Struct, frozen=True):
     sent_wall: float = 0.0  # the same moment by the wall clock, which goes on where the other stops in sleep
     history_round: int = 0  # where that head's history begins, if the reply said,
     origins: Origins | None = None  # and where its rounds lie
+    vouched: Moment | None = None  # for the mirror's word, which is only that it holds all that was saved before then
 
     @classmethod
-    def of(cls, header: HeadHeader, etag: str, sent_at: float, sent_wall: float) -> "Confirmation":
-        return cls(header.position, etag, sent_at, sent_wall, header.history_round, header.origins)
+    def of(
+        cls, header: HeadHeader, etag: str, sent_at: float, sent_wall: float, vouched: Moment | None = None
+    ) -> "Confirmation":
+        return cls(header.position, etag, sent_at, sent_wall, header.history_round, header.origins, vouched)
 
 
 class CopyStatus(Struct, frozen=True):
@@ -35,12 +38,19 @@ class CopyStatus(Struct, frozen=True):
     origins: Origins | None = None  # of the last head that was read
     is_diverged: bool = False  # by the bucket's last answer
     history_round: int = 0  # where the store's history was last known to begin
+    vouched: Moment | None = None  # like `confirmed_at`, on a mirror's word
 
     def age_s(self, env: Environment) -> float:
-        """Of its confirmation: infinite if it has none, or one from the future."""
-        if self.confirmed_at is None or self.confirmed_at > env.now():
-            return math.inf
-        return env.age_s(Moment(self.confirmed_at, self.confirmed_wall))
+        """How far behind the log it may be."""
+        return min(self.confirmed_age_s(env), _age_s(self.vouched, env))
+
+    def confirmed_age_s(self, env: Environment) -> float:
+        """The same by `head` alone."""
+        return math.inf if self.confirmed_at is None else _age_s(Moment(self.confirmed_at, self.confirmed_wall), env)
+
+
+def _age_s(moment: Moment | None, env: Environment) -> float:
+    return math.inf if moment is None or moment.uptime > env.now() else env.age_s(moment)
 
 
 class CopyState(Struct, frozen=True, array_like=True, gc=False):
@@ -61,6 +71,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     history_round: int = 0  # how far they should reach: where the store's history begins
     origins: Origins | None = None
     is_diverged: bool = False
+    vouched: Moment | None = None
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -69,7 +80,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
-        return CopyStatus(self.position, self.etag, confirmed_at, *rest)
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest, None if confirmed_at is None else self.vouched)
 
     def diverged(self, now: float, boot_id: str) -> "CopyState":
         mark = _DIVERGED_IN + boot_id
@@ -81,7 +92,10 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             return self
         if self.boot_id == _DIVERGED_IN + boot_id and confirmation.sent_at < self.confirmed_at:
             return self  # the reply may be from before the bucket went back
-        is_newest = self.boot_id != boot_id or confirmation.sent_at >= self.confirmed_at
+        is_stamped = self.boot_id == boot_id
+        if confirmation.vouched and not is_stamped:
+            return self  # only `head` can say that the copy is a prefix of the log
+        is_newest = not is_stamped or (confirmation.sent_at >= self.confirmed_at and not confirmation.vouched)
         takes_etag = confirmation.position == self.position and (is_newest or not self.etag)
         return replace(
             self,
@@ -92,4 +106,5 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             is_diverged=False,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,
             confirmed_wall=confirmation.sent_wall if is_newest else self.confirmed_wall,
+            vouched=max(filter(None, (self.vouched, confirmation.vouched)), default=None) if is_stamped else None,
         )

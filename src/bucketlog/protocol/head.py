@@ -22,7 +22,7 @@ from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
-HEADER_ROOM: Final = 297  # for the longest header, in its envelope
+HEADER_ROOM: Final = 318  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -45,6 +45,14 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
         return bool(self.combiner) and self.crowd >= 3
 
 
+class MirrorInfo(Struct, frozen=True, array_like=True, gc=False):
+    """Tells followers that the store has a mirror, and how often to use it."""
+
+    token: bytes
+    pace_ms: int  # between the polls of the mirror by a machine with one share
+    check_ms: int  # and between its reads of `head` meanwhile
+
+
 class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     position: Position
     combining: CombinerInfo
@@ -53,6 +61,7 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     frames_bytes: int
     origins: Origins | None  # None in an older format, whose `head` is always read whole
     attached_bytes: int = 0  # the index's, so that a poll shows when upkeep may be due
+    mirror: MirrorInfo | None = None
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
@@ -83,6 +92,7 @@ class Head(Struct, frozen=True):
     pace_ms: int = 0
     origins: Origins | None = None  # unless everything fits with these, the object is laid out afresh
     format: int = FORMAT_VERSION  # in which it was found
+    mirror: MirrorInfo | None = None
 
     def header(self) -> HeadHeader:
         header = self._header(_front_bytes(pack(self.index)))
@@ -93,9 +103,8 @@ class Head(Struct, frozen=True):
         highest = start - front_bytes
         origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
         at, index = self.position, self.index
-        return HeadHeader(
-            at, self.combining, self.pace_ms, index.history_round, at.log_bytes - start, origins, index.attached_bytes
-        )
+        layout = at.log_bytes - start, origins, index.attached_bytes
+        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror)
 
     def encode(self) -> bytes:
         ids, index = (self.position.store_id, self.position.lineage), pack(self.index)
@@ -163,13 +172,14 @@ class Head(Struct, frozen=True):
             origin, next_origin = (next_origin, later) if least_step else (highest, highest)
         frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
         at = frame.position(self.position.store_id)
-        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin))
+        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), mirror=self.mirror)
 
     def then_noting(self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning) -> "Head":
         """The head after a commit that changes no record."""
         draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
         draft.decide(id, Verdict.COMMITTED, note)
-        return self.then(draft.frame(self.position, time, index.waits_for_spares), index, CombinerInfo(), tuning)
+        frame = draft.frame(self.position, time, index.waits_for_spares)
+        return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 
 
 def first_head(start: Position, home: Home | None = None, waits_for_spares: bool = True) -> Head:
@@ -205,7 +215,9 @@ class HeadBytes:
             self.header = head.header()
         else:
             index, frames = self._contents(index_at)
-            head = Head(position, header.combining, frames, index, header.pace_ms, header.origins, format)
+            head = Head(
+                position, header.combining, frames, index, header.pace_ms, header.origins, format, header.mirror
+            )
         first_inline = head.frames[0].round if head.frames else position.round + 1
         is_last = not head.frames or head.frames[-1].position(position.store_id) == position
         if not (head.index.snapshots and is_last and head.index.history_round == self.header.history_round):
@@ -238,7 +250,9 @@ class Tail:
         if not data or (end := len(data) - _TRAILER_END - data[-1]) < 0:
             raise Corrupt("head's trailer is cut short")
         self._data, self._start, self._end = data, object_size - len(data), end
-        self._fields = unpack(data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins, int])
+        self._fields = unpack(
+            data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins, int, MirrorInfo | None]
+        )
 
     def offset_of(self, held: Position) -> int:
         """Where the rounds after that position begin. Raises `Corrupt` if they are not in the object."""

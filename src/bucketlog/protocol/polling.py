@@ -41,14 +41,28 @@ class Polling(msgspec.Struct, frozen=True):
 
     def polls_per_s(self, tuning: Tuning) -> float:
         """The default grows with the fleet, so that a bill is in proportion to those whom it serves."""
-        by_size = tuning.polls_per_checkout * self.checkouts
-        return self.budget or min(tuning.most_polls_per_s, max(tuning.least_polls_per_s, by_size))
+        return self.budget or min(tuning.most_polls_per_s, self._by_size(tuning))
+
+    def _by_size(self, tuning: Tuning) -> float:
+        return max(tuning.least_polls_per_s, tuning.polls_per_checkout * self.checkouts)
 
     def pace_ms(self, tuning: Tuning) -> int:
         """Between the polls of a machine with one share; 0 if the budget lets every machine go at the quickest."""
         is_ample = self.machines <= self.polls_per_s(tuning) * tuning.quickest_poll_s / 2
-        pace_s = max(tuning.quickest_poll_s, (self.shares or self.machines) / self.polls_per_s(tuning))
-        return 0 if is_ample else round(1000 * pace_s)
+        return 0 if is_ample else self._gap_ms(self.polls_per_s(tuning), tuning.quickest_poll_s)
+
+    def mirror_pace_ms(self, tuning: Tuning) -> int:
+        budget = tuning.mirror_budget_factor * (self.budget or self._by_size(tuning))
+        return self._gap_ms(
+            budget if self.budget else min(budget, tuning.most_mirror_polls_per_s), tuning.mirror_poll_s
+        )
+
+    def check_ms(self, tuning: Tuning) -> int:
+        """Between such a machine's reads of `head` while it polls a mirror."""
+        return self._gap_ms(min(tuning.mirror_checks_per_s, self.polls_per_s(tuning) / 3), tuning.mirror_check_s)
+
+    def _gap_ms(self, per_s: float, least_s: float) -> int:
+        return round(1000 * max(least_s, (self.shares or self.machines) / per_s))
 
 
 def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:

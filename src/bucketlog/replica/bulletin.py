@@ -28,6 +28,7 @@ from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HeadHeader, continuation
 from bucketlog.protocol.position import Position
+from bucketlog.replica.mirror.trust import MirrorTrust
 from bucketlog.replica.schedule import Rota
 from bucketlog.replica.state import after_round
 from bucketlog.wakeups import Wakeups
@@ -63,9 +64,11 @@ class News(Struct, frozen=True, array_like=True, gc=False):
     woke_bytes: tuple[int, int]  # and how long the log was the time before, and then
     is_system_unheard: bool  # jobs or leases have changed since then, or the log has grown far
     log: bytes  # up to the header's position
+    vouched: Moment | None = None  # if the reply was the mirror's
+    mirror: MirrorTrust | None = None
 
     def confirmation(self) -> Confirmation:
-        return Confirmation.of(self.header, self.etag, self.sent_at, self.sent_wall)
+        return Confirmation.of(self.header, self.etag, self.sent_at, self.sent_wall, self.vouched)
 
     def frames_after(self, held: Position) -> list[Frame]:
         """Raises `Corrupt` unless they take a copy from there to this news."""
@@ -160,7 +163,9 @@ class Bulletin:
         is_recent = self._env.age_s(Moment(news.sent_at, news.sent_wall)) < self._env.tuning.idle_poll_s
         return news if is_recent else None
 
-    def post(self, header: HeadHeader, frames: list[Frame], confirmation: Confirmation) -> None:
+    def post(
+        self, header: HeadHeader, frames: list[Frame], confirmation: Confirmation, mirror: MirrorTrust | None = None
+    ) -> None:
         """Tell of a reply to this process. `frames` end at its position."""
         self._is_crowded = header.combining.crowd >= self._env.tuning.burst_crowd
         now, at, old = self._env.now(), header.position, self._posted if self.is_alone else None
@@ -187,7 +192,7 @@ class Bulletin:
             woken = {Interest.ALL, Interest.SYSTEM} if is_system else {Interest.ALL}
             woke_at, woke_bytes, is_system = now, (woke_bytes[1], at.log_bytes), False
         told = confirmation.etag, confirmation.sent_at, confirmation.sent_wall
-        self._posted = News(header, *told, now, woke_at, woke_bytes, is_system, log)
+        self._posted = News(header, *told, now, woke_at, woke_bytes, is_system, log, confirmation.vouched, mirror)
         self._can_post = self.write("news", self._posted)
         if self._can_post and (woken or frames) and not self.is_alone:
             self._wake(woken, frames)

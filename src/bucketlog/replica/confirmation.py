@@ -64,13 +64,16 @@ class Confirmer:
         self._spared = self._secured = self._confirmed = b""  # the chains of the last rounds that were
 
     def must_wait_for(self, frame: Frame) -> bool:
-        return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= self._replica.known.round
+        known = self._replica.known
+        if known.mirror and known.mirror.chain == frame.chain:  # whoever copied it there had confirmed it
+            return False
+        return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= known.round
 
     async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
         """For a round of the log that this process has seen."""
         if self.must_wait_for(frame):
             known = self._replica.known
-            await self._confirm(frame, lineage_before, known.etag, known.confirmed, is_own=False)
+            await self._confirm(frame, lineage_before, known.etag, known.shown, is_own=False)
 
     async def confirm_last(self, head: Head) -> None:
         if head.frames:

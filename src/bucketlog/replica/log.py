@@ -17,6 +17,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.confirmation import Confirmer
+from bucketlog.replica.mirror.choice import MirrorChoice
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
@@ -37,6 +38,8 @@ class Log:
         self.replica.before_showing = lambda found, etag, held: self.confirmer.before_showing(
             found, etag, held, self.poller.awaits_verdicts
         )
+        self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
+        self.poller.mirror = self.mirror.current
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 
@@ -155,8 +158,11 @@ class Log:
         return [by_round[round] for round in takewhile(by_round.__contains__, range(after + 1, through + 1))]
 
     async def close(self) -> None:
-        await self.poller.close()
-        self.replica.close()
+        try:
+            await self.mirror.close()
+        finally:
+            await self.poller.close()
+            self.replica.close()
 
     def _held_round(self, at: Position) -> Frame | None:
         frames = head.frames[-1:] if (head := self.replica.known.head) else self._held_rounds(at.round - 1)

@@ -2,9 +2,9 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,8 +14,11 @@ from bucketlog.errors import Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.replica.bulletin import Interest
 from bucketlog.replica.replica import Replica
-from bucketlog.replica.schedule import Facts, Next, Schedule
+from bucketlog.replica.schedule import OWN_POLL_S, Facts, Next, Schedule
 from bucketlog.tasks import Children, Flag, Signal, retrieve_failure
+
+if TYPE_CHECKING:
+    from bucketlog.replica.mirror.mirror import Mirror
 
 _DOZE_S: Final = 4.0, 5.0
 _SPIKE_S: Final = 0.3
@@ -41,6 +44,9 @@ class Poller:
         self._client = client
         self._env = env = client.env
         self.schedule = Schedule(env.tuning, env.random, interval_s)
+        self.mirror: Callable[[], Mirror | None] = lambda: None  # which its `Log` sets
+        self._serving: Mirror | None = None  # to which the polls that are planned go
+        self._head_polled_at = env.now()
         self._error: Error | None = None
         self._children = Children()
         self._woken, self._landed = Flag(), Signal()
@@ -277,9 +283,11 @@ class Poller:
         if self.schedule.is_following and (is_stuck or not bulletin):
             with suppress(Error):  # the poll will meet it too, and report it
                 stamp = ((status := self._local.status()) and status.confirmed_at) or stamp
+        header, mirror = replica.known.header, self._wanted_mirror()
+        self._serving = mirror if mirror and mirror.serves else None
         return Facts(
             replica.known,
-            header.pace_ms if (header := replica.known.header) else 0,
+            self._serving.info.pace_ms if self._serving else header.pace_ms if header else 0,
             self.is_awake,
             bool(replica.applying or self._wholes),
             is_stuck,
@@ -293,12 +301,34 @@ class Poller:
             *((bulletin.name, bulletin.rota()) if bulletin else ("", None)),
         )
 
+    def _wanted_mirror(self) -> "Mirror | None":
+        """A process that polls seldom, or only briefly, gains nothing by one."""
+        if (mirror := self.mirror() if self.schedule.is_following else None) and self.is_awake:
+            is_well = self._replica.known.confirmed_by and self._client.clock.is_settled
+            return mirror if is_well and not (self.error or self._replica.is_damaged) else None
+        return None
+
     def _send(self, now: float) -> None:
+        self.schedule.sent(now)
+        if self._serving and not self._asked and now < self._head_polled_at + OWN_POLL_S:
+            self._children.start(self._poll_mirror(self._serving, now))
+            return
+        self._head_polled_at = now
         asked, whole = self._asked, self._wants_whole
         self._asked, self._wants_whole = None, False
         self._wholes += whole
-        self.schedule.sent(now)
         self._children.start(self._poll(asked, whole, now))
+
+    async def _poll_mirror(self, mirror: "Mirror", sent_at: float) -> None:
+        before = self._replica.known.header
+        try:
+            await mirror.poll()
+        finally:
+            self._took_s = self._took_s[1], (now := self._env.now()) - sent_at
+            is_sooner = self.schedule.ended(True, False, now)  # a failure says nothing of the store's bucket
+            self._landed.notify()
+            if is_sooner or before is not self._replica.known.header or self._due_at == math.inf or not mirror.serves:
+                self._plan_again()
 
     async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, sent_at: float) -> None:
         succeeded, before = True, (self._replica.known.header, self._replica.bulletin, self._error)
@@ -306,6 +336,8 @@ class Poller:
             succeeded, self._error = await self._replica.read_head(whole), None
             if asked:
                 asked.set_result(succeeded)
+            if succeeded and (mirror := self._wanted_mirror()):
+                mirror.try_again(self._plan_again)
         except Exception as error:
             if asked:
                 asked.set_exception(error)

@@ -11,7 +11,7 @@ from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.replica.state import Known
 
-_OUT_OF_RANGE = 416
+OUT_OF_RANGE = 416
 _LATE_S = 0.8
 
 
@@ -40,6 +40,9 @@ class HeadRequests:
     def is_heavy(self) -> bool:
         return self.reply_bytes > self._client.env.tuning.inline_min_bytes
 
+    def note_reply(self, size: int) -> None:
+        self.reply_bytes = max(self.reply_bytes // 2, size)
+
     def is_behind(self, known: Known) -> bool:
         """Whether the log is busy and this process is late for it, as on a full link."""
         env = self._client.env
@@ -62,7 +65,7 @@ class HeadRequests:
                 sent, reply = await self.get(etag, offset)
             if isinstance(reply, NotModified):
                 return Answer(sent, etag or "", None)
-            if isinstance(reply, Unknown) and reply.status != _OUT_OF_RANGE:
+            if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
                 return reply
             if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
                 return Answer(sent, reply.etag, found)
@@ -82,7 +85,7 @@ class HeadRequests:
         reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
         is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
         if not (isinstance(reply, Unknown) or length or is_opening):
-            self.reply_bytes = max(self.reply_bytes // 2, len(reply.body) if isinstance(reply, Fetched) else 0)
+            self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)
         if isinstance(reply, NotModified) and not etag:
             return sent, Unknown(Hint.FAILED, "a 304 that was not asked for")
         return sent, reply

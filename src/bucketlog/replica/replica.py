@@ -24,10 +24,12 @@ from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.head_read import Finding, HeadRead, OtherStore, Step
 from bucketlog.protocol.places import Closed
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
+from bucketlog.replica.mirror.trust import MirrorTrust
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known, after_round
@@ -132,7 +134,7 @@ class Replica:
             return
         self.lacks_news = True
         with suppress(Error, OSError):
-            if (held := self._status()) is None or held.confirmed_at is None:  # as after any sign of a rollback
+            if (held := self.copy_to_extend()) is None or held.confirmed_at is None:
                 return
             is_outdated = news.heard_at < held.confirmed_at  # if it is ahead, the bucket went back
             if is_outdated or held.position.round > news.header.position.round:
@@ -141,6 +143,26 @@ class Replica:
             frames = news.frames_after(held.position)
             if may_wait or not any(frame.has_attachments for frame in frames):
                 await self._take_relayed(news.header, frames, held, news.confirmation())
+                if news.mirror:
+                    self.note_mirror(news.mirror)
+                if not news.vouched:
+                    self.known = self.known.confirming(news.sent_at, 0, news.sent_wall)
+                self._note_heard(news.sent_at)
+
+    async def take_mirrored(self, trust: MirrorTrust, found: Finding | None = None, etag: str = "") -> None:
+        """Apply a reply from the mirror. A 304 has found nothing."""
+        if not (header := found.header if found else self.known.header):
+            return
+        told = etag or self.known.etag, trust.heard_at, self._env.wall_time(), trust.current_at
+        confirmation = Confirmation.of(header, *told)
+        with suppress(Error, OSError):
+            if found:
+                if (held := self.copy_to_extend()) is None:
+                    return
+                await self._take_relayed(header, found.frames, held, confirmation)
+            self.note_mirror(trust)
+            self._post(confirmation, found.frames if found else [])
+            self._note_heard(trust.heard_at)
 
     async def _take_relayed(
         self, header: HeadHeader, frames: list[Frame], held: CopyStatus, confirmation: Confirmation
@@ -151,7 +173,19 @@ class Replica:
         else:
             await self._apply(found := Finding(Step.APPLY, header, frames, None), held, confirmation)
             self._see(found, confirmation.etag)
-        self._note_confirmed(confirmation.sent_at, confirmation.sent_wall)
+
+    def copy_to_extend(self) -> CopyStatus | None:
+        """None if only a reply from `head` may add to the copy, as after any sign of a rollback."""
+        with suppress(Error, OSError):
+            if not self.is_damaged and (held := self._status()) and held.confirmed_at is not None:
+                return held
+        return None
+
+    def has_reached(self, position: Position) -> bool:
+        return (held := self.copy_to_extend()) is not None and held.position.round >= position.round
+
+    def note_mirror(self, trust: MirrorTrust) -> None:
+        self.known = self.known.trusting(trust)
 
     def wake_all(self) -> None:
         self.changed.notify()
@@ -342,12 +376,16 @@ class Replica:
                 files, folder = self._local.files.shared, self._local.folder
                 self._bulletin = Bulletin.of(self._client, files, folder, self.store_id, self.tag)
                 self._confirmed_by = sent.bucket
-            if self._bulletin and (header := self.known.header) and header.position == confirmation.position:
-                self._bulletin.post(header, max(frames, self.latest, key=len), confirmation)
-        self._note_confirmed(sent.at, sent.wall, sent.number)
+            self._post(confirmation, frames)
+        self.known = self.known.confirming(sent.at, sent.number, sent.wall)
+        self._note_heard(sent.at)
 
-    def _note_confirmed(self, sent_at: float, sent_wall: float, number: int = 0) -> None:
-        self.known, self.lacks_news = self.known.confirming(sent_at, number, sent_wall), False
+    def _post(self, confirmation: Confirmation, frames: list[Frame]) -> None:
+        if self.bulletin and (header := self.known.header) and header.position == confirmation.position:
+            self.bulletin.post(header, max(frames, self.latest, key=len), confirmation, self.known.mirror)
+
+    def _note_heard(self, sent_at: float) -> None:
+        self.lacks_news = False
         self.changed.notify()
         if sent_at > self._advance_told_at + _UNCHANGED_NOTICE_S:
             self._advance_told_at = sent_at

@@ -25,7 +25,7 @@ _RETRY_S: Final = 0.03, 0.15  # after one failure, and after two
 _GRACE_S: Final = 0.06  # how late an answer may be before the deputy asks
 _NAP_S: Final = 1.0
 _UNHEARD_NAPS: Final = 3  # then a process polls, whatever the rota says
-_OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
+OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
 _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket's reads
 _TROUBLED_S: Final = 5.0
 
@@ -236,7 +236,7 @@ class Schedule:
             is_passing = now < self._heat.until or facts.known.combining.crowd >= self._tuning.burst_crowd
             return Next(heard_at + gap_s * self._jitter, gap_s=0.0 if is_passing else gap_s * self._jitter)
         nap_s = max(gap_s, _NAP_S)
-        own_poll_s = max(_OWN_POLL_S, gap_s) if facts.knows_time else nap_s
+        own_poll_s = max(OWN_POLL_S, gap_s) if facts.knows_time else nap_s
         alone_at = min(heard_at + _UNHEARD_NAPS * nap_s, self.sent_at + own_poll_s * self._jitter)
         is_doubtful = bool(self._failures or self.flying)
         late_s = (_GRACE_S * (3 if is_doubtful else 1) + facts.latency_s) * self._jitter

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
+from bucketlog.replica.mirror.trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
 
 
@@ -26,15 +27,12 @@ class Known(Struct, frozen=True, gc=False):
     head: Head | None = None  # if all of it was read, or this process made it
     etag: str = ""
     advanced_at: float = -math.inf  # when it was first seen
-    confirmed_at: float = -math.inf  # when the last request that confirmed it was sent, by any process here
-    confirmed_by: int = 0  # the number of the last such request of this process's own
+    confirmed_at: float = -math.inf  # when any process here last asked `head` or its mirror; only for timing
+    confirmed_by: int = 0  # the number of this process's last request for `head` that confirmed it
     swapped_round: int = 0  # the last that this process made
-    confirmed_wall: float = 0.0  # `confirmed_at` by the wall clock
+    shown: Moment = NEVER  # when any process here sent the last request for `head` itself that found nothing newer
     waits_for_spares: bool = False  # as the last round that was seen says; only for timing
-
-    @property
-    def confirmed(self) -> Moment:
-        return Moment(self.confirmed_at, self.confirmed_wall)
+    mirror: MirrorTrust | None = None
 
     @property
     def round(self) -> int:
@@ -63,8 +61,12 @@ class Known(Struct, frozen=True, gc=False):
         return self
 
     def confirming(self, sent_at: float, number: int = 0, sent_wall: float = 0.0) -> "Known":
-        at, wall = max((self.confirmed_at, self.confirmed_wall), (sent_at, sent_wall))
-        return replace(self, confirmed_at=at, confirmed_wall=wall, confirmed_by=max(self.confirmed_by, number))
+        at, shown = max(self.confirmed_at, sent_at), max(self.shown, Moment(sent_at, sent_wall))
+        return replace(self, confirmed_at=at, shown=shown, confirmed_by=max(self.confirmed_by, number))
+
+    def trusting(self, mirror: MirrorTrust) -> "Known":
+        mirror = self.mirror.merged(mirror) if self.mirror else mirror
+        return replace(self, confirmed_at=max(self.confirmed_at, mirror.heard_at), mirror=mirror)
 
     def distrusted(self) -> "Known":
-        return replace(self, confirmed_at=-math.inf)
+        return replace(self, confirmed_at=-math.inf, shown=NEVER, mirror=None)

@@ -25,6 +25,7 @@ from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, Lineage
+from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.places import (
     RECOVERING_NOTICE,
     STOP_NOTICE,
@@ -232,6 +233,8 @@ class _Recovery:
         self._to_close = [] if force else earlier.to_close
         self._findings.append(f"The store starts again at {to.bucket.url}.")
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self._to_close]
+        if mirror := Mirroring.of(self._checkout.local.view()).url:
+            self._findings.append(f"It will not use the mirror {mirror}.")
         if target.copy_of and found.head:
             self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
         await self._plan_purge(target)
@@ -267,6 +270,9 @@ class _Recovery:
         commit, closings = start.commit + 1, recovery_writes(view)
         records = Replacement(await parts_of(checkout, view), start)
         records.carry(Changes(closings.keys, closings.values, [commit] * len(closings.keys)))
+        if self._is_elsewhere and (mirroring := Mirroring.of(view)).urls:
+            left = Mirroring() if self._is_forced else mirroring.changed_to(None)  # the original may still use them
+            records.carry(Changes([MIRROR_KEY], [left.encode()], [commit]))
         await state_origin(client, start.lineage, held)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])

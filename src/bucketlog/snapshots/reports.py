@@ -1,5 +1,7 @@
 """What upkeep commands return."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 
@@ -60,6 +62,16 @@ class Backup(Struct, frozen=True):
     objects: int  # that had to be sent
     bytes: int
     deleted_objects: int  # that the store no longer keeps
+
+
+class MirrorStatus(Struct, frozen=True):
+    """A store's mirror, as one machine finds it."""
+
+    url: str
+    copies: int
+    poll_s: float  # how often a machine with an awake checkout polls it
+    state: Literal["current", "behind", "unreachable"]
+    problem: str | None = None
 
 
 class Move(Struct, frozen=True):

@@ -11,6 +11,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.polling import POLLING_KEY, Polling
 from bucketlog.protocol.proposals import Post, Proposal
 from bucketlog.protocol.records import Entry, State
@@ -109,8 +110,12 @@ class RoundBuilder:
         name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
         combining = replace(combining, name_key=name_key if combining.combiner else b"")
         changed = draft.changes.last_of(POLLING_KEY)
-        pace_ms = (Polling.decode(changed[0]) if changed else Polling.of(view)).pace_ms(self._tuning)
-        return replace(head, pace_ms=pace_ms).then(frame, index, combining, self._tuning), payloads
+        polling = Polling.decode(changed[0]) if changed else Polling.of(view)
+        changed = draft.changes.last_of(MIRROR_KEY)
+        mirroring = Mirroring.decode(changed[0]) if changed else Mirroring.of(view)
+        mirror = mirroring.info(frame.lineage, index.home, polling, self._tuning)
+        head = replace(head, pace_ms=polling.pace_ms(self._tuning), mirror=mirror)
+        return head.then(frame, index, combining, self._tuning), payloads
 
     def read_ahead(self, post: Post) -> None:
         if not self._ahead:

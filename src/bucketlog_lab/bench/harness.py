@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -
     links.add_argument("--real-links", action="store_true", help="leave the links to the network; a host has one site")
     links.add_argument("--link-share", type=float, default=1, help="of the links' bandwidth, for a smaller fleet (1)")
     group.add_argument("--no-sharing", action="store_true", help="give every checkout a machine of its own")
+    group.add_argument("--mirror", action="store_true", help="give the store a mirror, whose latency is assumed")
     group.add_argument("--warm-up-s", type=float, default=0, help="at least this long open before the start")
     group.add_argument("--json", action="store_true", help="print the figures as one line of JSON")
     if many_hosts:
@@ -93,6 +94,8 @@ class BenchHarness(Harness):
         self.set_profile(timed=False)
         if self.hosts.leads and self.store.read(key) is None:
             self.store.write(key, msgspec.json.encode(self._fill()))
+        if self.hosts.leads:
+            self._set_or_remove_mirror()
         self.hosts.exchange()
         self.record.seed = msgspec.json.decode(self.store.read(key) or b"", type=Seed)
         if self.record.seed.large_records != self.args.large_records:
@@ -139,6 +142,14 @@ class BenchHarness(Harness):
             return HeadBytes(self.store.read(f"{self.url}/head") or b"").header.pace_ms
         return 0
 
+    def _set_or_remove_mirror(self) -> None:
+        """An earlier run may have left one."""
+        note, url = f"{self.url}-lab/mirror", self.store.express_url("bench") if self.args.mirror else ""
+        if (self.store.read(note) or b"").decode() != url:
+            with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+                self.call(_set_mirror, (self.url, f"{scratch}/checkout", url))
+            self.store.write(note, url.encode())
+
     def _fill(self) -> Seed:
         records, large = self.args.records, self.args.large_records
         self.say(f"seeding {records:,} records")
@@ -160,6 +171,13 @@ async def _find_product(_link: Link, _argument: None) -> tuple[str, str]:
 
 async def _is_installed(_: Link, package: str) -> bool:
     return importlib.util.find_spec(package) is not None
+
+
+async def _set_mirror(_: Link, task: tuple[str, str, str]) -> None:
+    url, checkout, mirror = task
+    await aio.join(url, checkout)
+    async with aio.open(checkout, follow=False) as db:
+        await (db.set_mirror(mirror) if mirror else db.remove_mirror())
 
 
 async def _import(_: Link, task: tuple[str, str, str]) -> int:

@@ -19,6 +19,7 @@ T = TypeVar("T", Write, Trace)
 
 HOUR_S = 3600
 PROBLEMS_SHOWN = 10
+MIRROR_CAVEAT = "its latency is assumed, and has not been measured on S3 Express; its prices are documented"
 
 
 def quantile(values: Iterable[float], fraction: float) -> float:
@@ -53,6 +54,8 @@ class Report:
 
     def add_floor(self, name: str, floor: float, wording: str) -> None:
         """Beside the figure `name`, and as the figure `floor_<name>`. `wording` is a format for the number."""
+        if self.results.options.get("mirror"):  # the floors are modelled for one bucket
+            return
         label, text = self.rows[self._row_of[name]]
         self.rows[self._row_of[name]] = label, f"{text}  [{wording.format(floor)}]"
         self.figures[f"floor_{name}"] = round(floor, 3)
@@ -151,6 +154,10 @@ class Report:
             text = f"${requests + transfer:,.0f}: ${requests:,.0f} of requests and ${transfer:,.0f} of transfer"
             parts = {"": requests + transfer, "_request": requests, "_transfer": transfer}
             self.add(row, text, **{f"{prefix}monthly{part}_dollars": round(cost, 2) for part, cost in parts.items()})
+        if (express := traffic.express()).requests():
+            dollars, rate = sum(monthly(express, seconds)), express.requests() / seconds
+            text = f"${dollars:,.0f} of that, for {rate:,.0f} of {traffic.requests() / seconds:,.0f} requests a second"
+            self.add("  the mirror", text, monthly_mirror_dollars=dollars)
         dollars = sum(monthly(hourly, HOUR_S))
         text = (
             f"${dollars:,.2f} of that, for {hourly.requests():,} requests and {hourly.bytes_out() / 1e6:,.1f} MB down"
@@ -206,6 +213,8 @@ class Report:
             error_ms = 1000 * max(host.clock_error_s for host in self.results.hosts)
             setting += f", {hosts} hosts with clocks within {error_ms:.1f} ms"
         rows = [("product", lead.product), ("setting", setting)]
+        if lead.options.get("mirror"):
+            rows.append(("mirror", MIRROR_CAVEAT))
         if sites := self.layout.sites:
             text = ", ".join(f"{self.layout.sizes[s]:,} {s} on {len(self.layout.machines(s)):,}" for s in sites)
             has_none = lead.options["all_near"] or lead.options["profile"] == "none"
@@ -230,6 +239,8 @@ class Report:
         """Figures that have no finite value are null."""
         lead = self.results.lead
         document: dict[str, Any] = {"workload": lead.workload, "product": lead.product, "options": lead.options}
+        if lead.options.get("mirror"):
+            document["mirror"] = MIRROR_CAVEAT
         document["problems"] = self.problems[:PROBLEMS_SHOWN]
         return msgspec.json.encode(document | {"passed": not self.problems} | self.figures).decode()
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.interface import (
     CREATE,
+    DIRECTORY,
     GENERAL_PURPOSE,
     WHATEVER,
     WITHHELD,
@@ -233,7 +234,6 @@ class _NoTraits(TraitSource):
 class BucketClient:
     """Implements `Bucket`. A request that has been sent goes on without its sender."""
 
-    capabilities = GENERAL_PURPOSE
     is_portable = False
     keys_and_settings = None
 
@@ -241,6 +241,7 @@ class BucketClient:
         self.url, self.endpoint = bucket.url, bucket.endpoint
         self.name = name
         self.server = "envoy" if bucket.is_behind_proxy else "MinIO" if bucket.is_like_minio else "AmazonS3"
+        self.capabilities = DIRECTORY if bucket.is_directory else GENERAL_PURPOSE
         self.traffic = Traffic()
         self.traits: TraitSource = _NoTraits(self)
         self._bucket = bucket

@@ -36,6 +36,8 @@ class Stage:
     was_bucket_lost: bool = False
     is_history_shortened: bool = False  # somebody has asked collection to keep less than the default
     snapshot_commit: int = 0  # the newest of which somebody has asked for a snapshot, and got it
+    erased_round: int = 0  # the last before an erasure that has finished
+    was_mirror_tampered_with: bool = False
     damaged: set[str] = field(default_factory=set)  # machines whose files have been tampered with
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs

@@ -8,6 +8,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 
 from bucketlog_lab.checker import Report
 from bucketlog_lab.simulation.scenario import Result, simulate
@@ -20,6 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     seeds.add_argument("--seeds", type=_seed_range, default=range(200), metavar="A:B", help="from A up to B (0:200)")
     seeds.add_argument("--seed", type=int, help="replay one seed")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="default: one a core")
+    parser.add_argument("--mirror", action="store_true", help="give each store a mirror, with faults of its own")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
 
@@ -31,25 +33,26 @@ def _seed_range(text: str) -> range:
     return range(int(first), int(end))
 
 
-def simulate_all(seeds: range, processes: int) -> Iterator[Result]:
+def simulate_all(seeds: range, processes: int, has_mirror: bool = False) -> Iterator[Result]:
     with multiprocessing.get_context("spawn").Pool(max(1, processes), gc.freeze, (), _SEEDS_PER_WORKER) as pool:
-        yield from pool.imap_unordered(simulate, seeds)
+        yield from pool.imap_unordered(partial(simulate, has_mirror=has_mirror), seeds)
 
 
 def run(args: argparse.Namespace) -> int:
     if args.seed is not None:
-        result = simulate(args.seed, verbose=args.verbose)
+        result = simulate(args.seed, verbose=args.verbose, has_mirror=args.mirror)
         print(*result.trace, Report(result.violations, result.endings), f"fingerprint {result.fingerprint}", sep="\n")
         return 1 if result.violations else 0
+    results = simulate_all(args.seeds, args.processes, args.mirror)
     if args.fingerprints:
-        for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in simulate_all(args.seeds, args.processes)):
+        for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in results):
             print(seed, fingerprint)
         return 0
     began, failed = time.monotonic(), []
     endings: Counter[str] = Counter()
     times: Counter[str] = Counter()
     seeds_reaching: Counter[str] = Counter()
-    for done, result in enumerate(simulate_all(args.seeds, args.processes), 1):
+    for done, result in enumerate(results, 1):
         endings += result.endings
         times += result.reached
         seeds_reaching.update(result.reached.keys())

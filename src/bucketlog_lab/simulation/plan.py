@@ -121,6 +121,7 @@ class Plan:
     relocates: bool = False  # the store is backed up and moved
     waits_for_spares: bool = False
     is_versioned: bool = False
+    mirror_copies: int = 0  # none if the store has no mirror
     is_like_minio: bool = False
     holds_a_swap: bool = False  # until `head` is lost, which makes a rival round on such a server
     errands: int = 8  # of the operator who does that, roughly
@@ -163,9 +164,26 @@ class Plan:
             plan = replace(plan, fault_phase_s=fault_phase_s, fault_gap_s=gap_s, processes=[1, 1])
         return plan
 
+    def with_mirror(self, seed: int, activities: Iterable[str], faults: Iterable[str], only: Collection[str]) -> "Plan":
+        """With some of the mirror's own activities and faults, or those that `only` names."""
+        rng = Random(f"mirror {seed}")
+        doing = {} if self.theme in STRICT_THEMES else dict.fromkeys(_some(activities, seed, 0.4), 1.0)
+        fearing = _some(faults, seed, 0.5)
+        if only:
+            doing, fearing = ({name: 1.0 for name in table if name in only} for table in (activities, faults))
+        return replace(
+            self,
+            activities=self.activities | doing,
+            faults=self.faults | fearing,
+            mirror_copies=rng.choice((1, 1, 2)),
+            waits_for_spares=rng.random() < 0.3,
+            tuning=msgspec.structs.replace(self.tuning, mirror_check_s=rng.choice((1.0, 3.0))),  # as in a larger fleet
+            stalenesses_s=(0, 0.5, 2.0, 5.0, None),
+        )
+
     def fixing(self, **settings: Any) -> "Plan":
         """With these values, of its own fields or its tuning's, in place of those that were drawn."""
-        tuned = {name: settings.pop(name) for name in _TUNINGS if name in settings}
+        tuned = {name: settings.pop(name) for name in Tuning.__struct_fields__ if name in settings}
         return replace(self, tuning=msgspec.structs.replace(self.tuning, **tuned), **settings)
 
 

@@ -21,7 +21,7 @@ from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
-from bucketlog_lab.simulation import holding, pipelines, records, schedules, upkeep
+from bucketlog_lab.simulation import holding, mirror, pipelines, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
@@ -51,9 +51,12 @@ class Result:
     trace: list[str]
 
 
-def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **settings: Any) -> Result:
+def simulate(
+    seed: int, *, verbose: bool = False, only: Collection[str] = (), has_mirror: bool = False, **settings: Any
+) -> Result:
     """`only` names the activities and faults, and `settings` any more of the plan, in place of what the seed draws."""
-    plan = Plan.of(seed, ACTIVITIES, FAULTS, only).fixing(**settings)
+    plan = Plan.of(seed, ACTIVITIES, FAULTS, only)
+    plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
     bucket.is_behind_proxy, bucket.is_versioned = plan.waits_for_spares, plan.is_versioned
@@ -93,9 +96,11 @@ def simulate(seed: int, *, verbose: bool = False, only: Collection[str] = (), **
 async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     running_loop().before_close.append(stage.end)
     Witness(stage)
-    fleet = Fleet(stage, plan, ACTIVITIES)
+    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES)
     founder = fleet.members[0]
     await (node := founder.machine.new_node()).run(node.init())
+    if plan.mirror_copies:
+        await node.run(_set_mirror(stage, node, plan.mirror_copies))
     node.crash()
     founder.must_join = False
     working = [asyncio.create_task(fleet.run())]
@@ -103,7 +108,7 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
         working.append(asyncio.create_task(lose_and_recover(stage, plan, fleet)))
     if plan.relocates:
         working.append(asyncio.create_task(Relocator(stage, plan, fleet).run()))
-    await FaultPhase(stage, plan, fleet).run(FAULTS)
+    await FaultPhase(stage, plan, fleet).run(FAULTS | mirror.FAULTS)
     stage.is_fault_phase = False
     stage.note("the fault phase is over")
     await asyncio.gather(*working)
@@ -121,6 +126,12 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     for machine in stage.world.machines.values():
         machine.reboot()
     await (node := newcomer.machine.new_node()).run(_verify(node))
+
+
+async def _set_mirror(stage: Stage, node: Node, copies: int) -> None:
+    async with await node.open(follow=False) as db:
+        mirror.MirrorWitness(stage, checkout_of(db).store_id)
+        await db.set_mirror(mirror.URLS[0], copies=copies)
 
 
 async def _verify(node: Node) -> None:

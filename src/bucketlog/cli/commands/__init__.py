@@ -77,6 +77,8 @@ GROUPS = {
         Command(
             "wait-for-spares", "upkeep.wait_for_spares", "Set whether a write waits for a second copy in the bucket"
         ),
+        Command("mirror set", "mirror.set_mirror", "Have every checkout poll a copy of the log in S3 Express"),
+        Command("mirror remove", "mirror.remove", "Stop using the mirror, and empty it"),
         Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),
         Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
         Command("backup", "copies.backup", "Copy the store, with its history and jobs, to a place that takes no write"),

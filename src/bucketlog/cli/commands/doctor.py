@@ -8,6 +8,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.diagnosis import Diagnosis, Severity, not_checked
 from bucketlog.bucket.doctor import diagnose
 from bucketlog.bucket.interface import CREATE
+from bucketlog.bucket.mirror_doctor import diagnose_mirror
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
@@ -103,7 +104,8 @@ async def _examine_checkout(session: Session) -> list[Diagnosis]:
     if status.problem:
         return [Diagnosis("checkout", Severity.ERROR, status.problem)]
     summary = f"Current at commit {status.commit}, in {text.size(status.disk_bytes)}."
-    return [Diagnosis("checkout", Severity.OK, summary), *jobs]
+    mirror = status.mirror and await diagnose_mirror(status.url, status.mirror.url, Environment(), session.timeout_s)
+    return [Diagnosis("checkout", Severity.OK, summary), *(mirror or ()), *jobs]
 
 
 async def _examine_jobs(checkout: Checkout) -> list[Diagnosis]:

@@ -30,6 +30,7 @@ UNCOUNTED_CHECKOUTS = 1000  # a smaller fleet polls at about its budget without 
 FINISH_S = 60.0  # for the last commits
 JOBS_END_AFTER_S = 3.0  # so that cutting the jobs short delays none of them
 USUAL_AGE_S, GUESSES = 0.35, 5  # of a commit when it shows, and how many a follower looks for
+ZONE_LOST_S = 10.0
 BEFORE_A_STRIKE_S, AFTER_A_STRIKE_S = 0.2, 1.0  # the writes called between these are the ones that it holds up
 
 
@@ -50,6 +51,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--peak-s", type=float, default=2.0, help="the length of each minute's peak (%(default)s)")
     parser.add_argument("--failing", type=float, default=0.01, help="the share of requests that fail (%(default)s)")
     parser.add_argument("--failing-with", choices=REFUSALS, default="internal", metavar="FAULT", help="(%(default)s)")
+    parser.add_argument(
+        "--lose-zone", choices=REFUSALS, metavar="FAULT", help="with --mirror: it fails so for 10 s from each peak"
+    )
     combiner_faults.add_arguments(parser)
     parser.add_argument("--fault-every-s", type=count, default=15, help="(%(default)s)")
 
@@ -138,7 +142,25 @@ async def act(actor: Actor) -> None:
         await runner.finish()
 
 
+def usual_faults(args: argparse.Namespace) -> list[Fault]:
+    return [Fault(args.failing_with, probability=args.failing)] if args.failing else []
+
+
+def zone_losses(options: dict[str, Any]) -> list[float]:
+    """When each begins: half way through a peak."""
+    return sorted(start + options["peak_s"] / 2 for start in peaks(options)) if options.get("lose_zone") else []
+
+
+def lose_the_zone(harness: BenchHarness) -> None:
+    for moment in zone_losses(harness.options) if harness.hosts.leads else ():
+        harness.hosts.sleep_until(harness.record.start + moment)
+        harness.store.add_fault(Fault(harness.args.lose_zone, prefix=harness.store.express_url("")))
+        harness.hosts.sleep_until(harness.record.start + min(moment + ZONE_LOST_S, harness.options["seconds"]))
+        harness.store.set_faults(usual_faults(harness.args))
+
+
 def during(harness: BenchHarness, members: Members) -> None:
+    lose_the_zone(harness)
     combiner_faults.strike_the_busiest(harness, members, strikes(harness.options))
     harness.mark("billed", harness.record.start + harness.options["seconds"])
 
@@ -147,6 +169,8 @@ def measure(harness: BenchHarness) -> None:
     args, options = harness.args, harness.options
     if args.fault and args.runners:
         raise FleetError("--fault needs a fleet without runners, since a struck runner's job would not end in the run.")
+    if args.lose_zone and (args.fault or not args.mirror):
+        raise FleetError("--lose-zone needs --mirror, and no --fault.")
     options["seconds"] = args.seconds or seconds_for_enough_commits(options)
     some_sleep = len(awake(options)) < args.checkouts
     scenario = Scenario(
@@ -154,7 +178,7 @@ def measure(harness: BenchHarness) -> None:
         prepare=prepare,
         act=act,
         during=during,
-        faults=[Fault(args.failing_with, probability=args.failing)] if args.failing else [],
+        faults=usual_faults(args),
         warm_up_s=5 + IDLE_AFTER_S * some_sleep + CENSUS_S * (some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS),
         give_up_s=options["seconds"] + FINISH_S,
     )
@@ -197,6 +221,10 @@ def report(results: Results) -> Report:
     report = Report(results, title, ["saved_p50_s", "saved_p99_s", "monthly_dollars", "visible_p50_s", "visible_p99_s"])
     report.add_outcomes()
     report.add_visibility(results.writes)
+    if losses := [results.lead.start + moment for moment in zone_losses(options)]:
+        meanwhile = [write for write in results.writes if any(0 <= write.called - at < ZONE_LOST_S for at in losses)]
+        report.add_visibility(meanwhile, "with the zone lost", "zone_lost_visible")
+        report.headline.append("zone_lost_visible_p99_s")
     report.add_waits(results.writes)
     for label in ("quiet", "peak"):
         report.add_waits(

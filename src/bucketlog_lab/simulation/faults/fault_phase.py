@@ -78,9 +78,9 @@ class FaultPhase:
         fault = self.bucket.inject(kind, method, prefix, client=client, probability=probability, seconds=seconds)
         self.for_a_while(repr(fault), lambda: self.bucket.heal(fault))
 
-    def inject_harmless(self, fault: Fault, seconds: float) -> None:
-        """Not while another is in force: together they would be a worse fault than either."""
-        if not any(other in self.bucket.faults for other in self.harmless):
+    def inject_harmless(self, fault: Fault, seconds: float, *, is_alone: bool = True) -> None:
+        """If it `is_alone`, not while another is in force: together they would be a worse fault than either."""
+        if not (is_alone and any(other in self.bucket.faults for other in self.harmless)):
             self.harmless.append(fault)
             self.bucket.faults.append(fault)
             self.for_a_while(repr(fault), lambda: self.bucket.heal(fault), seconds)

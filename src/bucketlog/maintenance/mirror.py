@@ -1,0 +1,125 @@
+"""Gives a store a mirror, takes it away, and erases what mirrors hold."""
+
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+from functools import partial
+from typing import Final, cast
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import Action, Deadline, logger
+from bucketlog.bucket.interface import Hint, Unknown
+from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.settings import is_directory_bucket
+from bucketlog.checkout import Checkout, Fence
+from bucketlog.errors import Error, InvalidInput, Unavailable, Unfinished
+from bucketlog.local.view import LocalView
+from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.mirror_versions import split_label
+from bucketlog.protocol.mirroring import MOST_COPIES, Mirroring, copy_key, folder_in
+from bucketlog.protocol.polling import Polling
+from bucketlog.protocol.proposals import Request
+from bucketlog.snapshots.reports import MirrorStatus
+
+_ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering
+_COPYING_S: Final = 1.0
+_IF_GONE: Final = "If its bucket is gone for good, run `bucketlog mirror remove --force`."
+
+
+async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence[Fence]) -> Decision:
+    if not is_directory_bucket(url):  # any other would be throttled by the mirror's polls
+        raise InvalidInput("A mirror needs a directory bucket of S3 Express, as in s3://NAME--ZONE--x-s3/prefix.")
+    if type(copies) is not int or not 1 <= copies <= MOST_COPIES:
+        raise InvalidInput(f"A mirror has from 1 to {MOST_COPIES} copies, not {copies!r}.")
+    await checkout.require_home()
+    url = url.rstrip("/")
+    async with aclosing(checkout.client.at(folder_in(url, checkout.store_id))) as mirror:
+        await require_conditional_writes(mirror.bucket, checkout.env, checkout.timeout_s)
+
+    def plan(view: LocalView) -> Request:
+        return Mirroring.of(view).changed_to(url, copies).replacing(view, f"Set the mirror to {url}")
+
+    saved = cast(Decision, await checkout.update(plan, fences))
+    with suppress(Error):  # followers would
+        await checkout.refresh_mirror()
+    await _tidy_former(checkout, fences)
+    return saved
+
+
+async def remove_mirror(checkout: Checkout, force: bool, fences: Sequence[Fence]) -> Decision:
+    """With `force`, the store forgets even a mirror that cannot be emptied."""
+    saved = await checkout.update(
+        lambda view: Mirroring.of(view).changed_to(None).replacing(view, "Remove the mirror"), fences
+    )
+    if (left := await _tidy_former(checkout, fences)) and force:
+        await _forget(checkout, left, fences)
+    return cast(Decision, saved)
+
+
+async def erase_mirrors(checkout: Checkout) -> None:
+    """Afterwards they can hold only a `head` that is read later."""
+    for url in (await checkout.read(Mirroring.of, None)).urls:
+        try:
+            await _empty(checkout, url, checkout.timeout_s)
+        except Unavailable as error:
+            raise Unfinished(
+                f"The history is erased, but the mirror {url} may still hold its newest commits. {error.problem}",
+                advice=f"Run this again once that answers. {_IF_GONE}",
+            ) from error
+    await checkout.refresh_mirror()
+
+
+async def examine_mirror(checkout: Checkout, head: Head) -> MirrorStatus | None:
+    """As this machine finds it, at the store's home. None if the store has no mirror."""
+    setting, polling = await checkout.read(lambda view: (Mirroring.of(view), Polling.of(view)), None)
+    if not setting.url:
+        return None
+    status = partial(MirrorStatus, setting.url, setting.copies, polling.mirror_pace_ms(checkout.env.tuning) / 1000)
+    if not (info := head.mirror):
+        return status("behind", "It is used again after the store's next write.")
+    async with aclosing(checkout.client.at(folder_in(setting.url, checkout.store_id))) as mirror:
+        deadline = Deadline(checkout.env, min(_ANSWER_S, checkout.timeout_s))
+        for key in map(copy_key, range(setting.copies)):
+            reply = await mirror.ask(
+                Action.READ, partial(mirror.get, key), deadline, lambda it: it.hint is Hint.MISSING
+            )
+            if isinstance(reply, Unknown) and reply.hint is not Hint.MISSING:
+                return status("unreachable", reply.detail)
+            label = None if isinstance(reply, Unknown) else split_label(reply.body, info.token)[1]
+            if label is None:
+                return status("behind", "It is empty or damaged, until a checkout that follows the log mends it.")
+            is_being_copied = checkout.clock.time() - head.position.time < _COPYING_S
+            if label.round + is_being_copied < head.position.round:
+                return status("behind", "It lacks commits, until the next write or a follower mends it.")
+    return status("current")
+
+
+async def _tidy_former(checkout: Checkout, fences: Sequence[Fence]) -> list[str]:
+    """Gives those that could not be emptied. The change is already saved, so no failure is raised."""
+    left: list[str] = []
+    with suppress(Error):
+        for url in (await checkout.read(Mirroring.of, None)).former:
+            try:
+                await _empty(checkout, url, min(_ANSWER_S, checkout.timeout_s))
+            except Unavailable as error:
+                logger.warning("The former mirror %s could not be emptied. %s.", url, error.problem)
+                left.append(url)
+            else:
+                await _forget(checkout, [url], fences)
+    return left
+
+
+async def _forget(checkout: Checkout, urls: list[str], fences: Sequence[Fence]) -> None:
+    def plan(view: LocalView) -> Request | None:
+        old = Mirroring.of(view)
+        new = replace(old, former=[url for url in old.former if url not in urls])
+        return None if new == old else new.replacing(view, f"Forget the former mirror {', '.join(urls)}")
+
+    await checkout.update(plan, fences, None)
+
+
+async def _empty(checkout: Checkout, url: str, patience_s: float) -> None:
+    async with aclosing(checkout.client.at(folder_in(url, checkout.store_id))) as mirror:
+        mirror.patience_s = patience_s
+        await mirror.delete([copy_key(number) for number in range(MOST_COPIES)])

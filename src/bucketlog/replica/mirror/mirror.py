@@ -1,0 +1,252 @@
+"""One process's use of a mirror: it polls it, copies its own rounds to it, and takes turns to mend it.
+
+While the mirror *serves*, the machine's polls go there, and the fleet shares a few reads of `head` a second to check
+it. Otherwise they go to `head`, at the pace of a store with no mirror, and the mirror is tried on the side. Its
+failures never count as the store's.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Final, NamedTuple, Protocol
+
+from msgspec.structs import replace
+from xxhash import xxh32_intdigest
+
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, Retry
+from bucketlog.bucket.interface import Fetched, Hint, NotModified
+from bucketlog.environment import Moment
+from bucketlog.errors import Error
+from bucketlog.protocol.head import Head, MirrorInfo
+from bucketlog.protocol.head_read import Finding, HeadRead
+from bucketlog.protocol.mirror_versions import Label, Offer, Version, split_label
+from bucketlog.protocol.mirroring import copy_key
+from bucketlog.replica.mirror.copier import Copier
+from bucketlog.replica.mirror.trust import TRUST_S, VOUCH_AFTER_S, MirrorTrust, is_recent
+from bucketlog.replica.reader import OUT_OF_RANGE
+from bucketlog.replica.replica import Replica
+from bucketlog.tasks import Children
+
+_SILENCE_S: Final = 0.4  # beyond two polls and their replies
+_COPYING_S: Final = 0.1  # in which whoever has swapped `head` will probably copy it
+_TRIAL_POLLS: Final = 4  # enough for a vouch, in a log that is too busy to be compared with `head`
+_TRIAL_GAPS_S: Final = 1.0, 8.0  # the first and the longest
+_DENIED_REST_S: Final = 60.0
+_PARTING_S: Final = 0.25
+
+
+class PollHead(Protocol):
+    def __call__(self, *, whole: bool = False) -> Awaitable[bool]: ...
+
+
+class _Asked(NamedTuple):
+    """When a request was sent."""
+
+    moment: Moment
+    time: float  # by the bucket's clock
+
+
+class Mirror:
+    def __init__(
+        self,
+        store: BucketClient,
+        client: BucketClient,
+        copies: int,
+        info: MirrorInfo,
+        replica: Replica,
+        poll_head: PollHead,
+        confirm: Callable[[Head], Awaitable[None]],
+    ) -> None:
+        self._store, self.client = store, client
+        self._env = env = store.env
+        self.info = info  # its token never changes
+        self._replica = replica
+        self._poll_head, self._confirm = poll_head, confirm
+        self._children = Children()
+        self._copiers = [Copier(client, copy_key(number), info.token, self._children) for number in range(copies)]
+        self._own = self._copiers[xxh32_intdigest(env.boot_id().encode()) % copies]  # which this machine polls
+        self._turn = env.random.random()  # it checks the mirror each time that this reaches 1
+        self._trials, self._trial_at = Retry(env), -math.inf
+
+    @property
+    def _trust(self) -> MirrorTrust:
+        trust = self._replica.known.mirror
+        return trust if trust and trust.token == self.info.token else MirrorTrust(self.info.token)
+
+    @property
+    def _pace_s(self) -> float:
+        return self.info.pace_ms / 1000
+
+    @property
+    def serves(self) -> bool:
+        trust = self._trust
+        return self._env.now() < trust.silent_at and self._env.age_s(trust.current_at) < TRUST_S
+
+    # Reading
+
+    async def poll(self) -> None:
+        """In place of a poll of `head`."""
+        await self._read(_SILENCE_S)
+        if self._is_turn(self._pace_s):
+            self._children.ensure(self._check)
+
+    def try_again(self, wake: Callable[[], None]) -> None:
+        """After a poll of `head` that the mirror could have spared. It calls `wake` once the mirror may serve."""
+        if self._env.now() >= self._trial_at and not self.serves:
+            self._children.ensure(self._trial).add_done_callback(lambda _: wake())
+
+    async def _trial(self) -> None:
+        pause_s = self._trials.next_pause_s(*_TRIAL_GAPS_S)
+        self._trial_at = self._env.now() + pause_s
+        for _ in range(_TRIAL_POLLS):
+            if not await self._read(HEAD_TIMEOUT_S):
+                return
+            if self.serves:
+                break
+            await asyncio.sleep(self._pace_s)
+        self._trials.reset()
+        if not self.serves and self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
+            await self._mend(self._own)
+
+    async def _read(self, least_timeout_s: float) -> bool:
+        """False if the mirror did not answer."""
+        if (held := self._replica.copy_to_extend()) is None:
+            return False
+        read = HeadRead(self._replica.store_id, held.position, None, is_damaged=False)
+        offset = read.aim(held.origins)
+        while offset:
+            asked, etag = self._asking(), self._trust.etag
+            reply = await self._own.get(etag or None, offset, least_timeout_s)
+            if isinstance(reply, NotModified):
+                self._replica.requests.note_reply(0)
+                if etag and etag == self._trust.etag:
+                    await self._take(self._trust.finding_again(asked.moment), asked)
+                break
+            if isinstance(reply, Fetched):
+                self._replica.requests.note_reply(len(reply.body))
+                tail, label = split_label(reply.body, self.info.token)
+                head_size = reply.object_size - len(reply.body) + len(tail)
+                if label and (found := read.classify_tail(tail, head_size)):
+                    self._own.version = Version(reply.etag, label)
+                    await self._take_version(found, label, reply.etag, asked)
+                    break
+            elif reply.status != OUT_OF_RANGE:
+                return reply.hint is Hint.MISSING
+            offset = read.next_offset()
+        return True
+
+    async def _take_version(self, found: Finding, label: Label, etag: str, asked: _Asked) -> None:
+        trust, is_new = self._trust, is_recent(label, asked.time)
+        if label.round < self._replica.known.round:  # replies may pass one another
+            return
+        current_at = trust.vouched_at(label) if is_new else trust.current_at
+        if found.frames and not (is_new and self._env.age_s(current_at) < TRUST_S):
+            self._replica.note_mirror(trust.finding(label, asked.moment))
+            return
+        trust = trust.reaching(label, etag, found.header.position.chain, asked.moment).dated(current_at)
+        await self._take(trust, asked, found, label.head_etag)
+
+    async def _take(self, trust: MirrorTrust, asked: _Asked, found: Finding | None = None, head_etag: str = "") -> None:
+        if header := (known := self._replica.known).header:
+            trust = trust.compared(header.position.chain, known.shown)
+        if self._env.age_s(trust.current_at) < TRUST_S:
+            await self._replica.take_mirrored(self._heard(trust, asked), found, head_etag)
+        else:
+            self._replica.note_mirror(trust)
+
+    def _heard(self, trust: MirrorTrust, asked: _Asked) -> MirrorTrust:
+        silent_at = self._env.now() + _SILENCE_S + 2 * self._pace_s + self.client.latency_s
+        return replace(trust, heard_at=max(trust.heard_at, asked.moment.uptime), silent_at=silent_at)
+
+    def _asking(self) -> _Asked:
+        return _Asked(self._env.moment(), self._store.clock.time())
+
+    # Mending
+
+    def _is_turn(self, polled_s: float) -> bool:
+        """Turns go by polls and not by time, so the fleet's share is the same however many processes it has."""
+        turns, self._turn = divmod(self._turn + 1000 * polled_s / self.info.check_ms, 1)
+        return turns > 0
+
+    async def _check(self) -> None:
+        """Those who are near vouch first, since they are quick and their bytes are free."""
+        needs_vouch = self._env.age_s(self._trust.current_at) > VOUCH_AFTER_S + 2 * self.client.distance_s
+        if not (needs_vouch and self._may_write):
+            with suppress(Error):  # the poller reports it
+                await self._poll_head()
+            if not (header := self._replica.known.header):
+                return
+            before = self._trust.chain
+            if before != header.position.chain:
+                await asyncio.sleep(_COPYING_S + self._pace_s + self.client.latency_s)
+            if before == header.position.chain or self._trust.chain != before:
+                return
+        await self._mend(self._own)
+
+    @property
+    def _may_write(self) -> bool:
+        return self._env.now() > self._own.denied_at + _DENIED_REST_S
+
+    async def refresh(self) -> None:
+        """Try once to bring every copy up to date."""
+        await asyncio.gather(*map(self._mend, self._copiers))
+
+    async def _mend(self, copier: Copier) -> None:
+        if not self._may_write:
+            return
+        with suppress(Error):
+            is_seen = self.serves and copier.version and copier.version.etag == self._trust.etag
+            failure = None if is_seen else await copier.look()
+            if failure is not None and failure.hint is Hint.MISSING and await self._read_head():
+                await copier.create()
+            if not copier.version:
+                return
+            offer = self._offering([copier])
+            if head := await self._read_head():
+                etag = self._replica.known.etag
+                await self._confirm(head)
+                offer(head, etag)
+                await copier.finish()
+
+    async def _read_head(self) -> Head | None:
+        """None unless it still names this mirror."""
+        head = self._replica.known.head if await self._poll_head(whole=True) else None
+        return head if head and self._is_named_by(head) else None
+
+    # Copying
+
+    def expect_swap(self) -> Callable[[Head, str], None]:
+        """Call it before sending a swap. Give the result the new `head` and its ETag, once its round is saved."""
+        for copier in self._copiers:
+            copier.prepare()
+        return self._offering(self._copiers)
+
+    def _offering(self, copiers: list[Copier]) -> Callable[[Head, str], None]:
+        asked, seen = self._asking(), [(copier, copier.version) for copier in copiers]
+
+        def offer(head: Head, etag: str) -> None:
+            def note(label: Label, etag: str) -> None:
+                if self._replica.has_reached(head.position):
+                    trust = self._trust.reaching(label, etag, head.position.chain, asked.moment)
+                    self._replica.note_mirror(self._heard(trust.dated(asked.moment), asked))
+
+            if self._is_named_by(head):
+                body = head.encode()
+                for copier, version in seen:
+                    on_copied = note if copier is self._own else None
+                    copier.offer(Offer(body, head.position.round, etag, asked.time, version), on_copied)
+
+        return offer
+
+    def _is_named_by(self, head: Head) -> bool:
+        return head.mirror is not None and head.mirror.token == self.info.token
+
+    async def close(self) -> None:
+        """It gives the last round a moment to be copied, or followers would have to wait for a check."""
+        timeout_s = _PARTING_S + 3 * self._store.distance_s
+        try:
+            await asyncio.gather(*(copier.finish(timeout_s) for copier in self._copiers))
+        finally:
+            await self._children.close()
+            await self.client.aclose()

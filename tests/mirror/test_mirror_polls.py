@@ -1,0 +1,164 @@
+"""Followers poll the mirror while it serves, and `head` while it does not. Time here is virtual."""
+
+import asyncio
+from bisect import bisect_left
+
+import pytest
+from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
+
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import EXPRESS
+from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation.world import World
+
+
+async def require_mirror_polled(world, machines):
+    of_head, of_mirror = await polls_per_s(world, 5)
+    assert of_head < 1.3 * machines and of_mirror > 11 * machines
+
+
+@virtual
+async def test_running_followers_take_up_a_mirror_and_leave_it():
+    with World() as world:
+        readers = await fleet(world, 4)
+        owner, mirror = await founder(world, follow=False)
+        await asyncio.sleep(2)
+        await require_mirror_polled(world, 4)
+        assert max([await visible_s(owner, readers) for _ in range(10)]) < 0.16
+
+        await owner.run(owner.db.remove_mirror())
+        assert await visible_s(owner, readers) < 1.1
+        assert await polls_per_s(world, 6) == [pytest.approx(4 / 0.3, rel=0.1), 0]
+        assert not mirror.objects
+
+
+@virtual
+async def test_a_machine_polls_the_mirror_once_for_all_its_checkouts():
+    with World() as world:
+        owner, _ = await founder(world, follow=False)
+        for number in range(1, 8):
+            world.machine(f"m{number}").beside(world.machine("m0"))
+        readers = await fleet(world, 8)
+        of_head, of_mirror = await polls_per_s(world, 10)
+        assert of_head < 2 and 12 < of_mirror < 18
+        assert await visible_s(owner, readers) < 0.16
+
+
+@virtual
+async def test_a_short_command_copies_its_round_before_it_ends():
+    with World() as world:
+        await founder(world)
+        reader = await watcher(world, "reader", checks=False)
+        await asyncio.sleep(1)
+        world.bucket.inject("outage", prefix="head", client="reader")
+        command = await world.start("command", follow=False)
+        saved = await command.run(command.db.put("key", 1))
+        await command.run(command.db.close())
+        command.crash()
+        await asyncio.sleep(0.15)
+        assert reader.db.position.commit == saved.commit
+
+
+@pytest.mark.parametrize("fault", ["outage", "hang", "denied"])
+@virtual
+async def test_a_lost_mirror_holds_up_no_write_and_a_short_commands_end_only_briefly(fault):
+    with World() as world:
+        await founder(world, follow=False)
+        world.bucket.inject(fault, prefix=EXPRESS)
+        command, began = await world.start("command", follow=False), true_time()
+        await command.run(command.db.put("key", 1))
+        assert true_time() - began < 0.1
+        await command.run(command.db.close())
+        assert true_time() - began < 0.4
+
+
+@pytest.mark.parametrize("commits_per_s", [0, 2, 12])
+@virtual
+async def test_vouches_keep_reads_local_for_a_machine_that_never_reads_head(commits_per_s):
+    with World(tuning=Tuning(mirror_check_s=3.0)) as world:
+        owner, _ = await founder(world)
+        await fleet(world, 20)
+        reader = await watcher(world, "reader", checks=False, max_staleness=3)
+        await asyncio.sleep(3)
+        before = world.bucket.count("GET", "head", "reader")
+        for tick in range(120):
+            if tick % 12 < commits_per_s:
+                owner.spawn(owner.db.put("key", tick))
+            await reader.run(reader.db.get("key"))
+            await asyncio.sleep(1 / 12)
+        assert world.bucket.count("GET", "head", "reader") == before
+
+
+@pytest.mark.parametrize(
+    ("fault", "method", "within_s"),
+    [("outage", None, 3), ("hang", None, 3), ("slow_down", None, 3), ("outage", "PUT", 4.6)],
+)
+@virtual
+async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(fault, method, within_s):
+    """A scale model of 10,000 checkouts, whose machines may poll `head` every 2 s."""
+    scaled = Tuning(census_period_s=10, least_polls_per_s=20, most_polls_per_s=20, mirror_checks_per_s=6)
+    with World(tuning=scaled) as world:
+        owner, _ = await founder(world, follow=False)
+        readers = await fleet(world, 40)
+        await asyncio.sleep(8)
+        lost, began = world.bucket.inject(fault, method, EXPRESS), true_time()
+        assert await visible_s(owner, readers) < within_s
+        await asyncio.sleep(4)
+        polls = [sent.time for sent in world.bucket.requests if sent[2:4] == ("GET", "head") and sent.time > began]
+        assert max(bisect_left(polls, time + 1) - place for place, time in enumerate(polls)) < 2 * 20
+
+        world.bucket.heal(lost)
+        await asyncio.sleep(12)
+        of_head, of_mirror = await polls_per_s(world, 7)  # in which each has one turn to check it
+        assert of_head < 9 and of_mirror > 130
+
+
+@virtual
+async def test_a_machine_that_cannot_reach_the_mirror_follows_head_and_others_copy_its_rounds():
+    with World() as world:
+        owner, _ = await founder(world, follow=False)
+        world.bucket.inject("hang", prefix=EXPRESS, client="m0")
+        cut_off, *others = await fleet(world, 12)
+        reader = await watcher(world, "reader", checks=False)
+        await asyncio.sleep(20)
+        of_head, of_mirror = await polls_per_s(world, 10, "m0")
+        assert of_head == pytest.approx(1 / 0.3, rel=0.1) and of_mirror < 0.4
+        assert await visible_s(owner, [cut_off]) < 0.4
+        assert max([await visible_s(cut_off, [reader, *others]) for _ in range(5)]) < 0.8
+
+
+@pytest.mark.parametrize("harm", ["wiped", "damaged", "put back"])
+@virtual
+async def test_followers_mend_a_mirror_with_no_write_to_the_store(harm):
+    with World() as world:
+        owner, mirror = await founder(world, follow=False)
+        readers, old = await fleet(world, 3), mirror.objects[KEY]
+        await visible_s(owner, readers)
+        mirror.objects = {"wiped": {}, "damaged": {KEY: old._replace(body=b"junk")}, "put back": {KEY: old}}[harm]
+        await asyncio.sleep(4)
+        assert (await owner.run(owner.db.status())).mirror.state == "current"
+        await require_mirror_polled(world, 3)
+
+
+@virtual
+async def test_readers_that_may_not_write_use_the_mirror_and_seldom_try_to_mend_it():
+    with World() as world:
+        owner, mirror = await founder(world, follow=False)
+        mirror.may_write = lambda client, _: client == "founder"
+        readers = await fleet(world, 3)
+        await require_mirror_polled(world, 3)
+        mirror.objects.clear()
+        assert await visible_s(owner, readers) < 1.1
+        await asyncio.sleep(30)
+        assert world.bucket.count("PUT", EXPRESS, "m0") == 1
+
+
+@virtual
+async def test_machines_spread_their_polls_over_the_copies():
+    with World() as world:
+        owner, _ = await founder(world, copies=3, follow=False)
+        readers = await fleet(world, 15)
+        assert max([await visible_s(owner, readers) for _ in range(5)]) < 0.16
+        polls = [world.bucket.count("GET", f"{EXPRESS}head-{number}") for number in range(3)]
+        assert min(polls) > sum(polls) / 10
