@@ -36,7 +36,7 @@ async def test_a_watch_sleeps_through_others_keys_and_misses_none_of_its_own(wat
         tasks = [b.spawn(watch(prefix)) for prefix in prefixes]
         await asyncio.sleep(1)
         for step in range(60):
-            keys = [f"{random.choice(prefixes)}/{step}/{n}" for n in range(random.choice([0, 0, 1, 3]))]
+            keys = sorted(f"{random.choice(prefixes)}/{step}/{n}" for n in range(random.choice([0, 0, 1, 3])))
             others = [f"x/{n}" for n in range(random.choice([1, 3000]))]
             commit = (await a.db.commit(put=dict.fromkeys(keys + others, step))).commit
             written += [(commit, key) for key in keys]

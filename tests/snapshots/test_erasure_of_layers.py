@@ -6,7 +6,7 @@ import pytest
 from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
 from maintenance.test_erasure_during_uploads import held_at_its_parts
 from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, with_a_base
-from upkeep_helpers import Scribbler, head_of, joined_records, records, until
+from upkeep_helpers import Scribbler, bulk_import, head_of, joined_records, records, until
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of
@@ -123,3 +123,24 @@ def test_an_erasure_that_is_killed_at_any_request_is_finished_by_the_next(fault)
     while attempt(requests):
         requests += 1
     assert requests > 20
+
+
+@pytest.mark.parametrize("lands", ["before the base", "before the collection", "after it"])
+@pytest.mark.parametrize("reset", ["import", "rewind"])
+@virtual
+async def test_a_resets_layer_does_not_keep_the_base_that_holds_the_value(reset, lands):
+    with World(tuning=LAYERED) as world:
+        a, b = await with_a_base(world), await world.start("b", follow=False)
+        await bury_and_delete(a.db, "base")
+        last = (await a.db.put("undone", 1)).commit
+        work = b.db.rewind(last - 1) if reset == "rewind" else bulk_import(b.db, {"k/0001": 1, "k/0041": 2, "z": 3})
+        resetting, upload = await held_at_its_parts(world, b, work)
+        steps = {"before the base": a.db.snapshot(full=True), "before the collection": a.db.gc(keep_history=0)}
+        for name, step in (steps | {"after it": a.db.sync()}).items():
+            if name == lands:
+                world.bucket.heal(upload)
+                await asyncio.wait([resetting])
+            await step
+        assert not resetting.exception() or (reset, lands) == ("rewind", "after it")
+        assert objects_with_secret(world) == []
+        assert await joined_records(world) == await records(a.db)

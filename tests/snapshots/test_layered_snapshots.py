@@ -12,6 +12,7 @@ from bucketlog import Corrupt
 from bucketlog.local.merge import merge, without_deletions
 from bucketlog.protocol.manifest import Layer
 from bucketlog.snapshots.layers import first_to_merge
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -97,10 +98,45 @@ async def test_the_log_under_layers_is_kept_until_a_base_has_replaced_them():
         db = (await with_a_base(world)).db
         await add_layers(db, 3)
         await asyncio.sleep(100)
-        assert (await db.gc(keep_history=1)).oldest_commit == 1
-        base = await db.snapshot(full=True)
+        last = db.position.commit
+        assert (await db.gc(keep_history=30)).oldest_commit == 1  # but it makes one, for next time
         await asyncio.sleep(100)
-        assert (await db.gc(keep_history=1)).oldest_commit == base.commit
+        assert (await db.gc(keep_history=30)).oldest_commit == last
+
+
+@virtual
+async def test_daily_snapshots_of_a_quiet_store_keep_its_history_short():
+    with World(tuning=LAYERED) as world:
+        a, commits = await with_a_base(world), []
+        await a.db.gc(keep_history=2 * DAY_S, remember=True)
+        for day in range(10):
+            world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S
+            await a.db.sync()
+            commits.append((await a.db.put("day", day)).commit)
+            await a.db.snapshot()
+            await a.db.gc()
+        assert head_of(world).index.snapshots[0].commit >= commits[5]
+
+
+@virtual
+async def test_one_old_record_costs_a_few_blocks_of_large_tables():
+    with World(tuning=Tuning(layered_least_bytes=1, layers_share=10)) as world:
+        db, random, written = (await world.start("a", follow=False)).db, Random(0), []
+        for step in 1, 2:
+            written.append({f"k{n:04}": random.randbytes(1500).hex() for n in range(0, 2000, step)})
+            await db.commit(put=written[-1])
+            await db.snapshot()
+        await db.commit(delete=["k1000", "k1001"])
+        sizes, bucket = [], db._checkout.client.bucket
+
+        async def get(key, get=bucket.get, **options):
+            reply = await get(key, **options)
+            sizes.append(len(reply.body) if "/parts/" in key else 0)
+            return reply
+
+        bucket.get = get
+        found = [(await db.get_at(key, 2)).value for key in ("k1000", "k1001", "k1001.5")]
+        assert found == [written[1]["k1000"], written[0]["k1001"], None] and 0 < sum(sizes) < 100_000
 
 
 @virtual
@@ -189,8 +225,7 @@ async def test_a_wrong_layer_is_found_and_loses_nothing(monkeypatch):
             patch.setattr("bucketlog.snapshots.layers.merge", lambda streams: without_deletions(merge(streams)))
             await add_layers(db, 1)
         await add_layers(db, 4)
-        await asyncio.sleep(100)
-        await db.gc(keep_history=1)
+        await db.gc()
         with pytest.raises(Corrupt, match="snapshot --full"):
             await db.verify(bucket=True)
         misled = (await world.start("misled", follow=False)).db

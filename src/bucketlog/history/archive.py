@@ -187,9 +187,10 @@ class Archive:
             manifest = self._manifests[snapshot.key] = await read_manifest(self.checkout.client, snapshot)
         return manifest
 
-    async def open(self, refs: Sequence[PartRef]) -> list[Table]:
+    async def open(self, refs: Sequence[PartRef], only_for: Sequence[bytes] = ()) -> list[Table]:
+        """Whole, or `only_for` gets of some sorted keys."""
         self._scratch = self._scratch or ScratchTables(self.checkout)
-        return await self._scratch.open(refs)
+        return await (self._scratch.open_for(refs, only_for) if only_for else self._scratch.open(refs))
 
     async def imported_by(self, commit: int, start: bytes, end: bytes) -> AsyncGenerator[Changes, None]:
         """The records in [start, end) that a bulk import wrote, in key order. Only its snapshot holds them."""

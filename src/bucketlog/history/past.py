@@ -93,8 +93,10 @@ class Past:
                         break
         if missing := [key for key in missing if key not in found]:
             manifest = await self._manifest(snapshot)
-            parts, runs = [await archive.open(_around(missing, it)) for it in (manifest.parts, manifest.layer_tables)]
-            await self._checkout.env.offload(partial(look_up, self._view_of(Tables(parts, runs)), missing, True))
+            opened = await archive.open(_around(missing, manifest.tables), missing)
+            parts = len(_around(missing, manifest.parts))
+            view = self._view_of(Tables(opened[:parts], opened[parts:]))
+            await self._checkout.env.offload(partial(look_up, view, missing, True))
         return [found[key] for key in keys]
 
     async def view(self, start: bytes, end: bytes, reverse: bool = False, limit: int | None = None) -> LocalView:

@@ -170,7 +170,7 @@ class PagedLayer:
     @classmethod
     def of(cls, frame: Frame, attachments: Mapping[str, bytes]) -> "PagedLayer | None":
         keys = frame.attachment_keys() if frame.decision_count == 1 else []
-        return cls(frame, pages) if keys and (pages := Pages.in_payload(attachments[keys[0]])) else None
+        return cls(frame, pages) if keys and (pages := Pages.read_by_page(attachments[keys[0]])) else None
 
     @lazy
     def _inline(self) -> Layer:

@@ -61,6 +61,11 @@ def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -
     return not head.index.takes_layers(tuning) or _is_base_due(head, now, tuning, head.header().is_crowded(now, tuning))
 
 
+def is_base_old(head: Head, now: float, history_s: float, tuning: Tuning) -> bool:
+    """A history of that length needs the next now, or it will keep deleted values for much longer."""
+    return abs(now - head.index.base.time) >= history_s / tuning.kept_snapshots
+
+
 def _is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
     """One large write makes it due, but not overdue: its writer's exit should not wait for what others will do."""
     newest, log_bytes = head.index.snapshots[-1], head.replay_bytes()
@@ -88,7 +93,7 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
     age_s, factor = abs(now - base.time), _OVERDUE if only_overdue else 1
     if not newest.is_base and age_s >= max(index.history_s, DEFAULT_HISTORY_S) * factor:
         return True  # or a quiet store would keep what its layers have deleted for ever
-    is_spaced = age_s >= index.history_s / tuning.kept_snapshots * factor
+    is_spaced = is_base_old(head, now, index.history_s * factor, tuning)
     is_outgrown = newest.layer_bytes + head.replay_bytes() >= base.size * tuning.layers_share
     if head.index.takes_layers(tuning) and not (is_spaced or is_outgrown):
         return False

@@ -24,6 +24,7 @@ from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
+from bucketlog.maintenance.chores import is_base_old
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
@@ -68,15 +69,17 @@ async def collect(
     before = await checkout.head()
     is_erasure = is_asked_for and history_s == 0
     known = before.index.snapshots
-    needs_snapshot = is_erasure and await lacks_base(checkout, before)
+    now, tuning = checkout.clock.time(), checkout.env.tuning
+    is_time_for_base = is_asked_for and history_s is not None and is_base_old(before, now, history_s, tuning)
+    needs_base = is_time_for_base and await lacks_base(checkout, before)
     done: list[str] = []  # what it has changed that users can see
     planned_from = partial(_Collector, checkout, history_s, remember, is_erasure, fences, done)
     if dry_run:
         plan = await planned_from(before).rehearse()
-        return replace(plan, oldest_commit=before.position.commit) if needs_snapshot else plan
+        return replace(plan, oldest_commit=before.position.commit) if needs_base and is_erasure else plan
     with naming_writes():
         try:
-            if needs_snapshot:
+            if needs_base:
                 await take_snapshot(checkout, as_base=True, fences=fences)
                 before = await checkout.head()
             while (collection := await planned_from(before).run(is_asked_for)) is None:

@@ -8,7 +8,7 @@ from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Una
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.chores import calls_for_base
+from bucketlog.maintenance.chores import calls_for_base, is_base_old
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
@@ -61,14 +61,15 @@ async def take_snapshot(
 ) -> Snapshot:
     """On return the bucket has a snapshot of every commit that was saved before the call.
 
-    Unless `as_base` says which, it is a base if one is due, and otherwise layered. A `full` base borrows no part.
+    Unless `as_base` says which, it is layered if no base is due or old. A `full` base borrows no part.
     """
     for fence in fences:
         fence.check()
     uploader, head, retry = Uploader(checkout.client, progress), await checkout.head(), Retry(checkout.env)
     goal = head.position.commit
     if as_base is None:
-        as_base = full or calls_for_base(checkout, head)
+        is_old = is_base_old(head, checkout.clock.time(), head.index.history_s, checkout.env.tuning)
+        as_base = full or is_old or calls_for_base(checkout, head)
 
     def report(position: Position, commit: int, manifest: Manifest) -> Snapshot:
         records, changes = (sum(ref.count for ref in refs) for refs in (manifest.parts, manifest.layer_tables))

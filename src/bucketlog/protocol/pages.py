@@ -51,7 +51,7 @@ class Pages(Struct, array_like=True):
         return None if payload.startswith(FRAME_HEADER) else unpack(payload, cls)
 
     @classmethod
-    def in_payload(cls, payload: bytes) -> "Pages | None":
+    def read_by_page(cls, payload: bytes) -> "Pages | None":
         """None unless a copy that holds the attachment should read it by its pages."""
         return pages if (pages := cls.decode(payload)) and pages.is_read_by_page else None
 

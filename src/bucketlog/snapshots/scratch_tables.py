@@ -1,5 +1,6 @@
 """Tables beside the local copy, which are fetched from the bucket or sorted from its log."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import AsyncIterable, Sequence
 from functools import partial
 
@@ -10,8 +11,12 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes, Writes
+from bucketlog.stored_log.remote_tables import RemoteTable
 from bucketlog.stored_log.snapshots import read_part
 from bucketlog.tasks import in_lanes
+
+_LEAST_BY_RANGES = 1 << 20  # they take two more round trips,
+_BYTES_PER_RANGE = 64 << 10  # and a request for each key
 
 
 class ScratchTables:
@@ -21,12 +26,26 @@ class ScratchTables:
         self._checkout = checkout
         self._env = checkout.env
         self._opened: dict[PartRef, Table] = {}
+        self._remote: dict[PartRef, RemoteTable] = {}
         self.table_set = checkout.local.scratch()
 
     async def open(self, refs: Sequence[PartRef]) -> list[Table]:
         """From the local copy where that has the same file, and otherwise from the bucket."""
         await in_lanes([ref for ref in refs if ref not in self._opened], self._fetch)
         return [self._opened[ref] for ref in refs]
+
+    async def open_for(self, refs: Sequence[PartRef], sorted_keys: Sequence[bytes]) -> list[Table]:
+        """Tables that can get those keys. Where they are few for its size, only their blocks are fetched."""
+
+        async def fetch(ref: PartRef) -> None:
+            keys = bisect_right(sorted_keys, ref.last) - bisect_left(sorted_keys, ref.first)
+            if ref.size < _LEAST_BY_RANGES + keys * _BYTES_PER_RANGE or self._local_twins(ref):
+                return await self._fetch(ref)
+            table = self._remote.setdefault(ref, RemoteTable(self._checkout.client, self.table_set, ref))
+            await table.fetch(sorted_keys)
+
+        await in_lanes([ref for ref in refs if ref not in self._opened], fetch)
+        return [self._opened.get(ref) or self._remote[ref] for ref in refs]
 
     async def _fetch(self, ref: PartRef) -> None:
         if not await self._take_local(ref):
@@ -37,9 +56,12 @@ class ScratchTables:
                     path.write_bytes(data)
         self._opened[ref] = Table(self.table_set, ref)
 
-    async def _take_local(self, ref: PartRef) -> bool:
+    def _local_twins(self, ref: PartRef) -> list[Table]:
         held = self._checkout.local.view().tables
-        if twins := [table for table in (*held.parts, *held.runs) if table.ref.checksum == ref.checksum]:
+        return [table for table in (*held.parts, *held.runs) if table.ref.checksum == ref.checksum]
+
+    async def _take_local(self, ref: PartRef) -> bool:
+        if twins := self._local_twins(ref):
             with self._checkout.noting_damage():
                 await self._env.offload(partial(twins[0].check, thorough=True))
                 self.table_set.take(twins)
