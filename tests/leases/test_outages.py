@@ -165,14 +165,18 @@ async def test_a_watcher_that_cannot_commit_does_not_count_the_bucket_as_back():
         assert await come_back(a, lease, delay_s=12)
 
 
+@pytest.mark.parametrize("seed", range(6))
 @virtual
-async def test_a_lock_gets_no_reprieve():
-    with World() as world:
+async def test_a_lock_gets_no_reprieve(seed):
+    with World(seed) as world:
         a, (watcher,) = await world.start("a"), await start_watchers(world, 1)
         await a.run(claim(checkout_of(a), "lock/x", TTL))
         await take_job(a)
         await asyncio.sleep(20)
         a.crash()
+        sweeps = world.bucket.count("LIST", "leases/")  # a renewal first seen after the outage would count from then
+        while world.bucket.count("LIST", "leases/") < sweeps + 2:
+            await asyncio.sleep(0.1)
         await outage_of(world, 3 * TTL)
         await asyncio.sleep(12)
         assert await open_names(watcher) == ["job/j"]

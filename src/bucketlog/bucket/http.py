@@ -265,7 +265,8 @@ class Pool:
         self._pid = os.getpid()
         self._now = now
         self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)), traffic)
-        self._idle: dict[Connection, asyncio.TimerHandle] = {}  # oldest first, each with the timer that closes it
+        self._idle: dict[Connection, float] = {}  # oldest first, each with the loop's time at which it is closed
+        self._expiry: asyncio.TimerHandle | None = None
         self._dials: dict[asyncio.Task[Connection | Unknown], asyncio.Future[Connection | Unknown]] = {}  # and for whom
         self._parting: WeakSet[Connection] = WeakSet()
         self._server_closes_after_s = math.inf
@@ -286,7 +287,8 @@ class Pool:
             self._keep(connection)
             return WITHHELD
         self._in_use += 1
-        began_at, unseen_s = self._now(), self._unseen_s(len(body))
+        is_bulky = len(body) > _BULKY_BYTES
+        began_at, unseen_s = self._now(), self._unseen_s(len(body)) if is_bulky else 0.0
         try:
             reply = await connection.exchange(self._dialer.addressed(head), body, timeout_s, unseen_s)
         finally:
@@ -296,7 +298,7 @@ class Pool:
             elif connection.parting:
                 self._parting.add(connection)
         is_timeout = isinstance(reply, Unknown) and reply.is_timeout
-        if len(body) > _BULKY_BYTES:
+        if is_bulky:
             self._last_bulky = self._now() - began_at, self._now() if is_timeout else -math.inf
         elif is_timeout:
             self._last_bulky = 0.0, -math.inf
@@ -320,7 +322,7 @@ class Pool:
         If that timed out, the server must have answered something else since.
         """
         took_s, timed_out_at = self._last_bulky
-        is_likely = size > _BULKY_BYTES and self._answered_at > timed_out_at
+        is_likely = self._answered_at > timed_out_at
         return min(_BULKY_GROWTH * took_s, size / SLOWEST_LINK_BYTES_PER_S) if is_likely else 0.0
 
     def close(self) -> None:
@@ -332,6 +334,8 @@ class Pool:
         for connection in list(self._parting):
             connection.close()
         self._drop(*self._idle)
+        if self._expiry:
+            self._expiry.cancel()
 
     @property
     def _wanted(self) -> int:
@@ -379,7 +383,14 @@ class Pool:
             waiter.set_result(connection)
         else:
             connection.idle_since = self._now()
-            self._idle[connection] = asyncio.get_running_loop().call_later(_MAX_IDLE_S, self._drop, connection)
+            self._idle[connection] = asyncio.get_running_loop().time() + _MAX_IDLE_S
+            if not self._expiry:
+                self._expire(-math.inf)
+
+    def _expire(self, until: float) -> None:
+        self._drop(*[connection for connection, close_at in self._idle.items() if close_at <= until])
+        next_at = min(self._idle.values(), default=None)
+        self._expiry = None if next_at is None else asyncio.get_running_loop().call_at(next_at, self._expire, next_at)
 
     def _take_idle(self) -> Connection | None:
         while self._idle:
@@ -387,14 +398,14 @@ class Pool:
             idle_s = self._now() - connection.idle_since  # timers miss a suspend
             is_closing = abs(idle_s - self._server_closes_after_s) < _CLOSING_MARGIN_S
             if connection.is_open and idle_s < _MAX_IDLE_S and not is_closing:
-                self._idle.pop(connection).cancel()
+                del self._idle[connection]
                 return connection
             self._drop(connection)
         return None
 
     def _drop(self, *connections: Connection) -> None:
         for connection in connections:
-            self._idle.pop(connection).cancel()
+            del self._idle[connection]
             self._learn_idle_limit(connection)
             connection.close()
 

@@ -11,6 +11,7 @@ from functools import cached_property, partial
 from typing import TYPE_CHECKING, TypeVar, cast
 from urllib.parse import quote
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket import lifecycle, replies
@@ -64,9 +65,21 @@ MAX_KEY_BYTES = 1024
 MAX_DELETE_KEYS = 1000
 _HASH_IN_THREAD_BYTES = 1 << 20
 _DETOUR_S = 300.0
+_REPEATED_S = 10.0  # a quiet store's polls are all alike, and S3 takes a signature for 15 minutes
 _VERSIONS_A_PAGE = 1000
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
 _XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
+
+
+_Request = tuple[str, str | None, dict[str, str], dict[str, str], tuple[Settings, Credentials]]
+
+
+class _Signed(Struct, frozen=True):
+    request: _Request  # its method, key, query, headers and signer
+    pool: Pool
+    time: float
+    key_path: str
+    head: bytes
 
 
 class S3Bucket:
@@ -94,6 +107,7 @@ class S3Bucket:
         self._resolver = Resolver(self.location.bucket, self._environ, env, self._signing_time)
         self._detour: tuple[Endpoint, float] | None = None  # where a 307 pointed, and until when
         self._pool: Pool | None = None
+        self._last_read: _Signed | None = None
         self.traffic = Traffic()
         self.server = ""
         self.traits = TraitSource(self)
@@ -321,25 +335,23 @@ class S3Bucket:
         read: Callable[[Reply], T | Unknown],
         may_send: MaySend | None = None,
     ) -> T | Unknown:
-        settings, credentials = signer
-        describe = partial(self._body_headers, method, body)
-        headers |= describe() if len(body) < _HASH_IN_THREAD_BYTES else await self._env.offload(describe)
-        key_path = "" if key is None else "/" + quote(self.location.prefix + key)
         try:
-            pool = self._pool_for(settings)
-            headers["host"], path = pool.endpoint.authority, pool.endpoint.path + key_path or "/"
-            query_text = "&".join([f"{name}={quote(query[name], safe='')}" for name in sorted(query)])
-            scope = settings.region, self._service, self._signing_time()
-            head = signed_head(method, path, query_text, headers, credentials, *scope)
+            request, last = (method, key, query, headers, signer), self._last_read
+            if last and last.request == request and self._may_repeat(last, signer[0]):
+                signed = last
+            else:
+                describe = partial(self._body_headers, method, body)
+                described = describe() if len(body) < _HASH_IN_THREAD_BYTES else await self._env.offload(describe)
+                signed = self._sign(request, described)
         except InvalidInput as error:
             return Unknown(Hint.DENIED, str(error), code="BadSettings")
         except UnicodeEncodeError:
             return Unknown(Hint.UNSENT, "a listing's prefix and start must be UTF-8")
-        reply = await pool.request(head, body, timeout_s, may_send)
+        reply = await signed.pool.request(signed.head, body, timeout_s, may_send)
         if isinstance(reply, Unknown):
             self._detour = None
             return reply
-        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *signer, key_path)
+        answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *signer, signed.key_path)
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
             self._note_accepted()
         if not isinstance(answer, Unknown):
@@ -347,6 +359,21 @@ class S3Bucket:
         if not isinstance(answer, Unknown) or answer.code:  # a stranger's page may carry any date
             self._clock.observe(reply.headers.get(b"date", b""), reply.sent_at, reply.received_at)
         return answer
+
+    def _sign(self, request: _Request, body_headers: dict[str, str]) -> _Signed:
+        method, key, query, headers, (settings, credentials) = request
+        pool, time = self._pool_for(settings), self._signing_time()
+        key_path = "" if key is None else "/" + quote(self.location.prefix + key)
+        headers, path = {**headers, **body_headers, "host": pool.endpoint.authority}, pool.endpoint.path + key_path
+        query_text = "&".join([f"{name}={quote(query[name], safe='')}" for name in sorted(query)])
+        head = signed_head(method, path or "/", query_text, headers, credentials, settings.region, self._service, time)
+        signed = _Signed(request, pool, time, key_path, head)
+        if method == "GET" and key is not None:
+            self._last_read = signed
+        return signed
+
+    def _may_repeat(self, read: _Signed, settings: Settings) -> bool:
+        return read.pool is self._pool_for(settings) and abs(self._signing_time() - read.time) < _REPEATED_S
 
     def _note_accepted(self) -> None:
         self._resolver.accepted()

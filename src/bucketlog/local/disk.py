@@ -62,8 +62,10 @@ def _mode(path: Path) -> int | None:
 
 def require_room(env: Environment, folder: Path, size: int) -> None:
     """Called before every write of the local copy."""
-    with disk_errors(folder):
+    try:
         free = env.free_disk_bytes(folder)
+    except OSError as error:
+        raise unusable(folder, error.strerror or error) from error
     if free < size:
         raise DiskError(
             f"The disk under {folder} is full: {size:,} bytes are needed and {free:,} are free. "

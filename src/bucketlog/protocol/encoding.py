@@ -72,17 +72,16 @@ def kind_of(data: bytes) -> int | None:
 
 def unwrap_first(kind: Kind, data: bytes) -> Envelope:
     """The envelope that `data` starts with."""
-    name = kind.name.lower()
     if len(data) < ENVELOPE_BYTES or not data.startswith(_MAGIC):
-        raise Corrupt(f"the bytes are not a bucketlog {name}")
+        raise Corrupt(f"the bytes are not a bucketlog {kind.name.lower()}")
     _, version, found_kind, store_id, lineage, size = _HEADER.unpack_from(data)
     end = _HEADER.size + size
     if xxh3_128_digest(memoryview(data)[:end]) != data[end : end + _CHECKSUM_BYTES]:
-        raise Corrupt(f"the {name} fails its checksum")
+        raise Corrupt(f"the {kind.name.lower()} fails its checksum")
     if version not in FORMATS:
         raise Error(f"this store uses format {version}, and this bucketlog reads {FORMAT_VERSION}. Upgrade bucketlog.")
     if found_kind != kind:
-        raise Corrupt(f"the object is not a {name}")
+        raise Corrupt(f"the object is not a {kind.name.lower()}")
     return Envelope(store_id, lineage, data[_HEADER.size : end], version)
 
 

@@ -44,8 +44,10 @@ class CatchUp:
         self.limit_bytes_per_s: float | None = None
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
-        if confirmation and not frames:
-            self._local.confirm(confirmation)
+        if confirmation and not any(frame.has_attachments for frame in frames):
+            self._local.append(frames, {}, confirmation)
+            self._tailfuls = 0.0
+            return
         for batch in split_after_attachments(frames):
             attachments = await read_attachments(self._objects, store_id, batch, is_gentle=self._must_be_gentle)
             is_last = batch[-1] is frames[-1]
