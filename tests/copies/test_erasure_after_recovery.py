@@ -8,7 +8,7 @@ import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
-from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in
+from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in, until
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import erasures
@@ -127,6 +127,22 @@ async def test_a_recovery_that_an_erasure_has_overtaken_does_not_land_without_it
         world.bucket.heal()
         with pytest.raises(Conflict, match="again"):
             await recovering
+        await recover_to(a, None, discard=True)
+        assert "lost" in await joined_records(world)
+
+
+@virtual
+async def test_a_recovery_that_did_not_land_leaves_the_trail_that_shows_its_checkout_to_be_ahead():
+    with World() as world:
+        a, b = await rolled_back(world)
+        await b.db.put("since", 1)
+        await b.run(erase(b.db))
+        swap = world.bucket.inject("hang", "PUT", "head", client="a")
+        recovering = asyncio.ensure_future(recover_to(a, None, discard=True))
+        await until(lambda: swap.fired)
+        a.machine.reboot()
+        recovering.cancel()
+        world.bucket.heal()
         await recover_to(a, None, discard=True)
         assert "lost" in await joined_records(world)
 

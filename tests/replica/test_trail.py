@@ -56,6 +56,18 @@ async def test_the_trail_says_nothing_of_rounds_before_it_or_past_what_head_name
         assert [await trail.says("a", round, snapshot_round=6) for round in (2, 3, 6, 7)] == [None, True, True, None]
 
 
+@pytest.mark.parametrize("trunk, branch", ["ab", "ba"])
+@virtual
+async def test_a_history_that_parts_from_another_takes_nothing_from_it_and_shares_its_past(trunk, branch):
+    with World() as world:
+        trail = await Trail.start(world)
+        await trail.add(trunk, 0, 9)
+        chains = [chain(trunk if round <= 4 else branch, round) for round in range(3, 10)]
+        await extend_trail(trail._checkout.client, trail._checkout.store_id, Stretch.ending_at(9, chains))
+        asked = (trunk, 1), (branch, 1), ("a", 6), ("b", 6)
+        assert [await trail.says(*each, snapshot_round=9) for each in asked] == [True, False, True, False]
+
+
 @pytest.mark.parametrize("damage", ["on the way", "in the bucket"])
 @virtual
 async def test_a_trail_is_started_again_only_if_the_bucket_really_holds_a_damaged_one(damage):

@@ -106,9 +106,18 @@ async def _read(client: BucketClient, store_id: bytes) -> _Trail:
 
 
 def _proven(trail: _Trail, head: Head) -> list[tuple[Stretch, int]]:
-    """A rollback may have left the trail of another history, so a stretch counts only up to a round `head` names."""
-    anchors = [ref.position for ref in head.index.snapshots] + [each.fork for each in head.index.lineages if each.fork]
-    return [(stretch, at.round) for stretch in trail.stretches for at in anchors if stretch.has(at.round, at.chain)]
+    """A rollback may have left the trail of another history, so a stretch counts only up to a known round.
+
+    That is one which `head` names, or with which a stretch that counts begins.
+    """
+    named = [ref.position for ref in head.index.snapshots] + [each.fork for each in head.index.lineages if each.fork]
+    known, proven = [(at.round, at.chain) for at in named], []
+    for round, chain in known:  # which grows
+        for stretch in [stretch for stretch in trail.stretches if stretch.has(round, chain)]:
+            proven.append((stretch, round))
+            if (start := (stretch.first_round, stretch.marks[:MARK_BYTES])) not in known:
+                known.append(start)
+    return proven
 
 
 def _has(proven: list[tuple[Stretch, int]], round: int, chain: bytes) -> bool | None:
@@ -120,9 +129,10 @@ def _decode(store_id: bytes, data: bytes) -> _Trail:
 
 
 def _joined(stretches: list[Stretch], new: Stretch) -> list[Stretch]:
+    """Where two histories part, both stay, since a recovery adds its own before it knows that it will land."""
     for old in stretches:
-        if old.has(new.first_round, new.marks):
-            return [*(other for other in stretches if other is not old), old.then(new)]
+        if old.has(new.first_round, new.marks) and (joined := old.then(new)).marks.startswith(old.marks):
+            return [*(other for other in stretches if other is not old), joined]
     return [*stretches, new]
 
 
