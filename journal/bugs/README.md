@@ -67,6 +67,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-60](loss-60-cloned-server.md) | cloned server | fixed |
 | [loss-61](loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
 | [loss-62](loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
+| [trail-01](trail-01-recovery-cuts-the-live-trail.md) | a recovery that does not land cuts the live log's trail | fixed |
 | [wrong-01](wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
 | [wrong-02](wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
 | [wrong-03](wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |

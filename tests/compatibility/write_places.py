@@ -2,7 +2,7 @@
 
     python write_places.py NAME
 
-Run it with the release that is to write them. c3467f6 wrote `1`, and a draft of format 2 wrote `2`. Later
+Run it with the release that is to write them. c3467f6 wrote `1`, and drafts of their formats `2` and `3`. Later
 ones are named by their commit. Never rewrite a released one. From cef008b on, the server is like MinIO and the
 store has been recovered, so that there are spares, end marks and long commit numbers.
 """
@@ -105,5 +105,5 @@ async def write(world, root):
 
 if __name__ == "__main__":
     sys.tracebacklimit = 0  # or a job's stored output would name the writer's folders
-    with World(tuning=SMALL, bucket=VirtualBucket(url=FIRST)) as world:
+    with World(tuning=msgspec.structs.replace(SMALL, layered_least_bytes=0), bucket=VirtualBucket(url=FIRST)) as world:
         run(write(world, world.folder / "fixture"))

@@ -1,8 +1,8 @@
 """Every stored structure, key and file name is as it was released, whatever the code now calls it.
 
 `stored_format.json` has the released bytes in hex, so that no search and replace can reach them. Add to it; never
-change what it holds. A structure may gain fields at its end, or under new names. One that format 2 drew anew is there
-again, with a 2 after its name.
+change what it holds. A structure may gain fields at its end, or under new names. One that a later format drew anew is
+there again, with that number after its name.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ from typing import get_args
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from bucketlog.checkout import contention
 from bucketlog.errors import Corrupt, LeaseHeld
@@ -42,6 +43,7 @@ from bucketlog.protocol import (
     records,
     segments,
 )
+from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.position import Position, genesis
 from bucketlog.transfer import workspace
 from bucketlog.tuning import Tuning
@@ -109,6 +111,11 @@ IN_MESSAGEPACK = {
     "home 2": index.Index([], [], [], 1, 2, home=places.Home(url="u", joined_endpoints="e", id=3.5, is_backup=True)),
     "note": NOTE,
     "manifest": manifest.Manifest(position=AT, parts=[PART]),
+    "manifest 3": manifest.Manifest(
+        AT, [], [manifest.Layer([PART], after_round=1, end=AT, attached_bytes=2, merges=3)]
+    ),
+    "index 3": index.Index([], [replace(SNAPSHOT, layer_bytes=5, checksum=b"c")], [], 1, 2, layered_round=3),
+    "pages 3": Pages(last_keys=[b"k"], pages=[b"p"], is_read_by_page=False, filter=b"f", index=b"i"),
     "post 2": proposals.Post(writer=b"w", expires=1.5, entries=[PROPOSAL, TURN], key="k"),
     "answer 2": answers.Answer(b"l", 1, [answers.Ruling(b"i", frames.Verdict.CONFLICT, 3, b"k", {b"w": b"4"})]),
     "snapshot edit": index.AddSnapshot(snapshot=SNAPSHOT, oldest_upload=1, borrows_from=["b"]),
