@@ -6,13 +6,14 @@ from random import Random
 import pytest
 from local_model import Log, Published, empty_copy, everything, layered_copy, virtual_copy
 
-from bucketlog.local.merge import newest_by_key
+from bucketlog.errors import DiskError
+from bucketlog.local.merge import merge, newest_by_key
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import records_digest, write_layer
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import LocalView, Tables
 from bucketlog.protocol.manifest import Layer, Manifest
-from bucketlog.protocol.records import END, Changes, digest_bytes
+from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
 from bucketlog_lab.simulation import virtual
 
 
@@ -111,3 +112,36 @@ async def test_the_base_and_the_log_stand_in_for_the_layers(tmp_path, reason):
     downloaded = await store.catch_up(copy, "restorer", repair=reason == "a repair")
     assert reason != "a repair" or downloaded == {ref.key for ref in store.manifest.parts}
     assert not any(run.ref.key for run in copy.view().tables.runs)
+
+
+@virtual
+async def test_a_restore_leaves_out_the_deletions_of_jobs_that_came_and_went_within_a_layer(tmp_path):
+    store, copy = Published(tmp_path / "source"), virtual_copy(tmp_path / "copy")
+    queue = [SYSTEM + b"queue/%03d" % number for number in range(300)]
+    for writes in dict.fromkeys(queue, b"1"), dict.fromkeys(queue[1:]):
+        store.source.append([store.log.commit(writes)], {}, None)
+    publish_layer(store, 20)
+    await store.catch_up(copy, "join", repair=False)
+    stored = merge(copy.view().tables.streams(queue[0], END))
+    assert [key for batch in stored for key in batch.keys] == queue[:1]
+
+
+@virtual
+async def test_a_disk_too_small_for_the_layers_is_found_before_any_download(tmp_path):
+    store, copy = Published(tmp_path / "source"), virtual_copy(tmp_path / "copy")
+    await store.restore(copy)
+    rows, layer = store.log.rows(), publish_layer(store, 200)
+    copy.env.free_bytes = (size := sum(ref.size for ref in layer.tables)) - 1
+    with pytest.raises(DiskError, match=f"{size:,} bytes are needed"):
+        await store.catch_up(copy, "behind")
+    assert store.downloads("behind") == 0 and everything(copy.view()) == rows
+
+
+def test_a_fold_that_lacks_the_room_says_so_once_and_the_levels_stay_few(tmp_path, caplog):
+    log, copy = Log(keys=3000), empty_copy(tmp_path)
+    copy.env.free_disk_bytes = lambda _: max(2000, copy.view().tables.size * 3 // 2)
+    for _ in range(100):
+        log.feed(copy, 4)
+        assert len(copy.view().tables.levels) <= 13
+    assert len(caplog.messages) == 1 and "bytes free" in caplog.messages[0]
+    assert not copy.view().tables.parts and everything(copy.view()) == log.rows()

@@ -12,7 +12,7 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
 from bucketlog.local import compaction, shared_tables
 from bucketlog.local.copy import Confirmation, LocalCopy
-from bucketlog.local.machine_cache import PoolClaim
+from bucketlog.local.machine_cache import PoolClaim, machine_cache
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -226,3 +226,17 @@ def slow_folds(seconds):
     folds = patches.enter_context(mock.patch.object(compaction, "fold", wraps=compaction.fold))
     patches.enter_context(mock.patch.object(PoolClaim, "close", close_later))
     return patches
+
+
+def test_an_earlier_wait_for_a_neighbours_fold_does_not_cut_the_next_one_short(tmp_path):
+    log, (first, second) = Log(), neighbours(tmp_path, 2)
+    for _ in range(2):
+        feed(log, [first, second], 100, tidy=False)
+        folded_round = second.files.state().folded_round
+        with closing(machine_cache(first.env, tmp_path).claim("fold")):
+            second.compact()
+        assert second.files.state().folded_round == folded_round
+        first.compact()
+        second.compact()
+        assert second.files.state().folded_round > folded_round
+        second.env.now = lambda now=second.env.now: now() + 86400

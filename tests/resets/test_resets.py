@@ -63,7 +63,7 @@ async def test_a_rewind_reuses_parts_and_leaves_leases_alone():
             assert saved.commit == lease.generation + 1
             assert await records(b.db) == expected
             assert b.db.position.lineage == saved.lineage
-            assert part_requests(world, "PUT") - uploads == 2  # the log since the import, and what undoes it
+            assert part_requests(world, "PUT") - uploads == 3  # the commit, what undoes it, and the lease
             assert part_requests(world, "GET", "b") == downloads
             with pytest.raises(LeaseHeld):
                 await a.db.lease("deploy", ttl=6).__aenter__()

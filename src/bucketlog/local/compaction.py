@@ -12,6 +12,7 @@ import threading
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from contextlib import closing, nullcontext, suppress
+from functools import partial
 from itertools import chain, compress, repeat
 from operator import is_
 from pathlib import Path
@@ -20,6 +21,7 @@ from typing import Final
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import logger
 from bucketlog.environment import Environment
 from bucketlog.local.cache_purges import CachePurges
 from bucketlog.local.disk import disk_errors, remove_tree, try_lock
@@ -76,6 +78,7 @@ class Compactor:
         self._cache = CachePurges(files)
         self._sweep_at: float | None = None
         self._ask_at = self._purge_at = 0.0
+        self._lacks_room = False
         self._look_at = self._purge_overdue_at = self._fold_overdue_at = math.inf
 
     def _tail_fullness(self, state: CopyState) -> float:
@@ -111,21 +114,24 @@ class Compactor:
                 self._shared.exchange()
                 if turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD):
                     with closing(turn):
-                        is_long = files.state().tail_changes >= aside_from
-                        (self._move_down_aside if is_long else self.move_down)(bool(lock) and not quick)
+                        may_merge = bool(lock) and not quick
+                        if files.state().tail_changes >= aside_from:
+                            self._move_down_aside(may_merge)
+                        else:
+                            self.move_down(may_merge, aside_from)
                 if lock or must_purge:
                     self.purge(quick, can_wait=not must_purge)
                 self.sweep()
             if files.database.needs_rewriting():
                 files.database.rewrite()
 
-    def move_down(self, may_merge: bool) -> None:
+    def move_down(self, may_merge: bool, aside_from: float = math.inf) -> None:
         files = self._files
         self._flush_tail()
         is_overdue = len(files.consistently(files.tables).levels) >= _OVERDUE_LEVELS
         is_wanted = is_overdue or (may_merge and not self._shared.is_ahead_of(files.state()))
         if is_wanted and (self._fold() or is_overdue):  # a neighbour's fold would not fit under merged runs
-            files.consistently(self._merge)
+            files.consistently(partial(self._merge, aside_from))
 
     def _move_down_aside(self, may_merge: bool) -> None:
         """A thread would take the interpreter at each of the loop's reads of a table, and stall it for a second."""
@@ -209,9 +215,13 @@ class Compactor:
         runs = table_set.seal([*tables.runs, *run_of(table_set, rounds, state.base.digest, tables)], base)
         files.move_base(state, replace(state, runs=runs), rounds)
 
-    def _merge(self, state: CopyState) -> None:
+    def _merge(self, aside_from: float, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
-        if (first := _first_to_merge(tables.levels, self._tuning)) is not None:
+        if (first := _first_to_merge(tables.levels, self._tuning)) is None:
+            return
+        if sum(run.ref.count for run in tables.runs[first:]) >= aside_from:
+            self._move_down_aside(may_merge=True)
+        else:
             beneath = Tables(tables.parts, tables.runs[:first])
             merged = merged_run(files.new_table_set(), beneath, tables.runs[first:], files.closed)
             self._replace_runs(state, tables.runs, [*beneath.runs, *merged], state.parts, state.folded_round)
@@ -225,6 +235,7 @@ class Compactor:
             return max(fullness, state.folded_round < through)
 
         if files.consistently(urgency) < 1:
+            self._fold_overdue_at = math.inf
             return True
         cache = machine_cache(files.env, files.folder)
         turn = cache.claim("fold") if cache else PoolClaim(files.folder, None)
@@ -251,9 +262,12 @@ class Compactor:
     def _has_room_to_fold(self, *, is_wanted: bool) -> bool:
         files = self._files
         self.sweep()  # a fold that was killed may have left as much again
-        size = files.consistently(files.tables).size
+        needed = (1 if is_wanted else 2) * files.consistently(files.tables).size
         with disk_errors(files.folder):
-            return files.env.free_disk_bytes(files.folder) >= (1 if is_wanted else 2) * size
+            lacked_room, self._lacks_room = self._lacks_room, files.env.free_disk_bytes(files.folder) < needed
+        if self._lacks_room and not lacked_room:
+            logger.warning("%s keeps replaced records until its disk has %s bytes free.", files.folder, f"{needed:,}")
+        return not self._lacks_room
 
     def _fold_runs(self, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)

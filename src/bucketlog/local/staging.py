@@ -2,12 +2,13 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt, DiskError
-from bucketlog.local.compaction import is_one_runful, run_of
+from bucketlog.local.compaction import is_one_runful, merged_run, run_of
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
 from bucketlog.local.folder import keep_from_git
@@ -23,7 +24,7 @@ from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import digest_bytes
+from bucketlog.protocol.records import SYSTEM, digest_bytes
 
 
 class StagedCopy:
@@ -222,7 +223,7 @@ class StagedCopy:
         """
         database, boot_id, tables = self._files.database, self._local.env.boot_id(), self.view().tables
         recent = max(self._recent, list(inline), key=len)
-        names = self._part_set.seal(tables.parts), self._run_set.seal(tables.runs, self.position)
+        names = self._part_set.seal(tables.parts), self._run_set.seal(self._trimmed_runs(tables), self.position)
         while True:
             held = self._readable_state(repair)
             state, later = CopyState(self.position, *names, self.position), Rounds()
@@ -249,6 +250,17 @@ class StagedCopy:
                 database.make_durable()
                 self._share(repair)
                 return True
+
+    def _trimmed_runs(self, tables: Tables) -> list[Table]:
+        """A layer has a deletion for every lease and job that came and went, which would slow each scan of them."""
+        runs: list[Table] = []
+        for level in tables.levels:
+            for is_untrimmed, group in groupby(level.tables, lambda run: bool(run.ref.key) and run.ref.first >= SYSTEM):
+                some = list(group)
+                if is_untrimmed:
+                    some = merged_run(self._sorted_set, Tables(tables.parts, list(runs)), some, self._files.closed)
+                runs += some
+        return runs
 
     def _share(self, repair: bool) -> None:
         shared = SharedTables(self._files)

@@ -1,7 +1,8 @@
 """Writes sorted streams as tables. The same records always give the same bytes."""
 
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, compress, islice
+from itertools import chain, compress, groupby, islice
 from operator import add, lt, mul, not_
 from typing import Final, cast
 
@@ -16,7 +17,7 @@ from bucketlog.local.table import BLOCK_BYTES, MAGIC, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes, digest_bytes
+from bucketlog.protocol.records import SYSTEM, Changes, digest_bytes
 from bucketlog.protocol.tables import POINTER, FilterBuilder, IndexPage
 
 _PART_BYTES: Final = 24 << 20  # before compression
@@ -179,11 +180,18 @@ def write_run(table_set: TableSet, stream: Stream, *, filter_for: int = 0, diges
 def write_layer(table_set: TableSet, stream: Stream, digest: bytes = bytes(16)) -> list[Table]:
     """A run that is cut by key range as parts are, with a filter in each table. The first has all of `digest`."""
     refs = []
-    for blocks in _cut(table_set, stream, _describe_in_layer):
+    kinds = groupby(_split_at_system(stream), lambda batch: batch.keys[0] >= SYSTEM)
+    for blocks in chain.from_iterable(_cut(table_set, batches, _describe_in_layer) for _, batches in kinds):
         filter = FilterBuilder(sum(block.count for block in blocks))
         filter.add(chain.from_iterable(block.keys for block in blocks))
         refs.append(cast(PartRef, _write(table_set, blocks, filter)))
     return moving_digest([Table(table_set, ref) for ref in refs], int.from_bytes(digest))
+
+
+def _split_at_system(stream: Stream) -> Stream:
+    for batch in stream:
+        at = bisect_left(batch.keys, SYSTEM)
+        yield from (cut(batch, 0, at), cut(batch, at, None)) if 0 < at < len(batch.keys) else [batch]
 
 
 def moving_digest(layer: Sequence[Table], by: int) -> list[Table]:
