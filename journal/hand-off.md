@@ -73,7 +73,7 @@ file a read-only identity, and the host still saved the caller's write. [The cac
 
 For a `credential_process` I first compared nearly every variable and the folder. But a program may read any file, or ask a
 vault that has since been locked. The host could run it for each caller, but then a prompt would go to the wrong terminal. So a host whose
-keys came from a program declines everyone.
+keys came from a program declined everyone, until [the caller ran it](shell-jobs.md#keys-from-a-program).
 
 The socket is abstract. A file would have outlived a killed host, broken copies of the checkout, and met the limit of
 108 bytes on its path. Its name holds the inode and date of the installed code, so two installations never meet.

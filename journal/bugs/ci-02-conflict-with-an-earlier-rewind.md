@@ -14,6 +14,7 @@ Fix: Before a write for another process, the host reads the first bytes of `head
 
 Cost: One more GET, and its round trip, for each write of a command beside an open process.
 [A job of five gets and five puts](../cost-of-the-fixes.md#023-against-022) takes 0.32 s longer than in 0.2.2 at 40 ms from the bucket,
-and 0.90 s longer at 200 ms. That is with 0.2.3's other fixes.
+and 0.90 s longer at 200 ms. That is with 0.2.3's other fixes. Since 0.3.0 the read
+[overlaps the write](../shell-jobs.md#the-read-before-each-write), and the host tells the caller what it showed.
 
 Test: `test_a_rewind_that_its_host_had_not_heard_of_refuses_no_write` in `tests/cli/test_cli_hand_off.py`.

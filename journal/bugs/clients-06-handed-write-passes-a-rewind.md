@@ -9,6 +9,7 @@ Showed: A `put` that its host had sent before a rewind was taken back, exited 0,
 Cause: The command made its write anew, under whatever lineage it then found.
 
 Fix: The id tells the round at which the host sent it, and the new write keeps the lineage of that round.
+Since 0.3.0 [the host tells it the lineage](../shell-jobs.md#the-read-before-each-write).
 
 Cost: It brought [ci-02](ci-02-conflict-with-an-earlier-rewind.md).
 
