@@ -78,7 +78,7 @@ async def test_a_segment_that_outlasts_an_erasure_leaves_nothing_of_the_value(wo
             await merge_segments(checkout, await checkout.head())
 
     def is_its_segment(key):
-        return "/segments/" in key if work == "merge" else key == checkout.health.sealed_key
+        return "/segments/" in key if work == "merge" else key in checkout.health.sealed_keys
 
     with World(tuning=ON_REQUEST) as world:
         a, b = await world.start("a"), await world.start("b")

@@ -79,7 +79,7 @@ class Health(NamedTuple):
     is_combining: bool  # for several writers
     has_role: bool  # of the combiner, however few post
     swapped_round: int  # the last round that it made
-    sealed_key: str | None  # the last segment that it uploaded
+    sealed_keys: tuple[str, ...]  # the last segments that it began to upload
 
 
 class Checkout:
@@ -163,7 +163,7 @@ class Checkout:
         pace = poller.schedule.slowdown, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
         polls = poller.is_awake, replica.is_damaged, poller.error
         has_role = writer is not None and writer.has_role
-        written = known.swapped_round, writer.rounds.builder.sealer.last_key if writer else ""
+        written = known.swapped_round, writer.rounds.builder.sealer.last_keys if writer else ()
         is_combining = has_role and known.combining.is_shared and self.env.now() - known.advanced_at < 1
         return Health(*seen, *pace, *polls, is_combining, has_role, *written)
 

@@ -38,7 +38,7 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
 
 
 def is_sealer(checkout: Checkout, head: Head) -> bool:
-    return bool(head.index.segments) and head.index.segments[-1].key == checkout.health.sealed_key
+    return bool(head.index.segments) and head.index.segments[-1].key in checkout.health.sealed_keys
 
 
 def is_overdue(checkout: Checkout) -> bool:

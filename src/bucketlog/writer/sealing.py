@@ -19,7 +19,8 @@ class Sealer:
     def __init__(self, client: BucketClient) -> None:
         self._client = client
         self._upload: asyncio.Task[SegmentRef | None] | None = None
-        self.last_key = ""  # whoever sealed the newest segment is first in line for upkeep
+        # Whoever sealed the newest segment is first in line for upkeep. In a crowd it is already uploading the next.
+        self.last_keys = "", ""
 
     def start_if_due(self, head: Head, due_bytes: int) -> None:
         if self._upload is None and sum(frame.size for frame in head.unsealed()) >= due_bytes:
@@ -43,7 +44,8 @@ class Sealer:
         await stop(self._upload)
 
     async def _seal(self, head: Head) -> SegmentRef | None:
-        self.last_key = names.new_object("segments", head.position, self._client.env.random)
+        key = names.new_object("segments", head.position, self._client.env.random)
+        self.last_keys = self.last_keys[1], key
         with suppress(Unavailable):
-            return await copy_unsealed(self._client, head, self.last_key)
+            return await copy_unsealed(self._client, head, key)
         return None
