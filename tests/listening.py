@@ -3,12 +3,13 @@
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.tasks import Children, Flag
+from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.vocabulary import InboxMode
 
 
 def start_listening(checkout, at, inbox_mode=InboxMode.SERVE):
-    listener = Listener(checkout.client, at.store_id, (), Children(), Flag())
+    listener = Listener(checkout.client, Inbox(checkout.client), at.store_id, (), Children(), Flag())
     listener.recent = RecentRounds(at)
     listener.listen(inbox_mode, CombinerInfo())
     return listener

@@ -4,6 +4,8 @@ import collections
 import copy
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import pytest
 from promise_check.audit import Audit
@@ -89,12 +91,24 @@ def test_promises_hold_on_minio_while_checkouts_fail(tmp_path, monkeypatch, mini
     weather(World(tmp_path, minio.url("storm"), minio.environ()), monkeypatch, SECONDS / 2)
 
 
+def sees_a_sealed_post(store, url, ended):
+    while not ended.wait(0.2):
+        if any(len(key) > 200 for key in store.list(f"{url}/inbox/")):
+            return True
+    return False
+
+
 @pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
 def test_promises_hold_in_a_crowd_whose_combiner_keeps_failing(tmp_path, monkeypatch):
     with LocalStore(tmp_path / "bucket", profile="s3", workers=2) as store:
         world = World(tmp_path, store.url("crowd"), store.environ(), store)
-        calls, _ = weather(world, monkeypatch, SECONDS, Crowd, members=72)
-        assert any(len(key) > 200 for key in store.list(f"{world.url}/inbox/")), "no post was sealed into its name"
+        with ThreadPoolExecutor() as pool:
+            sealed = pool.submit(sees_a_sealed_post, store, world.url, ended := Event())
+            try:
+                calls, _ = weather(world, monkeypatch, SECONDS, Crowd, members=72)
+            finally:
+                ended.set()
+        assert sealed.result(), "no post was sealed into its name"
     # Nothing here garbles a reply or a disk, so a digest that does not fit would mean a wrongly built round.
     assert [call["text"] for call in calls if call.get("error") == "Corrupt"] == []
     assert {call["kind"] for call in calls if call["op"] == "strike"} == set(STRIKES)

@@ -86,7 +86,7 @@ async def test_a_post_too_large_for_the_bell_is_named_in_it_and_still_summons():
         world.bucket.inject("empty_page", "LIST")
         await far.db.put("k", "x" * 40_000)
         ring = decode_post(checkout_of(far.db).store_id, world.bucket.read(names.BELL))
-        assert ring.entries == [] and ring.key in world.bucket.objects
+        assert ring.entries == [] and world.bucket.count("PUT", ring.key) == 1
 
 
 def test_a_write_gives_way_once_and_only_to_a_live_claim_on_its_keys():

@@ -46,6 +46,10 @@ def posts_in(bucket):
     return [key for key in bucket.keys(names.INBOX) if key != names.BELL]
 
 
+def posts_sent_to(bucket):
+    return [it.key for it in bucket.requests if it.method == "PUT" and it.key.startswith(names.inbox_shard(0))]
+
+
 def fetches_of_posts(bucket):
     return bucket.count("GET", names.INBOX) - bucket.count("GET", names.BELL)
 
@@ -137,7 +141,7 @@ async def test_a_crowd_is_served_from_listings_and_no_name_shows_a_record(no_bel
         nodes = await settled(world, 8)
         await keep_writing(nodes, 20, SECRET)
         assert await value_in(world, "n") == 160
-        posts = posts_in(world.bucket)
+        posts = posts_sent_to(world.bucket)
         assert len(posts) > 120 and fetches_of_posts(world.bucket) < len(posts) / 8
         for name in posts:
             text = name[names.POST_STEM + 1 :].replace("/", "")
@@ -227,7 +231,13 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
         monkeypatch.setenv(name, value)
     monkeypatch.setattr(driver, "_SETTLING_S", 0)
     opened, sealed_in = [], Listener._sealed_in
-    monkeypatch.setattr(Listener, "_sealed_in", lambda *args: opened.append(post := sealed_in(*args)) or post)
+
+    def note_opened(listener, key):
+        if post := sealed_in(listener, key):
+            opened.append(key)
+        return post
+
+    monkeypatch.setattr(Listener, "_sealed_in", note_opened)
 
     def inbox():
         pages = s3_client(server.environ()).get_paginator("list_objects_v2")
@@ -244,7 +254,7 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
         dbs = [await aio.open(tmp_path / str(n), max_staleness=0) for n in range(8)]
         await asyncio.gather(*(write(db, n) for n, db in enumerate(dbs)))
         await asyncio.gather(*(db.close() for db in dbs))
-        assert any(opened) and max(map(len, inbox())) > 750
+        assert len(f"{prefix}/") + max(map(len, opened)) > 750
         async with await aio.open(tmp_path / "0") as db:
             assert (await db.get("n")).value == 8 * 15
             await db.put("last", 1)

@@ -21,6 +21,7 @@ PROBES: Final = "probe/"
 SPOT_CHECK: Final = PROBES + "join"  # anyone may write it, to see how the bucket answers
 INBOX_SHARDS: Final = 8
 POST_STEM: Final = 65  # the length of a post's name, less what is sealed into it
+_ODD_DIGITS: Final = frozenset("13579bdf")
 
 Folder = Literal["segments", "attachments", "snapshots", "parts"]
 # Only a key that fits to its last character is ours to delete: people and other stores may share the prefix.
@@ -70,9 +71,18 @@ def inbox_round(shard: int, round: int) -> str:
     return f"{inbox_shard(shard)}{round:015d}"
 
 
-def new_post(round: int, first_id: bytes, shards: int, random: Random) -> str:
-    token = random.randbytes(4)
-    return f"{inbox_round(token[0] % shards, round)}-{first_id.hex()}-{token.hex()}"
+def new_post(round: int, first_id: bytes, shards: int, random: Random, must_be_read: bool = False) -> str:
+    token = random.getrandbits(31) << 1 | must_be_read
+    return f"{inbox_round((token >> 1) % shards, round)}-{first_id.hex()}-{token:08x}"
+
+
+def must_be_read(post: str) -> bool:
+    """Even if its first id is decided."""
+    return post[POST_STEM - 1 : POST_STEM] in _ODD_DIGITS
+
+
+def is_post_before(post: str, round: int) -> bool:
+    return post[len(INBOX) + 2 :] < f"{round:015d}"
 
 
 def answer(first_id: bytes) -> str:

@@ -15,8 +15,8 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Children, Flag
+from bucketlog.writer.inbox import REQUEST_TIMEOUT_S
 from bucketlog.writer.lag import Lag
-from bucketlog.writer.mailbox import REQUEST_TIMEOUT_S
 from bucketlog.writer.pending import PendingWrites
 
 _MOST_UPLOADS = 100  # at once

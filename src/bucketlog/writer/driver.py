@@ -19,6 +19,7 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, Asker
+from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import Letter, seal_with
@@ -57,6 +58,7 @@ class Writer:
         self._env = env = client.env
         self._local, self._log = local, log
         self._replica, self._poller = log.replica, log.poller
+        self._inbox = Inbox(client)
         self._work = Flag()
         self._replica.changed.relays.append(self._work)
         self._pending = PendingWrites(log, local, env, self._work)
@@ -243,7 +245,7 @@ class Writer:
             self._stop_listening()
         if self._listener is None:
             self._listener = Listener(
-                self._client, self._replica.store_id, self._own_posts, self._listening, self._work
+                self._client, self._inbox, self._replica.store_id, self._own_posts, self._listening, self._work
             )
             self._listener.on_post = self._note_post
         if (
@@ -275,7 +277,7 @@ class Writer:
             return
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None
-        letter = Letter(self._client, self._pending, writes, known, header, *terms)
+        letter = Letter(self._client, self._inbox, self._pending, writes, known, header, *terms)
         self._own_posts.append(letter.key)
         moved_at, sent_at = self._client.moved_at, self._env.now()
 

@@ -5,11 +5,10 @@ import math
 from collections import deque
 from collections.abc import Callable, Container
 from contextlib import suppress
-from functools import partial
 from typing import Literal
 
 from bucketlog.bucket.client import BucketClient, Retry
-from bucketlog.bucket.interface import Fetched, Hint, Page, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.errors import Error
 from bucketlog.protocol import names
 from bucketlog.protocol.head import CombinerInfo
@@ -17,7 +16,9 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, decode_post, unpack_post
 from bucketlog.tasks import Children, Flag
 from bucketlog.writer import timing
-from bucketlog.writer.mailbox import REQUEST_TIMEOUT_S, seal_with
+from bucketlog.writer.cleaner import Cleaner
+from bucketlog.writer.inbox import REQUEST_TIMEOUT_S, Inbox
+from bucketlog.writer.mailbox import seal_with
 from bucketlog.writer.vocabulary import Heard, InboxMode
 from bucketlog.writer.waiting_room import WaitingRoom
 
@@ -39,7 +40,7 @@ _Source = Literal["bell", "listing", "post"]
 
 
 class _Shard:
-    """Posts sort by round. Most arrive promptly, and a long listing is slow, so few listings look far back."""
+    """Most posts arrive promptly, and a long listing is slow. So where listings can skip, few look far back."""
 
     def __init__(self, number: int, now: float, round: int, first_round: int) -> None:
         self.number = number
@@ -63,9 +64,16 @@ class Listener:
     """One spell of listening. `recent` must be kept up with the log, so that decided posts are not fetched."""
 
     def __init__(
-        self, client: BucketClient, store_id: bytes, own_posts: Container[str], children: Children, arrived: Flag
+        self,
+        client: BucketClient,
+        inbox: Inbox,
+        store_id: bytes,
+        own_posts: Container[str],
+        children: Children,
+        arrived: Flag,
     ) -> None:
-        self._client = client
+        self._client, self._inbox = client, inbox
+        self._cleaner = Cleaner(inbox, self._is_finished)
         self._env = client.env
         self._store_id = store_id
         self._own_posts = own_posts
@@ -102,6 +110,8 @@ class Listener:
             self._sharded_until = self._listing_until = now + timing.LOOKBACK_S
         self._crowd = crowd
         self._children.ensure(self._beat)
+        if inbox_mode is InboxMode.SERVE:
+            self._children.ensure(self._cleaner.run)
         self._start_fetching()
 
     def put_off_fetching(self, is_put_off: bool) -> None:
@@ -115,7 +125,7 @@ class Listener:
 
     @property
     def has_news(self) -> bool:
-        return not self.room.is_empty or bool(self._unfetched)
+        return not self.room.is_empty or bool(self._unfetched or self._fetchers)
 
     @property
     def is_serving(self) -> bool:
@@ -172,8 +182,7 @@ class Listener:
 
     async def _read_the_bell(self) -> None:
         began_at, etag = self._env.now(), self._bell_etags[-1] if self._bell_etags else None
-        get = partial(self._client.bucket.get, names.BELL, unless_etag=etag)
-        reply = await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: get(timeout_s=s))
+        reply = await self._inbox.get(names.BELL, etag)
         self._bell_reads -= 1
         is_new = isinstance(reply, Fetched) and reply.etag not in self._bell_etags
         ring = self._decode(reply) if is_new and isinstance(reply, Fetched) else None
@@ -184,7 +193,7 @@ class Listener:
             self._bell_etags.append(reply.etag)
             is_alone = ring.writer == self.room.last_writer  # or it is likelier to have overwritten another ring
             self._sweep_at = min(self._sweep_at, self._listed_at + _LONE_SWEEP_S * is_alone)
-            if ring.entries and self._is_new(ring.key):  # as release 0.2.0 rings
+            if ring.entries and self._is_new(ring.key):  # as a recovery asks for a turn
                 self._admit(ring)
             elif ring.expires > self._client.time():
                 self._note_listed(ring.key)
@@ -211,17 +220,17 @@ class Listener:
     async def _list(self, shard: _Shard, began_at: float, round: int) -> None:
         prefix, after, token = names.inbox_shard(shard.number), shard.next_start(began_at), None
         while True:
-            if isinstance(page := await self._page(prefix, after, token), Unknown):
+            most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
+            if isinstance(page := await self._inbox.page(prefix, after, token, most), Unknown):
                 self._client.note_failure("list the inbox", page)
                 self._sweep_at = began_at
                 break
             for key in [entry.key for entry in page.entries if entry.key[: names.POST_STEM] not in self._known]:
-                self._note_listed(key)
+                self._note_listed(key, names.is_post_before(key, self.first_round))
             self._start_fetching()
-            if (
-                self._inbox_mode is not InboxMode.SERVE
-            ):  # it may have many rivals, and the rest can wait until it has won
-                self._unlisted = _UNLISTED_CROWD * (len(page.entries) >= _GLANCED_KEYS)
+            if self._inbox_mode is not InboxMode.SERVE:  # it may have many rivals, so the rest waits until it has won
+                is_full = sum(entry.key > after for entry in page.entries) >= _GLANCED_KEYS
+                self._unlisted = _UNLISTED_CROWD * is_full
                 self._sweep_at = began_at
                 break
             if page.next_token in (None, token):
@@ -231,26 +240,32 @@ class Listener:
         shard.flying -= 1
         self._note_read("listing", began_at, not isinstance(page, Unknown))
 
-    async def _page(self, prefix: str, after: str, token: str | None) -> Page | Unknown:
-        most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
-        ask = partial(self._client.bucket.list, prefix, after=after, token=token, names=most)
-        return await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: ask(timeout_s=s))
-
     def _is_new(self, key: str) -> bool:
         if (key := key[: names.POST_STEM]) in self._known:
             return False
         if len(self._known) >= _KNOWN_POSTS:
             self._known = dict.fromkeys(list(self._known)[_KNOWN_POSTS // 2 :])
         self._known[key] = None
-        return key not in self._own_posts
+        return True
 
-    def _note_listed(self, key: str) -> None:
-        id = names.first_id_of_post(key)
-        if self._is_new(key) and id and not (self.recent and self.recent.has_decided(id)):
-            if post := self._sealed_in(key):
-                self._admit(post)
-            else:
-                self._unfetched.append(key)
+    def _note_listed(self, key: str, is_stale: bool = False) -> None:
+        if not (self._is_new(key) and (id := names.first_id_of_post(key))):
+            return
+        is_decided = self.recent and self.recent.has_decided(id) and not names.must_be_read(key)
+        if is_stale or is_decided or key[: names.POST_STEM] in self._own_posts:
+            self._cleaner.note(key)
+        elif post := self._sealed_in(key):
+            self._admit(post)
+            self._cleaner.note(key)
+        else:
+            self._unfetched.append(key)
+
+    def _is_finished(self, key: str) -> bool:
+        """Whether a successor would pass over this post."""
+        if not (recent := self.recent):
+            return False
+        is_decided = recent.has_decided(names.first_id_of_post(key) or b"")
+        return is_decided or names.is_post_before(key, max(self.first_round, recent.first_round))
 
     def _sealed_in(self, key: str) -> Post | None:
         with suppress(Error):
@@ -276,6 +291,7 @@ class Listener:
         while key:
             if post := await self._fetch(key):
                 self._admit(post)
+            self._cleaner.note(key)
             key = self._unfetched.popleft() if self._unfetched and self._may_fetch() else None
         self._fetchers -= 1
         if not self._fetchers:
@@ -283,13 +299,14 @@ class Listener:
 
     async def _fetch(self, key: str) -> Post | None:
         """None if it cannot be read. That stalls nobody else, and its writer will post again."""
-        bucket, retry = self._client.bucket, Retry(self._env)
+        retry = Retry(self._env)
         while retry.failures < _FETCH_TRIES:
             began_at = self._env.now()
-            reply = await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: bucket.get(key, timeout_s=s))
+            reply = await self._inbox.get(key)
             post = self._decode(reply) if isinstance(reply, Fetched) else None
-            self._note_read("post", began_at, post is not None)
-            if isinstance(reply, Fetched):
+            is_deleted = isinstance(reply, Unknown) and reply.may_be_missing and self._is_finished(key)
+            self._note_read("post", began_at, post is not None or is_deleted)
+            if isinstance(reply, Fetched) or is_deleted:
                 return post
             await retry.pause(first_s=0.01, longest_s=0.1)
         return None

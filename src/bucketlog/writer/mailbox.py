@@ -7,7 +7,7 @@ it seconds late, after an erasure.
 
 import asyncio
 from collections.abc import Sequence
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -20,13 +20,13 @@ from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn
 from bucketlog.replica.state import Known
 from bucketlog.writer import timing
+from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.vocabulary import RequestResult
 
 if TYPE_CHECKING:
     from bucketlog.protocol.sealed_names import Seal
 
-REQUEST_TIMEOUT_S = 1.0
 _BULKY_BYTES = 32 << 10
 _MOST_SEALED_BYTES = 690  # in base 64, with the rest of the name, within S3's 1,024 bytes
 _TURN_LIFETIME_S = 3.0
@@ -45,6 +45,7 @@ class Letter:
     def __init__(
         self,
         client: BucketClient,
+        inbox: Inbox,
         pending: PendingWrites,
         writes: Sequence[Write],
         known: Known,
@@ -54,7 +55,7 @@ class Letter:
         name_key: bytes,
         wants_answer: bool,
     ) -> None:
-        self._client = client
+        self._client, self._inbox = client, inbox
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
@@ -68,10 +69,9 @@ class Letter:
         # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
         ahead = int(min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) / timing.ROUND_S)
         first_id, shards = post.entries[0].id, timing.shards_for(crowd)
-        if wants_answer:  # a combiner passes over the name of one that is decided, and its answer may have been lost
-            first_id = first_id[:8] + client.env.random.randbytes(8)
-        key = self.key = names.new_post(at.round + ahead, first_id, shards, client.env.random)
-        if name_key and len(payload := pack(post)) < _MOST_SEALED_BYTES - len(client.bucket.url.encode()):
+        # The answer to one that is decided may have been lost.
+        key = self.key = names.new_post(at.round + ahead, first_id, shards, client.env.random, wants_answer)
+        if name_key and len(payload := pack(post)) < _MOST_SEALED_BYTES - len(inbox.url.encode()):
             key = seal_with(name_key).name(key, payload)
         self.is_name_refused = False
         self._puts = [(key, body := post.encode(at), CREATE)]
@@ -100,5 +100,4 @@ class Letter:
         )
 
     async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
-        put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=self._exposure.may_send)
-        return await self._client.with_short_timeout(REQUEST_TIMEOUT_S, lambda s: put(timeout_s=s))
+        return await self._inbox.put(key, body, replaces, self._exposure.may_send)

@@ -58,8 +58,8 @@ def a_deaf_combiner_carries_on():
 def a_post_is_dated_by_its_writer_alone():
     make = Letter.__init__
 
-    def dated(letter, client, pending, writes, known, *args):
-        make(letter, client, pending, writes, replace(known, advanced_at=math.inf), *args)
+    def dated(letter, client, inbox, pending, writes, known, *args):
+        make(letter, client, inbox, pending, writes, replace(known, advanced_at=math.inf), *args)
 
     return mock.patch.object(Letter, "__init__", dated)
 

@@ -119,15 +119,18 @@ def stall_a_holder(phase: FaultPhase) -> None:
 
 def echoed_posts(phase: FaultPhase) -> None:
     """Old proposals, whole or damaged, turn up again where a combiner will find them."""
+    posts: dict[str, bytes] = {}  # noted over some listings, since they are deleted once decided
+
+    def note(node: Node) -> None:
+        posts.update({key: phase.bucket.objects[key].body for key in phase.bucket.keys(names.INBOX)})
 
     def strike(node: Node) -> None:
-        posts = phase.bucket.keys(names.INBOX)
-        for key in phase.rng.sample(posts, min(6, len(posts))):
-            body = phase.bucket.objects[key].body
+        note(node)
+        for body in phase.rng.sample(list(posts.values()), min(6, len(posts))):
             echo = names.new_post(phase.stage.round, phase.rng.randbytes(16), 1, phase.rng)
             phase.bucket.write(echo, body[:-1] if phase.rng.random() < 0.1 else body)
 
-    phase.at_request.append(("LIST", names.INBOX, strike))
+    phase.at_request += [("LIST", names.INBOX, step) for step in (strike, *[note] * 8, strike)]
 
 
 def garbled_names(phase: FaultPhase) -> None:
