@@ -144,7 +144,7 @@ distance from the boot clock, and keeper and children bring it forward by howeve
 | If the keeper is killed | They are all killed, by the kernel or by a sleeping `sh` that waits beside the keeper. | The holder kills the command's process group. |
 | If the holder is killed with it | The same. | The command runs on. |
 
-That shell knows them by `BUCKETLOG_MARKS` and by the value of `ulimit -x`, a limit that Linux does not enforce. If it is
+That shell knows them by `BUCKETLOG_MARKS` and by the values of `ulimit -x` and `-m`, limits that Linux does not enforce. If it is
 killed too, the holder or the checkout's next command does its work.
 
 To leave a service running, have a service manager start it. The keeper cannot signal work that was handed to another

@@ -215,6 +215,18 @@ def test_what_no_keeper_saw_dies_with_the_keeper_and_nothing_else_does(stage, un
     assert other.poll() is None
 
 
+def test_the_daemon_of_a_command_that_has_taken_a_lease_in_python_dies_with_the_keeper(stage):
+    program = f"import os, bucketlog\nwith bucketlog.open() as db, db.lease('y'):\n os.system({ESCAPES['daemon']!r})"
+    (stage.folder / "program.py").write_text(program)
+    holder = stage.lock(f"echo $$ > top.pid; {UNTIL_GO}; '{sys.executable}' program.py; sleep 600", ttl=120)
+    os.kill(keeper := parent_of(stage.pid("top")), signal.SIGSTOP)
+    until(lambda: is_stopped(keeper))
+    (stage.folder / "go").touch()
+    stage.see_ticking("daemon")
+    kill_everything_above(stage.pid("top"), holder)
+    stage.see_dead("top", "daemon")
+
+
 def test_the_next_command_kills_what_outlived_even_the_sentinel_and_nothing_else(stage):
     other = stage.lock("sh tick other", name="other")
     holder = stage.lock(f"echo $$ > top.pid; {UNTIL_GO}; setsid sh -c 'env -i /bin/sh tick bare & sh tick late'")

@@ -12,7 +12,9 @@ from .family import Process, all_processes, read_about
 
 MARKS_VARIABLE = "BUCKETLOG_MARKS"
 
-_RLIMIT_LOCKS = 10  # Linux keeps and inherits it, but has not enforced it since 2.4
+# Linux keeps and inherits these, but has enforced neither since 2.4. A command that takes a lease in Python replaces
+# the first, which is RLIMIT_LOCKS. A batch system may have capped the second.
+_MARKED_LIMITS = 10, resource.RLIMIT_RSS
 _WAIT = """trap '' TERM INT HUP; while read -r line; do mark=$line; done
 [ -z "$mark" ] || exec "$INTERPRETER" -I -S -c "$PROGRAM" "$FOLDER" "$mark" """
 _KILL = "import sys; sys.path.append(sys.argv[1]); import watchdog.sentinel as s; s.kill_marked(sys.argv[2].encode())"
@@ -49,8 +51,9 @@ class Sentinel:
 def wear(mark: bytes) -> None:
     """Mark this process in a way that outlasts `env -i`. Unlike the variable, it holds only the innermost mark."""
     if sys.platform == "linux":
-        with suppress(OSError, ValueError):
-            resource.setrlimit(_RLIMIT_LOCKS, (_number_of(mark), resource.getrlimit(_RLIMIT_LOCKS)[1]))
+        for limit in _MARKED_LIMITS:
+            with suppress(OSError, ValueError):
+                resource.setrlimit(limit, (_number_of(mark), resource.getrlimit(limit)[1]))
 
 
 def kill_marked(mark: bytes) -> None:
