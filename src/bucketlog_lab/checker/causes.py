@@ -119,8 +119,14 @@ class _Causes:
             not each.job or each.job in cancelled or self._was_troubled(process, each.at, until)
             for each in history.all(Started)
             if each.process == process and each is not started and each.at <= until
-            if self._stopped_at.get((process, each.generation), math.inf) >= started.at
+            if self._open_until(each) >= started.at
         )
+
+    def _open_until(self, started: Started) -> float:
+        """A lease fences its process until its code has ended and its grant has closed."""
+        log = self._history.log.values()
+        closings = (it.at for it in log if started.lease in it.closed and it.commit > started.generation)
+        return max(self._stopped_at.get((started.process, started.generation), math.inf), min(closings, default=0))
 
     def _gave_up_work(self, runner: str, since: float) -> bool:
         failures = self._history.all(Failed)

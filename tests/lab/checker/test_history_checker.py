@@ -111,7 +111,16 @@ def neighbour_loses_its_lease(*before_rewind):
     return [*both, *(before_rewind or [logged(4, at=4)]), logged(5, at=6, rewound_to=0), *failure]
 
 
+def neighbour_is_cancelled(closing):
+    """Job j's code has ended, and that commit closes its grant. Job k starts in commit 4, and fails for a lease."""
+    cancel = [logged(2, at=2, jobs={"j": "cancelled"}), Stopped(at=2.5, process="a", generation=1)]
+    others = [logged(n, at=n, closed=["job/j"] * (n == closing)) for n in (3, 5)]
+    failure = [Raised(at=7, generation=4, error="LeaseLost"), logged(6, at=8, jobs={"k": "failed"})]
+    return [*attempt(1, 1), *cancel, *attempt(4, 4, job="k"), *others, *failure]
+
+
 BAD = {
+    "a job fails for a neighbour whose grant had closed": ("job spent", neighbour_is_cancelled(closing=3)),
     "a rewind of a finished job is taken for a cause": (
         "job spent",
         neighbour_loses_its_lease(*saved("r", 4, 4, lease="job/j", generation=2, job="j")),
@@ -352,6 +361,7 @@ GOOD = {
     "a second rewind brings back a job's records": [*SUBMITTED_AND_REWOUND, logged(3, rewound_to=1), *attempt(4, 9)],
     "a job goes on after another runner has handed it back unstarted": resumed_after("b"),
     "a rewind of a running job fences its neighbour's pool": neighbour_loses_its_lease(),
+    "a cancelled job fences its neighbour's pool until its grant closes": neighbour_is_cancelled(closing=5),
     "a delayed job waits": [*attempt(1, 301), Due(job="j", at=300)],
     "each slot runs once": slots(10, 70, 130),
     "an offline read is behind": [*A1_THEN_A2, get("a", (1, 1), 1, 50)],
