@@ -81,6 +81,7 @@ def runs_of(program):
         ("sed s/writer/another/ keys; exit", False, 1),
         ("if mkdir failed; then cat keys; exit 1; fi", False, 2),
         ("if mkdir failed; then echo nonsense; fi", False, 2),
+        ("""if mkdir failed; then sed 's/}/, "Expiration": "soon"}/' keys; exit; fi""", False, 2),
     ],
 )
 def test_a_host_serves_only_a_caller_whose_program_gave_the_same_keys(cli, teammate, program, before, is_taken, runs):

@@ -87,7 +87,10 @@ class _ProgramKeys(msgspec.Struct, rename="pascal"):
     session_token: str | None = None
     expiration: str | None = None
 
-    def credentials(self, expires: float) -> Credentials:
+    def credentials(self) -> Credentials:
+        from dateutil.parser import parse  # type: ignore[import-untyped]  # botocore reads dates with it too
+
+        expires = parse(self.expiration).timestamp() if self.expiration else math.inf
         return Credentials(self.access_key_id, self.secret_access_key, self.session_token or "", expires)
 
 
@@ -167,8 +170,9 @@ class Resolver:
         """False if a new process might get another's, as after a new login. They are then looked up again."""
         self._take_newest()
         if printed and (held := self._held):
-            with suppress(ValueError):
-                return msgspec.json.decode(printed, type=_ProgramKeys).credentials(held.expires) == held
+            with suppress(ValueError, OverflowError):
+                theirs = msgspec.json.decode(printed, type=_ProgramKeys).credentials()
+                return replace(theirs, expires=held.expires) == held
         if not self.renewable or self._identity == (identity := identity_digest(self._environ)) != "":
             return True
         if identity and self._identity is not None:
@@ -334,14 +338,10 @@ class Resolver:
 
     async def _ask_program(self, command: str) -> _Found:
         """Nothing that it prints is quoted, since that may hold a secret."""
-        from dateutil.parser import parse  # type: ignore[import-untyped]  # botocore reads dates with it too
-
         try:
             run = take_early_run(words := shlex.split(command))
             output = await (self._finish(run) if run else self._output_of(words, self._environ, subprocess.DEVNULL))
-            keys = msgspec.json.decode(output, type=_ProgramKeys)
-            expires = parse(keys.expiration).timestamp() if keys.expiration else math.inf
-            return _Found(keys.credentials(expires))
+            return _Found(msgspec.json.decode(output, type=_ProgramKeys).credentials())
         except (OSError, subprocess.SubprocessError, ValueError, OverflowError) as error:
             problem = "no AWS credentials: the custom-process provider failed; `aws sts get-caller-identity` shows why"
             return _Found(problem=problem, is_transient=isinstance(error, subprocess.SubprocessError), source=_PROGRAM)
