@@ -209,6 +209,18 @@ def test_a_write_that_is_taken_back_passes_no_later_rewind(cli, teammate, store,
     assert caller.returncode == 4 and not teammate.get("n").exists
 
 
+def test_a_write_that_its_host_sends_again_passes_no_later_rewind(cli, teammate, store, url):
+    teammate.put("n", 1)
+    start_host(cli)
+    assert run(cli, "add", "n")[1]  # so that the host sends the next without reading `head` first
+    caller = held_at_its_swap(cli, store, url, "hold", [*CALLER[:2], PATIENT + TELLS_OF_LINEAGE + CALLER[2]])
+    until((cli.folder / "told").exists)
+    teammate.rewind(0)
+    store.release()
+    assert b"rewound" in caller.communicate(timeout=PATIENCE_S)[1]
+    assert caller.returncode == 4 and not teammate.get("n").exists
+
+
 @contextmanager
 def outage_at_its_swap(store, url, hold):
     """It begins before the swap takes effect. Any later, and a poll might bring the verdict."""

@@ -9,6 +9,8 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.results import Saved
 from bucketlog.bucket.settings import plain_credential_process
@@ -24,6 +26,7 @@ from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.holders_above import descent_of, holders_fences, holders_of
 from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
+from bucketlog.protocol.proposals import Request
 
 _KEYS_WAIT_S = 5.0  # beside a slower program, the shortcut gains little
 
@@ -93,7 +96,7 @@ class _HandedOffDatabase(AsyncDatabase):
     def __init__(self, checkout: Checkout, max_staleness: float | None, caller: Caller) -> None:
         super().__init__(checkout, max_staleness, False, Path(caller.request.cwd))
         self._stop_watching()  # the checkout is not its to close
-        self._caller = caller
+        self._caller, self._lineage = caller, b""
 
     def _fences(self) -> Sequence[Fence]:
         parents = leases_of(self._caller.pid, self._caller.request.environ, leases_folder(self._checkout))
@@ -104,13 +107,26 @@ class _HandedOffDatabase(AsyncDatabase):
     async def commit(self, **changes: Any) -> Saved:
         if changes.get("submit") is not None or changes.get("delete_prefix"):  # the log alone cannot give their results
             raise _Declined
-        self._checkout.in_background(self._tell_lineage())
         return await super().commit(**changes)
 
-    async def _tell_lineage(self) -> None:
-        """A caller that takes its write back must not send it past a later rewind. Nothing else waits for this."""
+    async def _save(self, request: Request) -> Saved:
+        """A command keeps to the first lineage that it reads. That is nearly always the copy's, so it goes ahead."""
+        reading, assumed = self._checkout.in_background(self._read_lineage()), self._checkout.position.lineage
+        try:
+            return await super()._save(replace(request, lineage=assumed))
+        except Conflict:
+            await reading
+            if self._lineage == assumed:
+                raise
+        if not self._lineage:
+            raise _Declined
+        return await super()._save(replace(request, lineage=self._lineage))
+
+    async def _read_lineage(self) -> None:
+        """The caller is told too, in case it takes its write back."""
         with suppress(Error):
-            self._caller.tell(LINEAGE + await self._checkout.current_lineage())
+            self._lineage = await self._checkout.current_lineage()
+            self._caller.tell(LINEAGE + self._lineage)
 
 
 class _HandedOffSession(Session):
