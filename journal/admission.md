@@ -56,5 +56,6 @@ The test's jobs end by the clock, so four batches take longer than one. Jobs wit
 The doubling has a cost. On four cores at the default TTL, 400 sleeping commands took 4.7 to 4.9 s from the first start to the last,
 and 2.8 to 3.3 s without the limit, in three alternating runs each.
 
-Two cases remain, in which leases lapse as before. Jobs that wait at first and later all compute have already been taken. And other
+Two cases remain, in which leases lapse as before. Jobs that wait at first and later all compute have already been taken, and
+[can start twice](bugs/renewer-07-jobs-that-compute-later-start-twice.md). And other
 programs can starve even the smallest number of jobs. Nice would help with the first, but nothing that a process may do without privileges reserves it a share.

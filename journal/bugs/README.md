@@ -569,3 +569,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
 | [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | fixed |
 | [renewer-06](renewer-06-renewer-starved-in-a-container.md) | in a control group, a runner's jobs starve its renewer | fixed |
+| [fences-22](fences-22-holder-wipes-a-keepers-mark.md) | a daemon outlives its keeper if its command has taken a lease in Python | fixed |
+| [fences-23](fences-23-checker-ends-a-lease-too-soon.md) | the checker calls a documented refusal a fault | fixed |
+| [clients-09](clients-09-host-resends-past-a-rewind.md) | a host sends a handed-off write again past a rewind | fixed |
+| [clients-10](clients-10-host-ignores-a-bad-expiry.md) | a host serves a command whose keys have an unreadable expiry | fixed |
+| [renewer-07](renewer-07-jobs-that-compute-later-start-twice.md) | jobs start twice if hundreds wait at first and then all compute | open |
+| [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | open |
