@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from bucketlog import Diverged
 from bucketlog.bucket.interface import CREATE, WHATEVER
 from bucketlog.local.state import CopyState
-from bucketlog.maintenance import mirror as upkeep
+from bucketlog.maintenance import collection
 from bucketlog.protocol.mirror_versions import Version
 from bucketlog.protocol.mirroring import Mirroring
 from bucketlog.replica.confirmation import Confirmer
@@ -71,7 +71,7 @@ FOUND_BY_SEEDS = {
         Copier, "_put", a_copy_has_no_condition, ["mirror went back"], [*WRITING, "mirror frozen"]
     ),
     "an erasure leaves the mirror": plant(
-        upkeep, "erase_mirrors", nothing, ["erased round mirrored"], ["put", "erase", "mirror frozen"]
+        collection, "erase_mirrors", nothing, ["erased round mirrored"], ["put", "erase", "mirror frozen"]
     ),
 }
 

@@ -111,7 +111,7 @@ async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(
         world.bucket.heal(lost)
         await asyncio.sleep(12)
         of_head, of_mirror = await polls_per_s(world, 7)  # in which each has one turn to check it
-        assert of_head < 9 and of_mirror > 130
+        assert of_head < 9 and of_mirror > 0.85 * 20 * scaled.mirror_budget_factor
 
 
 @virtual

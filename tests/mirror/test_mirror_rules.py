@@ -85,9 +85,9 @@ def test_a_label_counts_only_whole_and_with_its_own_head_and_token():
 @pytest.mark.parametrize(
     ("polling", "polls_per_s", "checks_per_s"),
     [
-        (Polling(None, 670, 2000, 0, 750), 8000, 20),
-        (Polling(None, 3350, 10_000, 0, 3750), 24_000, 20),
-        (Polling(30, 670, 2000, 0, 750), 120, 10),
+        (Polling(None, 670, 2000, 0, 750), 6000, 20),
+        (Polling(None, 3350, 10_000, 0, 3750), 20_000, 20),
+        (Polling(30, 670, 2000, 0, 750), 90, 10),
     ],
 )
 def test_a_fleet_keeps_to_its_budget(polling, polls_per_s, checks_per_s):

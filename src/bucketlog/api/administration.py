@@ -65,7 +65,6 @@ class AsyncAdministration(AsyncWrites):
         dropped history or changed the setting.
         """
         from bucketlog.maintenance.collection import collect
-        from bucketlog.maintenance.mirror import erase_mirrors
 
         if keep_history is None:
             if remember:
@@ -75,7 +74,7 @@ class AsyncAdministration(AsyncWrites):
         self._forget_past()
         if remember and not dry_run:
             await self._checkout.settle_abandoned_writes()
-        collection = await collect(
+        return await collect(
             self._checkout,
             dry_run=dry_run,
             history_s=keep_history,
@@ -83,9 +82,6 @@ class AsyncAdministration(AsyncWrites):
             is_asked_for=True,
             fences=ambient_fences(self._checkout),
         )
-        if keep_history == 0 and not dry_run:
-            await erase_mirrors(self._checkout)
-        return collection
 
     @ordered
     async def set_poll_budget(self, polls_per_s: float | None) -> Saved:

@@ -26,6 +26,7 @@ from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.chores import is_base_old
 from bucketlog.maintenance.merging import upload_merged
+from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
@@ -186,6 +187,7 @@ class _Collector:
                     "The bucket's history is erased, but this checkout's disk lacks the room to rewrite its copy. "
                     "Free as much as the copy takes, and run this again."
                 )
+        await (erase_mirrors if self._is_erasure else sweep_mirror)(checkout)
         if self._is_erasure and _reaches_past_history(head.index, self._oldest.position.round):
             raise Unfinished(
                 "The oldest segment could not be rewritten, so it still holds commits from before the history. "

@@ -1,5 +1,7 @@
 """Gives a store a mirror, takes it away, and erases what mirrors hold."""
 
+import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from functools import partial
@@ -7,13 +9,14 @@ from typing import Final, cast
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Action, Deadline, logger
+from bucketlog.bucket.client import Action, BucketClient, Deadline, logger
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.settings import is_directory_bucket
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, InvalidInput, Unavailable, Unfinished
 from bucketlog.local.view import LocalView
+from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.mirror_versions import split_label
@@ -24,6 +27,7 @@ from bucketlog.snapshots.reports import MirrorStatus
 
 _ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering
 _COPYING_S: Final = 1.0
+_POSTING_S: Final = 2.0  # writers stop posting to a mirror this soon after its copies are deleted
 _IF_GONE: Final = "If its bucket is gone for good, run `bucketlog mirror remove --force`."
 
 
@@ -34,7 +38,7 @@ async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence
         raise InvalidInput(f"A mirror has from 1 to {MOST_COPIES} copies, not {copies!r}.")
     await checkout.require_home()
     url = url.rstrip("/")
-    async with aclosing(checkout.client.at(folder_in(url, checkout.store_id))) as mirror:
+    async with _client_of(checkout, url) as mirror:
         await require_conditional_writes(mirror.bucket, checkout.env, checkout.timeout_s)
 
     def plan(view: LocalView) -> Request:
@@ -61,13 +65,22 @@ async def erase_mirrors(checkout: Checkout) -> None:
     """Afterwards they can hold only a `head` that is read later."""
     for url in (await checkout.read(Mirroring.of, None)).urls:
         try:
-            await _empty(checkout, url, checkout.timeout_s)
+            await _empty(checkout, url)
         except Unavailable as error:
             raise Unfinished(
                 f"The history is erased, but the mirror {url} may still hold its newest commits. {error.problem}",
                 advice=f"Run this again once that answers. {_IF_GONE}",
             ) from error
     await checkout.refresh_mirror()
+
+
+async def sweep_mirror(checkout: Checkout) -> None:
+    """Delete the posts that its combiners have left behind, if it answers."""
+    if url := (await checkout.read(Mirroring.of, None)).url:
+        expired_at = checkout.clock.time() - checkout.env.tuning.proposal_lifetime_s
+        with suppress(Unavailable):
+            async with _client_of(checkout, url, _ANSWER_S) as mirror:
+                await mirror.delete([it.key for it in await mirror.listing(names.INBOX) if it.modified < expired_at])
 
 
 async def examine_mirror(checkout: Checkout, head: Head) -> MirrorStatus | None:
@@ -78,7 +91,7 @@ async def examine_mirror(checkout: Checkout, head: Head) -> MirrorStatus | None:
     status = partial(MirrorStatus, setting.url, setting.copies, polling.mirror_pace_ms(checkout.env.tuning) / 1000)
     if not (info := head.mirror):
         return status("behind", "It is used again after the store's next write.")
-    async with aclosing(checkout.client.at(folder_in(setting.url, checkout.store_id))) as mirror:
+    async with _client_of(checkout, setting.url) as mirror:
         deadline = Deadline(checkout.env, min(_ANSWER_S, checkout.timeout_s))
         for key in map(copy_key, range(setting.copies)):
             reply = await mirror.ask(
@@ -101,7 +114,7 @@ async def _tidy_former(checkout: Checkout, fences: Sequence[Fence]) -> list[str]
     with suppress(Error):
         for url in (await checkout.read(Mirroring.of, None)).former:
             try:
-                await _empty(checkout, url, min(_ANSWER_S, checkout.timeout_s))
+                await _empty(checkout, url, _ANSWER_S, _POSTING_S)
             except Unavailable as error:
                 logger.warning("The former mirror %s could not be emptied. %s.", url, error.problem)
                 left.append(url)
@@ -119,7 +132,14 @@ async def _forget(checkout: Checkout, urls: list[str], fences: Sequence[Fence]) 
     await checkout.update(plan, fences, None)
 
 
-async def _empty(checkout: Checkout, url: str, patience_s: float) -> None:
-    async with aclosing(checkout.client.at(folder_in(url, checkout.store_id))) as mirror:
-        mirror.patience_s = patience_s
+async def _empty(checkout: Checkout, url: str, patience_s: float = math.inf, posting_s: float = 0.0) -> None:
+    async with _client_of(checkout, url, patience_s) as mirror:
         await mirror.delete([copy_key(number) for number in range(MOST_COPIES)])
+        await asyncio.sleep(posting_s)
+        await mirror.delete([entry.key for entry in await mirror.whole_listing(names.INBOX)])
+
+
+def _client_of(checkout: Checkout, url: str, patience_s: float = math.inf) -> aclosing[BucketClient]:
+    client = checkout.client.at(folder_in(url, checkout.store_id))
+    client.patience_s = min(patience_s, checkout.timeout_s)
+    return aclosing(client)

@@ -22,7 +22,7 @@ from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
-HEADER_ROOM: Final = 318  # for the longest header, in its envelope
+HEADER_ROOM: Final = 319  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -38,6 +38,7 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     extra_ms: int = 0  # more time for the next round: a guest's, or an overloaded combiner's
     guest: bytes = b""  # the process that has been given the next round, for a large write
     name_key: bytes = b""  # with which to seal posts into their names
+    hears_mirror: bool = False  # the combiner reads the mirror's inbox too
 
     @property
     def is_shared(self) -> bool:
@@ -77,7 +78,9 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
 
         A poll meets no envelope, so the checksum covers the format too.
         """
-        fields, seed = (astuple(self)[1:6], 0) if format == 2 else (astuple(self)[1:], format)
+        fields, seed = astuple(self)[1:], format
+        if format == 2:
+            fields, seed = (astuple(self.combining)[:6], *fields[1:5]), 0
         payload, at = pack(fields), self.position
         return payload + xxh3_64_digest(at.store_id + at.chain + payload, seed) + bytes([len(payload)])
 

@@ -283,8 +283,7 @@ class Poller:
         if self.schedule.is_following and (is_stuck or not bulletin):
             with suppress(Error):  # the poll will meet it too, and report it
                 stamp = ((status := self._local.status()) and status.confirmed_at) or stamp
-        header, mirror = replica.known.header, self._wanted_mirror()
-        self._serving = mirror if mirror and mirror.serves else None
+        header, self._serving = replica.known.header, self.serving_mirror()
         return Facts(
             replica.known,
             self._serving.info.pace_ms if self._serving else header.pace_ms if header else 0,
@@ -300,6 +299,9 @@ class Poller:
             bulletin.sharers if bulletin else 1,
             *((bulletin.name, bulletin.rota()) if bulletin else ("", None)),
         )
+
+    def serving_mirror(self) -> "Mirror | None":
+        return mirror if (mirror := self._wanted_mirror()) and mirror.serves else None
 
     def _wanted_mirror(self) -> "Mirror | None":
         """A process that polls seldom, or only briefly, gains nothing by one."""

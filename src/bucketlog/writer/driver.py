@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Sequence
 from typing import cast
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.copy import LocalCopy
@@ -20,9 +22,9 @@ from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, Asker
 from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.listener import Listener
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import Letter, seal_with
+from bucketlog.writer.mirrored_listener import MirroredListener
 from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
@@ -45,6 +47,7 @@ from bucketlog.writer.vocabulary import (
 
 _REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of them
 _REMEMBERED_POSTS = 16
+_POSTS_TO_MIRROR = 2  # of one write. Later ones go to the store's own inbox
 _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S = 0.1
@@ -68,7 +71,7 @@ class Writer:
         self._answerer = Answerer(client, log, self._children)
         self._asker = Asker(client, local, log, self._pending, self.machine.lag, self._work)
         self._driving: asyncio.Task[None] | None = None
-        self._listener: Listener | None = None
+        self._listener: MirroredListener | None = None
         self._strain = Strain(env, lambda: not is_calm(self._replica.known.combining.crowd))
         self._moved_at = client.moved_at
         self._seals_names = False
@@ -244,8 +247,14 @@ class Writer:
         if self._listener and self._listener.is_serving and inbox_mode is InboxMode.BELL:
             self._stop_listening()
         if self._listener is None:
-            self._listener = Listener(
-                self._client, self._inbox, self._replica.store_id, self._own_posts, self._listening, self._work
+            self._listener = MirroredListener(
+                self._client,
+                self._inbox,
+                self._mirror_client,
+                self._replica.store_id,
+                self._own_posts,
+                self._listening,
+                self._work,
             )
             self._listener.on_post = self._note_post
         if (
@@ -270,6 +279,15 @@ class Writer:
         self._listener = None
         self._listening.cancel()
 
+    def _mirror_client(self) -> BucketClient | None:
+        return mirror.client if (mirror := self._log.mirror.current()) else None
+
+    def _inbox_for(self, writes: Sequence[Write], info: CombinerInfo) -> Inbox:
+        mirror = self._poller.serving_mirror() if info.hears_mirror else None
+        if mirror and all(write.sends <= _POSTS_TO_MIRROR for write in writes):
+            return Inbox.of_mirror(mirror.client, self._client)
+        return self._inbox
+
     def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:
         known, round_s = ahead or self._replica.known, self.rounds.large_round_s
         self._pending.ready((header := cast(HeadHeader, known.header)).position)
@@ -277,7 +295,9 @@ class Writer:
             return
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None
-        letter = Letter(self._client, self._inbox, self._pending, writes, known, header, *terms)
+        letter = Letter(
+            self._client, self._inbox_for(writes, header.combining), self._pending, writes, known, header, *terms
+        )
         self._own_posts.append(letter.key)
         moved_at, sent_at = self._client.moved_at, self._env.now()
 
@@ -301,6 +321,8 @@ class Writer:
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []
+        if listener and listener.hears_mirror and swap.info.combiner == self.machine.id:
+            swap = swap._replace(info=replace(swap.info, hears_mirror=True))
         if listener and not listener.room.is_empty:
             listener.recent = recent = self._recent(listener.recent, head.position)
             listener.room.prune(recent, self._client.time())  # at the last moment: this process may have been paused

@@ -135,8 +135,15 @@ class Listener:
     def is_overhearing(self) -> bool:
         return self._bell_reads > 0 or (self._fetchers > 0 and not self.is_serving)
 
+    @property
+    def hears(self) -> bool:
+        return "listing" in self._has_read and not self._is_deaf(self._env.now())
+
+    def _is_deaf(self, now: float) -> bool:
+        return any(now - at < _EVIDENCE_S and reads >= _DEAF_READS for at, reads in self._failing.values())
+
     def heard(self, now: float, extra_s: float) -> Heard:
-        room, failing = self.room, self._failing.values()
+        room = self.room
         is_unread = ("bell" not in self._has_read and self._bell_reads > 0) or self._fetchers > 0
         if self.is_serving:
             is_unread = "listing" not in self._has_read or self._fetchers > 0
@@ -148,7 +155,7 @@ class Listener:
             room.last_post_at,
             room.lone_posts,
             is_unread,
-            any(now - at < _EVIDENCE_S and reads >= _DEAF_READS for at, reads in failing),
+            self._is_deaf(now),
             self._fetchers > 0,
         )
 
@@ -222,7 +229,7 @@ class Listener:
         while True:
             most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
             if isinstance(page := await self._inbox.page(prefix, after, token, most), Unknown):
-                self._client.note_failure("list the inbox", page)
+                self._inbox.note_failure("list the inbox", page)
                 self._sweep_at = began_at
                 break
             for key in [entry.key for entry in page.entries if entry.key[: names.POST_STEM] not in self._known]:

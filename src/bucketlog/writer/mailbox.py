@@ -55,7 +55,7 @@ class Letter:
         name_key: bytes,
         wants_answer: bool,
     ) -> None:
-        self._client, self._inbox = client, inbox
+        self._inbox = inbox
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
@@ -90,7 +90,7 @@ class Letter:
         if all(isinstance(reply, Unknown) and reply.hint is Hint.UNSENT for reply in replies):
             self._exposure.undo()
         if isinstance(posted, Unknown):
-            self._client.note_failure("post to the inbox", posted)
+            self._inbox.note_failure("post to the inbox", posted)
             self.is_name_refused = posted.status in (400, 414)
             return RequestResult.JOSTLED if posted.hint is Hint.THROTTLED else RequestResult.FAILED
         return (

@@ -1,0 +1,98 @@
+"""Writers post to the mirror while they and the combiner can reach it, and to the store otherwise."""
+
+import asyncio
+
+import pytest
+from mirror.mirror_world import fleet, founder
+
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
+from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation.world import World
+
+
+async def longest_wait_s(writers, each=5):
+    async def write(db):
+        waits = []
+        for _ in range(each):
+            began = true_time()
+            await db.commit(add={"count": 1})
+            waits.append(true_time() - began)
+        return max(waits)
+
+    return max(await asyncio.gather(*(writer.spawn(write(writer.db)) for writer in writers)))
+
+
+async def combiner_and_writers(world, size=6):
+    nodes = await fleet(world, size)
+    await longest_wait_s(nodes)
+    [combiner] = [node for node in nodes if checkout_of(node.db).health.has_role]
+    return combiner, [node for node in nodes if node is not combiner]
+
+
+async def inboxes_used(world, writers):
+    first = len(world.bucket.requests)
+    await longest_wait_s(writers)
+    posts = [sent.key for sent in world.bucket.requests[first:] if sent.method == "PUT" and names.INBOX in sent.key]
+    return {"mirror" if key.startswith(EXPRESS) else "store" for key in posts}
+
+
+def world_of_s3():
+    return World(bucket=VirtualBucket(profile="s3"))
+
+
+@pytest.mark.parametrize("size", [6, 120])
+@virtual
+async def test_posts_go_to_the_mirror_and_are_deleted_once_decided(size):
+    with world_of_s3() as world:
+        owner, mirror = await founder(world, follow=False)
+        _, writers = await combiner_and_writers(world, size)
+        assert await inboxes_used(world, writers) == {"mirror"}
+        await asyncio.sleep(1)
+        assert set(mirror.keys(names.INBOX)) <= {names.BELL}
+        await owner.run(owner.db.sync())
+        assert (await owner.run(owner.db.get("count"))).value == 5 * (2 * size - 1)
+
+
+@pytest.mark.parametrize("fault", ["outage", "hang", "denied"])
+@pytest.mark.parametrize("victim", ["everyone", "the combiner", "a writer"])
+@virtual
+async def test_writes_go_on_promptly_through_the_stores_inbox(victim, fault):
+    with world_of_s3() as world:
+        await founder(world, follow=False)
+        combiner, writers = await combiner_and_writers(world)
+        client = {"everyone": None, "the combiner": combiner.name, "a writer": writers[0].name}[victim]
+        lost = world.bucket.inject(fault, prefix=EXPRESS, client=client)
+        assert await longest_wait_s(writers, 10) < 1.5
+        assert await longest_wait_s(writers) < 1.0
+        world.bucket.heal(lost)
+        await longest_wait_s(writers, 80)
+        assert await inboxes_used(world, writers) == {"mirror"}
+
+
+@virtual
+async def test_a_short_command_posts_to_the_store():
+    with world_of_s3() as world:
+        owner, _ = await founder(world, follow=False)
+        await combiner_and_writers(world)
+        assert await inboxes_used(world, [owner]) == {"store"}
+
+
+@pytest.mark.parametrize(
+    "clear", [lambda db: db.gc(), lambda db: db.gc(keep_history=0), lambda db: db.remove_mirror()], ids=range(3)
+)
+@virtual
+async def test_posts_that_a_dead_combiner_left_are_deleted(clear):
+    with world_of_s3() as world:
+        owner, mirror = await founder(world, follow=False)
+        undeleted = world.bucket.inject("outage", "DELETE", EXPRESS)
+        combiner, writers = await combiner_and_writers(world)
+        for node in combiner, *writers:
+            node.crash()
+        world.bucket.heal(undeleted)
+        await asyncio.sleep(65)
+        assert len(mirror.keys(names.INBOX)) > 1
+        await owner.run(clear(owner.db))
+        assert mirror.keys(names.INBOX) == []
