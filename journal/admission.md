@@ -59,3 +59,6 @@ and 2.8 to 3.3 s without the limit, in three alternating runs each.
 Two cases remain, in which leases lapse as before. Jobs that wait at first and later all compute have already been taken, and
 [can start twice](bugs/renewer-07-jobs-that-compute-later-start-twice.md). And other
 programs can starve even the smallest number of jobs. Nice would help with the first, but nothing that a process may do without privileges reserves it a share.
+
+The limit can also hang jobs that wait for one another. At the default TTL, on a core with six rivals, 64 such commands stood at 50 until
+they were stopped after 45 s. Under 0.2.3 all had ended in 12 s. With no rivals they took 6 s, against 3. Each is one run.
