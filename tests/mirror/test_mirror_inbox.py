@@ -33,10 +33,14 @@ async def combiner_and_writers(world, size=6):
 
 
 async def inboxes_used(world, writers):
-    first = len(world.bucket.requests)
-    await longest_wait_s(writers)
-    posts = [sent.key for sent in world.bucket.requests[first:] if sent.method == "PUT" and names.INBOX in sent.key]
-    return {"mirror" if key.startswith(EXPRESS) else "store" for key in posts}
+    """For each write's first post. One that is sent again after a slow round goes to the store."""
+    keys = []
+    for _ in range(5):
+        first = len(world.bucket.requests)
+        await longest_wait_s(writers, 1)
+        posts = [sent for sent in world.bucket.requests[first:] if sent.method == "PUT" and names.INBOX in sent.key]
+        keys += {sent.client: sent.key for sent in reversed(posts)}.values()
+    return {"mirror" if key.startswith(EXPRESS) else "store" for key in keys}
 
 
 def world_of_s3():

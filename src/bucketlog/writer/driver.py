@@ -47,7 +47,6 @@ from bucketlog.writer.vocabulary import (
 
 _REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of them
 _REMEMBERED_POSTS = 16
-_POSTS_TO_MIRROR = 2  # of one write. Later ones go to the store's own inbox
 _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S = 0.1
@@ -283,9 +282,11 @@ class Writer:
         return mirror.client if (mirror := self._log.mirror.current()) else None
 
     def _inbox_for(self, writes: Sequence[Write], info: CombinerInfo) -> Inbox:
-        mirror = self._poller.serving_mirror() if info.hears_mirror else None
-        if mirror and all(write.sends <= _POSTS_TO_MIRROR for write in writes):
-            return Inbox.of_mirror(mirror.client, self._client)
+        """A write that has hung at the mirror, or has waited there in vain, goes to the store's own."""
+        if info.hears_mirror and (mirror := self._poller.serving_mirror()):
+            inbox = Inbox.of_mirror(mirror.client, self._client)
+            if all(self._env.now() - write.first_sent_at < 0.9 * inbox.timeout_s for write in writes):
+                return inbox
         return self._inbox
 
     def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:

@@ -15,7 +15,7 @@ class Inbox:
     """In the client's bucket, which may be a directory bucket. Each call is one try."""
 
     def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S) -> None:
-        self._client, self._timeout_s = client, timeout_s
+        self._client, self.timeout_s = client, timeout_s
         self.note_failure = client.note_failure
 
     @classmethod
@@ -34,16 +34,16 @@ class Inbox:
 
     async def put(self, key: str, body: bytes, replaces: str, may_send: MaySend) -> Stored | Unknown:
         put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=may_send)
-        return await self._client.with_short_timeout(self._timeout_s, lambda s: put(timeout_s=s))
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: put(timeout_s=s))
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)
-        return await self._client.with_short_timeout(self._timeout_s, lambda s: get(timeout_s=s))
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: get(timeout_s=s))
 
     async def page(self, folder: str, after: str, token: str | None, most: int) -> Page | Unknown:
         """Names in any order. Those that sort before `after` may be left out."""
         ask = partial(self._client.bucket.list, folder, after=after if self.can_skip else "", token=token, names=most)
-        return await self._client.with_short_timeout(self._timeout_s, lambda s: ask(timeout_s=s))
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: ask(timeout_s=s))
 
     async def delete(self, keys: Sequence[str]) -> Deleted | Unknown:
         return await self._client.bucket.delete(keys, timeout_s=_DELETE_TIMEOUT_S)

@@ -3,7 +3,6 @@
 import asyncio
 import math
 from collections.abc import Callable
-from functools import partial
 from typing import Final
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, logger
@@ -41,9 +40,8 @@ class Copier:
         if self._copying and not self._copying.done():
             await asyncio.wait([self._copying], timeout=timeout_s)
 
-    async def get(self, etag: str | None, start: int, least_timeout_s: float) -> Fetched | NotModified | Unknown:
-        get = partial(self._client.bucket.get, self._key, unless_etag=etag, start=start)
-        reply = await self._client.with_short_timeout(least_timeout_s, lambda s: get(timeout_s=s))
+    async def get(self, etag: str | None, start: int, timeout_s: float) -> Fetched | NotModified | Unknown:
+        reply = await self._client.bucket.get(self._key, unless_etag=etag, start=start, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             logger.debug("could not read the mirror: %s", reply.detail)
         return reply
@@ -82,8 +80,7 @@ class Copier:
         return isinstance(reply, Stored) or reply.hint is Hint.DENIED
 
     async def _put(self, body: bytes, label: Label | None, replaces: str) -> Stored | Unknown:
-        put = partial(self._client.bucket.put, self._key, body, replaces=replaces)
-        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: put(timeout_s=s))
+        reply = await self._client.bucket.put(self._key, body, replaces=replaces, timeout_s=HEAD_TIMEOUT_S)
         self.version = Version(reply.etag, label) if isinstance(reply, Stored) else None
         if isinstance(reply, Unknown):
             logger.debug("could not write the mirror: %s", reply.detail)

@@ -28,7 +28,7 @@ from bucketlog.replica.reader import OUT_OF_RANGE
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import Children
 
-_SILENCE_S: Final = 0.4  # beyond two polls and their replies
+_SILENCE_S: Final = 0.4  # beyond a round trip, for one poll; and beyond two polls, for the mirror
 _COPYING_S: Final = 0.1  # in which whoever has swapped `head` will probably copy it
 _TRIAL_POLLS: Final = 4  # enough for a vouch, in a log that is too busy to be compared with `head`
 _TRIAL_GAPS_S: Final = 1.0, 8.0  # the first and the longest
@@ -87,13 +87,14 @@ class Mirror:
 
     async def poll(self) -> None:
         """In place of a poll of `head`."""
-        await self._read(_SILENCE_S)
+        await self._read(_SILENCE_S + self._store.distance_s)
         if self._is_turn(self._pace_s):
             self._children.ensure(self._check)
 
     def try_again(self, wake: Callable[[], None]) -> None:
         """After a poll of `head` that the mirror could have spared. It calls `wake` once the mirror may serve."""
-        if self._env.now() >= self._trial_at and not self.serves:
+        is_link_full = self._replica.requests.is_heavy and self._store.latency_s > _SILENCE_S + self._store.distance_s
+        if self._env.now() >= self._trial_at and not (self.serves or is_link_full):
             self._children.ensure(self._trial).add_done_callback(lambda _: wake())
 
     async def _trial(self) -> None:
@@ -109,7 +110,7 @@ class Mirror:
         if not self.serves and self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
             await self._mend(self._own)
 
-    async def _read(self, least_timeout_s: float) -> bool:
+    async def _read(self, timeout_s: float) -> bool:
         """False if the mirror did not answer."""
         if (held := self._replica.copy_to_extend()) is None:
             return False
@@ -117,7 +118,7 @@ class Mirror:
         offset = read.aim(held.origins)
         while offset:
             asked, etag = self._asking(), self._trust.etag
-            reply = await self._own.get(etag or None, offset, least_timeout_s)
+            reply = await self._own.get(etag or None, offset, timeout_s)
             if isinstance(reply, NotModified):
                 self._replica.requests.note_reply(0)
                 if etag and etag == self._trust.etag:
@@ -156,7 +157,7 @@ class Mirror:
             self._replica.note_mirror(trust)
 
     def _heard(self, trust: MirrorTrust, asked: _Asked) -> MirrorTrust:
-        silent_at = self._env.now() + _SILENCE_S + 2 * self._pace_s + self.client.latency_s
+        silent_at = self._env.now() + _SILENCE_S + 2 * self._pace_s + self._store.distance_s
         return replace(trust, heard_at=max(trust.heard_at, asked.moment.uptime), silent_at=silent_at)
 
     def _asking(self) -> _Asked:
@@ -171,7 +172,7 @@ class Mirror:
 
     async def _check(self) -> None:
         """Those who are near vouch first, since they are quick and their bytes are free."""
-        needs_vouch = self._env.age_s(self._trust.current_at) > VOUCH_AFTER_S + 2 * self.client.distance_s
+        needs_vouch = self._env.age_s(self._trust.current_at) > VOUCH_AFTER_S + 2 * self._store.distance_s
         if not (needs_vouch and self._may_write):
             with suppress(Error):  # the poller reports it
                 await self._poll_head()
@@ -179,7 +180,7 @@ class Mirror:
                 return
             before = self._trust.chain
             if before != header.position.chain:
-                await asyncio.sleep(_COPYING_S + self._pace_s + self.client.latency_s)
+                await asyncio.sleep(_COPYING_S + self._pace_s + self._store.distance_s)
             if before == header.position.chain or self._trust.chain != before:
                 return
         await self._mend(self._own)
