@@ -13,7 +13,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **The log** | | |
 | [One head](one-head.md) | Why one object orders everything | |
 | [What `head` carries](head-contents.md) | Why the newest rounds are inside it | A poll no longer guesses: it is [exact](exact-polls.md). |
-| [Sharing a machine](sharing-a-machine.md) | How a machine's checkouts follow the log once | |
+| [Sharing a machine](sharing-a-machine.md) | How a machine's checkouts follow the log once | Runs are now [linked, with the parts](one-copy-on-a-machine.md). |
 | [The poll budget](poll-budget.md) | Who may poll how often | The census is now [exact](exact-polls.md#counting-the-machines). |
 | [Bytes and the change](bytes-and-the-change.md) | How much a poll, a swap and a rewind move | A small rewind's round now [says so](costs-follow-the-answer.md#rewinds-and-imports). |
 | [Costs that follow the answer](costs-follow-the-answer.md) | Compaction beside a combiner, paged and announced commits, transactions that share rounds, hefty puts, many watches, and slow links | |
@@ -41,11 +41,13 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Other settings, policies and servers](other-servers.md) | botocore's part, `--sse`, Ceph, SeaweedFS and 409 | |
 | [Replicated sites](replicated-sites.md) | Why they are refused | Failing over to a replica now takes [`recover --to`](one-live-store.md). |
 | [The local copy](local-copy.md) | The tail, runs and parts | A full disk and lost unsynced writes were later tested, [from outside](promise-check.md) and on [many machines](many-machines.md). |
-| [Replay or restore](replay-or-restore.md) | How a checkout catches up | |
+| [Replay or restore](replay-or-restore.md) | How a checkout catches up | It may now go by [layers](layers-in-a-checkout.md#catching-up). |
+| [Layers in a checkout](layers-in-a-checkout.md) | How reads, catch-ups, rewinds and imports use layers | |
+| [One copy on a machine](one-copy-on-a-machine.md) | How checkouts share what they sort and fold | |
 | **Upkeep** | | |
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. Most snapshots are now [layers](layered-snapshots.md). |
 | [Layered snapshots](layered-snapshots.md) | Why history begins only at a base, how layers are merged, and what else format 3 changes | |
-| [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. |
+| [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. Most are now [layers](layers-in-a-checkout.md#rewinds-and-imports). |
 | [One live store](one-live-store.md) | Homes, backups and moves | A list of [endpoints](endpoints.md) has replaced the anchor's date. |
 | [Origins](origins.md) | What a lineage states for a later recovery, and why recovery is no pure plan | |
 | [Endpoints](endpoints.md) | How a clone is told from another name for the server | |

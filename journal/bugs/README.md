@@ -224,6 +224,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-30](other-30-login-asked-for-too-often.md) | after a login ends, a `credential_process` runs eight times a minute | fixed |
 | [other-31](other-31-empty-first-page.md) | a look-up stops at an empty page | fixed |
 | [other-32](other-32-attachments-bring-no-snapshot.md) | a log that grows by attachments gets no snapshot for minutes | fixed |
+| [other-33](other-33-followers-take-turns-to-erase.md) | a machine's followers take turns to erase | fixed |
 | [other-34](other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
 | [other-35](other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
 | [other-37](other-37-macs.md) | four faults on Macs | fixed |
