@@ -28,7 +28,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Sealed names](sealed-names.md) | How requests and reads leave the combiner's chain | |
 | [The CPU of a small commit](cpu-of-a-commit.md) | What was trimmed from a write, and what gets keep | |
 | [Crowds](crowds.md) | How a burst begins without a collapse, how overload queues, and why each process posts for itself | |
-| [A round's budget](round-budget.md) | How one write is kept from harming others | |
+| [A round's budget](round-budget.md) | How one write is kept from harming others | Large commits now [share rounds](large-commits.md). |
+| [Large commits](large-commits.md) | How they share a round, and how a long turn is renewed | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |

@@ -81,8 +81,8 @@ was left out.
 - A program that stops its loop during a transaction's function, a job's submission or an import, and writes to the same
   checkout from elsewhere before it runs the loop again, makes the same calls as one that was interrupted. That call is
   refused.
-- A program that runs its loop a turn at a time, as some GUIs do, has calls from different turns wait for one another, so
-  they share no round (loops-06). A long import that such a write has waited for until its timeout is withdrawn.
+- A program that runs its loop a turn at a time, as some GUIs do, has calls from different turns wait for one another, unless
+  they are plain commits ([loops-06](bugs/loops-06-stepped-loop-shares-no-rounds.md)). A long import that such a write has waited for until its timeout is withdrawn.
 - Once a loop runs again, its old calls are running. A write from another thread is then concurrent with them.
 - Under `run_until_complete`, Python raises `KeyboardInterrupt` in whatever code the loop is running. If that is asyncio's
   own, a task may never wake. If it is the database's own, its writes may raise `Unavailable` until it is opened again.

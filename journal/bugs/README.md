@@ -192,7 +192,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-31](hang-31-closed-streams.md) | with its standard streams closed, a program's `db.work` never returns | fixed |
 | [hang-32](hang-32-keys-that-cannot-be-renewed.md) | with expired keys that nothing can renew, a wait never ends | fixed |
 | [hang-33](hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
-| [other-01](other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
+| [other-01](other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | fixed |
 | [other-02](other-02-gathered-large-commits.md) | gathered large commits | fixed |
 | [other-03](other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
 | [other-04](other-04-after-running-shards.md) | after running shards | fixed |
@@ -436,7 +436,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ending-02](ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
 | [oncall-04](oncall-04-late-uploads-undo-an-erasure.md) | a snapshot, seal or merge that is under way uploads an erased value again | fixed |
-| [large-01](large-01-dead-guest.md) | a large writer that was once paused, and is then killed, stops every writer for 20 s | open |
+| [large-01](large-01-dead-guest.md) | a large writer that was once paused, and is then killed, stops every writer for 20 s | fixed |
 | [oncall-01](oncall-01-erasure-overtakes-a-moves-copying.md) | a value that is erased while a move is copying stays at the new place | fixed |
 | [oncall-02](oncall-02-job-deleted-during-a-move.md) | the output of a job that is deleted during a move stays at the new place | fixed |
 | [oncall-03](oncall-03-move-leaves-the-spares-behind.md) | a move leaves the spares behind | fixed |
@@ -523,7 +523,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [again-26](again-26-move-passes-a-rival-round.md) | `move` and `recover` take a `head` that ends in a rival round for the log | fixed |
 | [relief-05](relief-05-short-cut-costs-a-starved-runner.md) | a short outage of its own can cost a starved runner its jobs | fixed |
 | [ci-05](ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
-| [strict-01](strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | open |
+| [strict-01](strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | fixed |
 | [closer-01](closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
 | [closer-02](closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | not a bug |
 | [closer-04](closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | fixed |
@@ -543,7 +543,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loops-04](loops-04-handlers-write-is-named.md) | `write_ids` names the write of a signal handler as the interrupted call's | fixed |
 | [loops-05](loops-05-write-waits-for-a-broken-lease.md) | a write waits two minutes for a stopped loop to release a broken lease | fixed |
 | [tail-01](tail-01-far-writer-loses-before-it-posts.md) | a far writer loses a race before each post | fixed |
-| [loops-06](loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | open |
+| [loops-06](loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | fixed |
 | [loops-07](loops-07-second-endless-call.md) | a call that never ends is not withdrawn if an older one is still listed | fixed |
 | [loops-08](loops-08-nest-asyncio.md) | under `nest_asyncio` an interrupted rewind lands after a later write | fixed |
 | [loops-09](loops-09-open-database-said-to-be-closed.md) | after Ctrl-C inside a poll, an open database is said to be closed | fixed |

@@ -1,6 +1,6 @@
 # large-01: a large writer that was once paused, and is then killed, stops every writer for 20 s
 
-State: open
+State: fixed
 
 **Found by** a tester, a model, on real processes. The simulation's seed 700041 shows it with no kill, where a job's write
 times out.
@@ -20,7 +20,7 @@ for a commit of 3,000 keys beside three busy writers:
 | By the quicker of its last two large rounds | Saved in 13.0 s | `Unavailable` |
 | At most 3.5 s | `Unavailable` | `Unavailable` |
 
-**Why it is open.** Failed writes on a slow link are worse than this delay. Leaving out the process's own pauses would miss a
-request that hung, which has the same effect. A sign of life during a turn is a change to the protocol.
+**Fix.** Such a commit now [needs no turn](../large-commits.md). For what still does, the turn is sized as before, but its guest
+[renews it](../large-commits.md#long-turns) each second, and the others stop waiting about 4 s after the last renewal.
 
-**Test.** `test_a_large_writer_that_was_once_paused_holds_nobody_up_when_it_is_killed`, expected to fail.
+**Test.** `tests/writer/test_turns.py`.

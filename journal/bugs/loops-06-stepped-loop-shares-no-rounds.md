@@ -1,6 +1,6 @@
 # loops-06: the writes of a loop that is run a turn at a time share no rounds
 
-State: open
+State: fixed
 
 Found by: a tester of [stopped loops](../stopped-loops.md), a model. 0.2.3 does not have it.
 
@@ -10,8 +10,8 @@ grows until writes raise `Unavailable` at their timeout.
 
 Cause: Each turn is a run of the loop, and Ctrl-C may have come between any two. So each write waits for the one before.
 
-Why it is open: Those that wait could go in one round if the writer kept their order within it, through posts and resends.
-It makes no such promise today, and no simple rule does without it.
+Tried first: Those that wait could go in one round if the writer kept their order within it, through posts and resends.
+It made no such promise, and no simple rule does without it.
 
 | Rule | Why not |
 |---|---|
@@ -21,6 +21,11 @@ It makes no such promise today, and no simple rule does without it.
 | Wait only after a run that ended in an exception | A GUI spends most of its time between turns, where Ctrl-C leaves the loop no trace. |
 | Let writes to different keys go together | A mark that says "stopped" could land before the work that it ends. |
 
-A whole fix needs a proposal that names the id which it must follow, so that any combiner keeps the order. That changes the format.
+Fix: A proposal names the ids that it follows, and no judge decides it until they are committed. So a plain commit waits only until
+the plain commits of earlier turns have been sent. If one of those is not committed, whether it was refused or must be sent again, the
+later ones cancel their ids and line up afresh. A call that may commit more than once, such as a transaction, is still waited for.
 
-Test: `test_writes_from_different_turns_of_a_stepped_loop_share_rounds`, expected to fail.
+Cost: Each refusal costs the line behind it about two rounds. A verdict for "out of order" would save one of them, but the
+cancellation is needed anyway, for a write that its own copy refuses.
+
+Test: `tests/writer/test_stepped_loops.py`.

@@ -1,6 +1,6 @@
 # strict-01: a dozen far writers of large commits keep each other waiting, and some fail
 
-State: open
+State: fixed
 
 Found by: a tester, a model, following the lead of [ci-03](ci-03-contention-taken-for-an-outage.md).
 
@@ -11,7 +11,6 @@ The guarantees allow about 12 s. Four writers took at most 6.8 s. With twelve, t
 Cause: A large commit needs a round of its own, and a far writer's turn takes about a second. Turns were also uneven: one
 writer made 35 commits, and others 3 to 8. Why was not traced.
 
-Fix: None was tried, for want of time. Fair turns would put off the failures, but would not keep the bound, since the wait
-still grows by a second for each writer. That needs several large commits in one round, which changes the protocol.
+Fix: A large commit is posted with its findings, and [shares a round](../large-commits.md).
 
-Test: `test_each_of_sixteen_far_writers_of_large_commits_gets_through`, expected to fail.
+Test: `test_each_of_sixteen_far_writers_of_large_commits_gets_through`, in `tests/writer/test_shared_rounds.py`.

@@ -11,8 +11,9 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     hefty_bytes: int = 16 << 10  # and so are these, if they come one after another
     announced_bytes: int = 8 << 20  # a larger attachment is announced to the other writers, who are given time
     announced_bytes_per_s: float = 20e6  # to fetch it at this rate
-    large_keys: int = 2000  # a commit that reads or writes more is judged ahead, and takes a round of its own
+    large_keys: int = 2000  # a commit that reads or writes more is judged ahead by its writer,
     large_bytes: int = 10 << 20  # and so is one whose judging parses and produces more
+    shared_keys: int = 100_000  # one with more keys, or over `round_bytes`, also takes a round of its own
     round_reads: int = 40_000  # a round ends once judging it has read this many records,
     round_bytes: int = 16 << 20  # or parsed and produced this much
     standing_s: float = 10.0  # how long a combiner listens for the bell after the last post

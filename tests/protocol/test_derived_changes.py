@@ -12,14 +12,15 @@ from msgspec.structs import replace
 
 from bucketlog.protocol.budget import Budget, Cost
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.forejudge import Forejudgement
-from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.forejudge import Findings, Forejudgement, forejudge, without_terms
+from bucketlog.protocol.frames import Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.judge import Judge, RecentRounds, derive
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
 from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes, digest_bytes, record_hash
+from bucketlog.writer.verdicts import with_effects
 
 START = genesis(bytes(16), bytes(8), 0.0)
 INDEX = first_head(START).index
@@ -134,47 +135,70 @@ def test_a_prefix_with_many_records_is_sent_back_to_be_judged_ahead():
 KEYS = st.sampled_from([b"a", b"b", b"c", b"d", b"p/1", b"p/2", b"p/3", b"p/4"])
 VALUES = st.sampled_from([b"1", b"2", b"-3", b'{"x":1}', None])
 CHANGES = st.dictionaries(KEYS, VALUES, max_size=6)
+ROUTES = ["attached", "inline", "plain"]
 BOUNDS = st.dictionaries(KEYS, st.sampled_from([b"-5", b"0", b"2", b"9"]), max_size=1)
 
 
-@settings(max_examples=3000, deadline=None)
-@given(CHANGES, CHANGES, st.dictionaries(KEYS, st.sampled_from(["put", "delete", "add", "patch"])), st.data())
-def test_judging_ahead_gives_what_judging_in_the_round_would(first, meanwhile, operations, data):
-    early = Records().after(first, first.values(), [1] * len(first))
-    late = early.after(meanwhile, meanwhile.values(), [2] * len(meanwhile))
-    keys = {
-        name: [key.decode() for key in operations if operations[key] == name]
-        for name in ("put", "delete", "add", "patch")
-    }
+@st.composite
+def requests(draw):
+    operations = draw(st.dictionaries(KEYS.map(bytes.decode), st.sampled_from(["put", "delete", "add", "patch"])))
+    keys = {name: [key for key in operations if operations[key] == name] for name in ("put", "delete", "add", "patch")}
     request = build_request(
         dict.fromkeys(keys["put"], 7),
         keys["delete"],
-        data.draw(st.dictionaries(KEYS.map(bytes.decode), st.sampled_from([0, 1, 2]), max_size=1)),
+        draw(st.dictionaries(KEYS.map(bytes.decode), st.sampled_from([0, 1, 2, 3]), max_size=1)),
         dict.fromkeys(keys["add"], 1),
         patch={key: {"y": 2} for key in keys["patch"]},
-        delete_prefix=data.draw(st.sampled_from([[], ["p/"]])),
+        delete_prefix=draw(st.sampled_from([[], ["p/"]])),
     )
-    request.at_least, request.at_most = list(data.draw(BOUNDS).items()), list(data.draw(BOUNDS).items())
-    at = late.position(2)
-    plain, _ = Judge(late, at).build([proposed(request)], RecentRounds(START), INDEX, {})
+    return replace(request, at_least=list(draw(BOUNDS).items()), at_most=list(draw(BOUNDS).items()))
 
-    doomed = [key for key in early if key.startswith(tuple(request.prefixes)) and key not in operations]
-    uploaded = Writes()
-    if doomed or data.draw(st.booleans()):
-        uploaded = Writes(request.writes.keys + doomed, request.writes.values + [None] * len(doomed))
-        request = replace(request, writes=Writes(), attachment=ATTACHMENT)
-    judgement = Forejudgement(request, uploaded, early, lambda keys: list(map(early.get, keys)), early.position(1))
-    judgement.note_changes(meanwhile)
-    ahead, _ = judgement.build(proposed(request), late, at, RecentRounds(START), INDEX)
 
-    assert (ahead.verdicts == [Verdict.COMMITTED], ahead.digest) == (
-        plain.verdicts == [Verdict.COMMITTED],
-        plain.digest,
-    )
-    if ahead.verdicts == [Verdict.COMMITTED]:
-        keys, values = uploaded.keys + ahead.changes.keys, uploaded.values + ahead.changes.values
-        assert len(set(keys)) == len(keys) == ahead.attached_changes + len(ahead.changes.keys)
-        assert late.after(keys, values, [3] * len(keys)) == late.after(*msgspec.structs.astuple(plain.changes))
+def posted(request, state, attachment=""):
+    """As a combiner has it: the request, its attachment's writes in another order, and its judgement."""
+    named = {*request.writes.keys, *dict(request.adds + request.patches)}
+    doomed = [key for key in state if key.startswith(tuple(request.prefixes)) and key not in named]
+    attached = Writes()
+    if attachment:
+        attached, request = request.writes, replace(request, writes=Writes(), attachment=attachment)
+    findings = forejudge(request, attached, doomed, state, lambda keys: list(map(state.get, keys)), state.position(1))
+    uploaded = Writes(doomed + attached.keys, [None] * len(doomed) + attached.values)
+    request = without_terms(request)
+    return request, uploaded, Forejudgement(request, uploaded, Findings.decode(findings.encode()))
+
+
+@settings(max_examples=3000, deadline=None, derandomize=True)
+@given(CHANGES, CHANGES, st.lists(st.tuples(requests(), st.sampled_from(ROUTES)), min_size=1, max_size=3))
+def test_judging_ahead_gives_what_judging_in_the_round_would(first, meanwhile, sharing_a_round):
+    early = Records().after(first, first.values(), [1] * len(first))
+    late = early.after(meanwhile, meanwhile.values(), [2] * len(meanwhile))
+    at, proposals = late.position(2), [proposed(request, n) for n, (request, _) in enumerate(sharing_a_round)]
+    plain, _ = Judge(late, at).build(proposals, RecentRounds(START), INDEX, {})
+
+    remainders, payloads = {}, {}
+    for n, (request, route) in enumerate(sharing_a_round):
+        if route != "plain":
+            key = f"{ATTACHMENT[:-1]}{n}" if route == "attached" or request.prefixes else ""
+            sent, uploaded, judgement = posted(request, early, key)
+            judgement.note_changes(meanwhile)
+            proposals[n] = proposed(sent, n)
+            remainders[proposals[n].id] = judgement.remainder
+            payloads[key] = attachment_payload(at.store_id, encode_attachment(uploaded, at))
+    ahead, _ = Judge(late, at, forejudged=remainders).build(proposals, RecentRounds(START), INDEX, {})
+
+    def effects(draft):
+        frame = draft.frame(at, 0.0)
+        changes = frame.changes(payloads)
+        decisions = [
+            (frame.decision_on(id), request) for id, (request, _) in zip(draft.ids, sharing_a_round, strict=True)
+        ]
+        told = [
+            not each.verdict and with_effects(each, it, inline_writes(frame, each.commit)) for each, it in decisions
+        ]
+        assert len(set(zip(changes.keys, changes.versions, strict=True))) == len(changes.keys) == frame.change_count
+        return draft.digest, late.after(*msgspec.structs.astuple(changes)), told
+
+    assert effects(ahead) == effects(plain)
 
 
 @pytest.mark.parametrize(("count", "changed", "verdict"), [(2, b"q", 0), (2, b"p/3", 2), (2, b"p/1", 2), (3, b"q", 2)])
@@ -182,9 +206,10 @@ def test_a_scanned_range_that_was_judged_ahead_conflicts_with_any_later_change_i
     early = Records({b"p/1": (b"1", 1), b"p/2": (b"1", 1)})
     late = early.after([changed], [b"2"], [2])
     request = replace(build_request({"k": 1}), ranges=[RangeCheck(b"p/", b"p0", count, 1)])
-    judgement = Forejudgement(request, Writes(), early, lambda keys: list(map(early.get, keys)), early.position(1))
+    request, _, judgement = posted(request, early)
     judgement.note_changes([changed])
-    draft, _ = judgement.build(proposed(request), late, late.position(2), RecentRounds(START), INDEX)
+    judge = Judge(late, late.position(2), forejudged={proposed(request).id: judgement.remainder})
+    draft, _ = judge.build([proposed(request)], RecentRounds(START), INDEX, {})
     assert (draft.verdicts, draft.notes[0].key) == ([verdict], b"p/" if verdict else None)
 
 

@@ -240,3 +240,12 @@ async def test_a_write_that_follows_an_interrupted_one_is_answered_too():
         post.release()
         await asyncio.sleep(3)
         assert (await world.near[0].db.get("k")).version == saved.commit
+
+
+@pytest.mark.parametrize("records", [{"k": "x" * 70_000}, {f"near{n}": n for n in range(3000)}], ids=["bytes", "keys"])
+@virtual
+async def test_a_large_write_gets_through_a_full_link(records):
+    async with behind() as (world, far):
+        saved = await promptly(far, far.db.commit(put=records, add={"n": 1}, delete_prefix=["old/"]), within_s=6)
+        assert (saved.totals, saved.deleted) == ({"n": 2}, 2) and far.db.position.commit < saved.commit
+        await world.near[0].db.verify()

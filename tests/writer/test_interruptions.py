@@ -24,7 +24,7 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import naming, unsettled
-from bucketlog.writer.commit import Committer
+from bucketlog.writer.packing import Packer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -445,7 +445,7 @@ def test_a_signal_that_ends_run_until_complete_names_the_write(url, tmp_path, mo
 @pytest.mark.parametrize("raises", [False, True])
 def test_a_handlers_write_is_not_overtaken_by_the_one_that_it_interrupted(url, tmp_path, monkeypatch, raises):
     """The first is slow to be uploaded, so that the handler's would pass it."""
-    attach, has_handler_written = Committer._attach, threading.Event()
+    attach, has_handler_written = Packer.attach, threading.Event()
 
     async def signal_and_dawdle(*arguments):
         os.kill(os.getpid(), signal.SIGUSR1)
@@ -461,7 +461,7 @@ def test_a_handlers_write_is_not_overtaken_by_the_one_that_it_interrupted(url, t
             raise KeyboardInterrupt
 
     bucketlog.init(url, tmp_path)
-    monkeypatch.setattr(Committer, "_attach", signal_and_dawdle)
+    monkeypatch.setattr(Packer, "attach", signal_and_dawdle)
     before = signal.signal(signal.SIGUSR1, stop)
     try:
         with bucketlog.open(tmp_path, max_staleness=0) as db:

@@ -12,8 +12,7 @@ from bucketlog.protocol import documents, names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.judge import RecentRounds
-from bucketlog.protocol.proposals import Proposal, Request, decode_post
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.proposals import Proposal, decode_post
 from bucketlog.tuning import Tuning
 from bucketlog.writer.large import LargeCommit, Overtaken
 from bucketlog.writer.right_of_way import Claimed, RightOfWay
@@ -68,7 +67,7 @@ async def test_a_large_write_that_cannot_follow_the_log_must_be_prepared_again(t
 
         log = SimpleNamespace(rounds=rounds, changes_in=changes_in)
         with pytest.raises(Overtaken):
-            await LargeCommit(Request(), Writes(), view).advance(log, frame.position(other.store_id))
+            await LargeCommit(view.position, judgement=None).advance(log, frame.position(other.store_id))
         assert not RecentRounds(view.position).leads_to(frame)
 
 

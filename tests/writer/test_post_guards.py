@@ -100,7 +100,7 @@ async def test_a_combiner_that_is_paused_just_before_a_round_leaves_out_the_post
 
 @virtual
 async def test_a_large_write_asks_for_a_turn_and_is_never_posted():
-    with World(tuning=Tuning(large_keys=2)) as world:
+    with World(tuning=Tuning(large_keys=2, shared_keys=2)) as world:
         a = await world.start("a", follow=False)
         name_a_combiner(world)
         await a.db.commit(put=dict.fromkeys("ijk", 1))

@@ -19,8 +19,8 @@ from bucketlog.stored_log.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
 from bucketlog.writer import large
-from bucketlog.writer.large import Preparations
 from bucketlog.writer.pending import Exposure, Write
+from bucketlog.writer.preparations import Preparations
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -125,6 +125,7 @@ async def test_a_large_deletion_that_was_in_doubt_counts_only_the_records_that_i
         deleting = a.spawn(checkout_of(a.db).commit(build_request(delete_prefix=["p/"]), [fence]))
         await upload.reached()
         await b.db.delete("p/7")
+        await a.db.sync()  # so that its first swap wins
         swap = world.bucket.inject("hang_reply", "PUT", "head", client="a", count=1)
         upload.release()
         await swap.reached()
@@ -328,15 +329,15 @@ async def test_a_combiner_downloads_anothers_large_commit_and_tries_again_if_it_
         checkout = checkout_of((await world.start("a", timeout=5)).db)
         at, writes = await checkout.sync(), build_request(put={"k": 1}).writes
         world.bucket.write(key := names.new_object("attachments", at, Random(0)), encode_attachment(writes, at))
-        attachments = Preparations(checkout.client, checkout.store_id, Flag())
+        attachments, request = Preparations(checkout.client, checkout._log, Flag()), Request(attachment=key)
         world.bucket.inject("outage", "GET", key)
-        assert attachments.prepared(b"id", key) is None
+        assert attachments.prepared(b"id", request) is None
         await asyncio.sleep(120)
         world.bucket.heal()
         for _ in range(2):
-            assert attachments.prepared(b"id", key) is None
+            assert attachments.prepared(b"id", request) is None
             await asyncio.sleep(1)
-        assert attachments.prepared(b"id", key).writes == writes
+        assert attachments.prepared(b"id", request).writes == writes
 
 
 # The inbox

@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 from bucketlog.api.results import Saved, Transacted
@@ -28,6 +28,7 @@ class TransactionRuns:
         self._message = message
         self._left_s = checkout.env.patience(checkout.timeout_s)
         self._conflicts = 0
+        self._run_s = 0.0  # how long the function last took
         self._place: PlaceInQueue | None = None
 
     async def run(self, function: Callable[[Transaction], Any]) -> Transacted:
@@ -51,13 +52,14 @@ class TransactionRuns:
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
-        began_at = self._checkout.env.work_time()
         transaction = Transaction(View(view, self._checkout.note_damage), self._checkout)
-        if inspect.isawaitable(value := function(transaction)):
-            value = await value
+        async with self._place.kept_for(2 * self._run_s) if self._place else nullcontext():
+            began_at = self._checkout.env.work_time()
+            if inspect.isawaitable(value := function(transaction)):
+                value = await value
+            self._run_s = self._checkout.env.work_time() - began_at
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        run_s = self._checkout.env.work_time() - began_at
         request, place = await transaction._request(self._message), self._place
         if not request.writes.keys:
             await self._leave_queue()
@@ -81,7 +83,7 @@ class TransactionRuns:
             elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and (
                 request.expect or request.ranges
             ):  # beaten at the front
-                seconds = 2 * run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
+                seconds = 2 * self._run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
                 with self._queueing():
                     await place.claim_right_of_way(request, seconds)
         return None

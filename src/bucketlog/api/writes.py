@@ -11,7 +11,7 @@ from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.forks import FORKED
-from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence, naming_writes
+from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence, naming_writes, note_only_commit
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
@@ -118,6 +118,7 @@ class AsyncWrites:
             delete_prefix=delete_prefix,
         )
         if submit is None:
+            note_only_commit()
             return await self._save(request)
         from bucketlog.jobs.ledger.submit import prepare, save_with
 

@@ -7,6 +7,7 @@ from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
 from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
+from bucketlog.writer.calls import note_only_commit as note_only_commit
 from bucketlog.writer.lapses import Lapse as Lapse
 from bucketlog.writer.lapses import lapse_of as lapse_of
 from bucketlog.writer.lapses import may_write_again as may_write_again

@@ -1,11 +1,12 @@
 """A queue for transactions that keep colliding on a key, so that none starves.
 
 Tickets are records, served in the order of their versions. They are only advice: preconditions decide.
+The holder of the first has a few seconds, and renews them if its function is known to need more.
 """
 
 import math
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from itertools import pairwise
 
 import msgspec
@@ -15,13 +16,15 @@ from bucketlog.checkout.tickets import TicketQueue, adding, removing
 from bucketlog.errors import Conflict, Error, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Writes, prefix_end, shared_prefix
-from bucketlog.tasks import Flag
+from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end, shared_prefix, version_of
+from bucketlog.tasks import Flag, start_lazily, stop
 from bucketlog.writer.naming import as_errand
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
 TICKETS = SYSTEM + b"turns/"
 _LONGEST_AT_FRONT_S = 3.0  # then the next in line removes the tickets ahead, since their holders may be dead
+_RENEWALS = SYSTEM + b"turn-renewals/"  # rewriting a ticket would send it to the back
+_RENEWAL_GAP_S = _LONGEST_AT_FRONT_S / 3
 _POLL_S = 0.04
 _MOST_CLAIMS = 16
 
@@ -42,6 +45,10 @@ def _ranges_read_by(request: Request) -> list[tuple[bytes, bytes]]:
     gaps = sorted(range(1, len(read)), key=lambda at: len(shared_prefix(read[at - 1][0], read[at][0])))
     cuts = [0, *sorted(gaps[: _MOST_CLAIMS - 1]), len(read)]
     return [(read[first][0], max(end for _, end in read[first:last])) for first, last in pairwise(cuts)]
+
+
+def _renewal_of(ticket: bytes) -> bytes:
+    return _RENEWALS + ticket.removeprefix(TICKETS)
 
 
 class PlaceInQueue:
@@ -76,9 +83,9 @@ class PlaceInQueue:
 
     async def _reach_the_front(self) -> bool:
         checkout, env = self._checkout, self._checkout.env
-        first, first_since = b"", env.work_time()
+        first, first_since = (b"", 0), env.work_time()
         while self.left_s():
-            tickets = await checkout.read(self._queue.tickets, None)
+            tickets, renewed_at = await checkout.read(self._tickets_and_renewal, None)
             place = tickets.index(self.ticket) if self.ticket in tickets else 0
             if place == 0:
                 return True
@@ -89,17 +96,49 @@ class PlaceInQueue:
                 elif ahead._outage and not self.left_s():
                     raise ahead._outage
                 continue
-            if tickets[0] != first:
-                first, first_since = tickets[0], env.work_time()
+            if (tickets[0], renewed_at) != first:
+                first, first_since = (tickets[0], renewed_at), env.work_time()
             if env.work_time() - first_since > _LONGEST_AT_FRONT_S + (place - 1) * _POLL_S:
                 # A live waiter further forward would have acted sooner. One at a time, each dead one would cost a wait.
-                await self._remove(tickets[:place])
+                await self._remove([*tickets[:place], *map(_renewal_of, tickets[:place])])
             else:
                 heard_at = checkout.health.confirmed_at
                 await checkout.changed.wait(min(1.0, _POLL_S * place))
                 if checkout.health.confirmed_at == heard_at:
                     await checkout.sync()
         return False
+
+    def _tickets_and_renewal(self, state: State) -> tuple[list[bytes], int]:
+        """With the commit that last renewed the first."""
+        tickets = self._queue.tickets(state)
+        return tickets, version_of(state, _renewal_of(tickets[0])) if tickets else 0
+
+    @asynccontextmanager
+    async def kept_for(self, seconds: float) -> AsyncIterator[None]:
+        """Keep the front during the block, but for no longer than this, since a function may stall."""
+        if seconds < _LONGEST_AT_FRONT_S:
+            yield
+            return
+        self._records[_renewal_of(self.ticket)] = None
+        has_ended = Flag()
+        renewing = start_lazily(self._renew(self._checkout.env.patience(seconds), has_ended))
+        try:
+            yield
+            has_ended.set()
+            await renewing  # a write that is interrupted takes longer to settle
+        finally:
+            await stop(renewing)
+
+    async def _renew(self, left_s: Callable[[], float], has_ended: Flag) -> None:
+        checkout, request = self._checkout, adding(_renewal_of(self.ticket))
+        with suppress(Error), as_errand():
+            if not (version := await checkout.read(lambda view: version_of(view, self.ticket), None)):
+                return
+            request.expect = [(self.ticket, version)]  # so that no renewal outlives its ticket
+            next_at = checkout.env.now()
+            while not await has_ended.wait(next_at - checkout.env.now()) and left_s():
+                next_at = checkout.env.now() + _RENEWAL_GAP_S
+                await checkout.commit(request)
 
     async def claim_right_of_way(self, request: Request, seconds: float) -> None:
         """Plain writes do not queue, so have them held back from all that the request rests on."""

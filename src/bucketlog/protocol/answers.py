@@ -13,6 +13,7 @@ class Ruling(Struct, array_like=True):
     commit: int
     key: bytes | None
     written: dict[bytes, bytes | None]  # by its commit, if the writer cannot tell that from its request
+    deleted: int = 0
 
 
 class Answer(Struct, array_like=True):
@@ -28,13 +29,16 @@ class Answer(Struct, array_like=True):
         for proposal in proposals:
             if decision := frame.decision_on(proposal.id):
                 request = proposal.request  # a cancellation does not show what it came too late for
-                is_derived = decision.verdict is Verdict.COMMITTED and (not request or request.adds or request.prefixes)
-                written = inline_writes(frame, decision.commit) if is_derived else {}
-                answer.rulings.append(Ruling(decision.id, decision.verdict, decision.commit, decision.key, written))
+                is_derived = not request or request.adds or request.prefixes or request.forejudged
+                is_committed = decision.verdict is Verdict.COMMITTED
+                written = inline_writes(frame, decision.commit) if is_committed and is_derived else {}
+                ruling = Ruling(decision.id, decision.verdict, decision.commit, decision.key, written, decision.deleted)
+                answer.rulings.append(ruling)
         return answer
 
     def decision(self, ruling: Ruling) -> Decision:
-        return Decision(ruling.id, ruling.verdict, ruling.commit, self.lineage, self.round, ruling.key)
+        where = self.lineage, self.round
+        return Decision(ruling.id, ruling.verdict, ruling.commit, *where, ruling.key, deleted=ruling.deleted)
 
     def encode(self, store_id: bytes) -> bytes:
         return wrap(Kind.ANSWER, store_id, self.lineage, pack(self))

@@ -1,110 +1,185 @@
 """Judges a large request ahead of its round, so that the round costs only as much as has changed meanwhile.
 
 Each key of a request is judged apart from the others. So what was found for a key holds until that key changes,
-and the digest, being a sum, can be put right key by key. The request must be alone in its round.
+and the digest, being a sum, can be put right key by key. The findings hold all that is needed of the old records,
+so whoever makes the round can finish the judgement.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterable, Iterator
-from itertools import repeat
+from collections.abc import Callable, Collection, Iterable
+from typing import Final
 
+from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.protocol.frames import Draft, Verdict
-from bucketlog.protocol.index import Index
-from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds, derive
+from bucketlog.errors import Corrupt
+from bucketlog.protocol.encoding import compress, expand, pack, unpack
+from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.judge import Judge, Prefixes, Refusal, Remainder, Settled, derive
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
-from bucketlog.protocol.records import Entry, Row, State, Writes, content_hash, digest_bytes, record_hash
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import END, Entry, State, Writes, content_hash, digest_bytes, prefix_end, record_hash
 
 GetMany = Callable[[list[bytes]], list[Entry | None]]  # of sorted keys
 
+_HASH_BYTES: Final = 16
+_NO_RECORD: Final = bytes(_HASH_BYTES)
+_KEYED_TERMS: Final = "expect", "adds", "patches", "at_least", "at_most"
+_TERMS: Final = *_KEYED_TERMS, "ranges", "prefixes"  # the fields of a request that make its judge read records
+
+
+class Findings(Struct, array_like=True):
+    """What a request came to at one position."""
+
+    terms: Request
+    untouched: list[bytes]  # any write to one of these refuses it
+    open: list[bytes]  # keys that are left to the round. A failure is among them, since it may have mended by then
+    refusal: Refusal | None  # which no later change can mend
+    derived: Writes  # by its adds and patches
+    replaced: bytes  # for each key that is attached or derived, in order, its old record's term in the digest
+    replaced_sum: bytes
+    content_sum: bytes  # of the hashes of the contents that those keys get
+    doomed: int  # how many keys its attachment deletes only for being under a prefix
+    named: list[bytes]  # the other keys under its prefixes that its attachment deletes
+
+    def encode(self) -> bytes:
+        return compress(pack(self))
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Findings":
+        return unpack(expand(data), cls)
+
+
+def without_terms(request: Request) -> Request:
+    """What its findings do not hold."""
+    return replace(request, **{name: [] for name in _TERMS})
+
+
+def forejudge(
+    request: Request,
+    attached: Writes,
+    doomed: list[bytes],
+    state: State,
+    get_many: GetMany,
+    at: Position,
+    untouched: Iterable[bytes] = (),
+) -> Findings:
+    """Slow. Its attachment has the `attached` writes, and deletes `doomed`: every other key now under its prefixes."""
+    uploaded = _by_key(attached) | dict.fromkeys(doomed)
+    keys = sorted(set(uploaded).union(key for name in _KEYED_TERMS for key, _ in getattr(request, name)))
+    found = {key: entry for key, entry in zip(keys, get_many(keys), strict=True) if entry}
+    written, prefixes, judge = uploaded | _by_key(request.writes), Prefixes(request.prefixes), Judge(state, at)
+    derived, failures = derive(request, lambda key: found[key][0] if key in found else None, written)
+    unmet = [key for key, version in request.expect if (found[key][1] if key in found else 0) != version]
+    broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
+    lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
+    results = uploaded | derived
+    replaced = [record_hash(key, *found[key]) if key in found else 0 for key in keys if key in results]
+    deletions = (key for key, value in zip(attached.keys, attached.values, strict=True) if value is None)
+    return Findings(
+        terms=Request(**{name: getattr(request, name) for name in _TERMS}),
+        untouched=sorted(untouched),
+        open=sorted({*unmet, *(key for _, key in failures if key), *request.writes.keys}),
+        refusal=(Verdict.CONFLICT, broken.start) if broken else lasting,
+        derived=Writes(list(derived), list(derived.values())),
+        replaced=b"".join([digest_bytes(term) if term else _NO_RECORD for term in replaced]),
+        replaced_sum=digest_bytes(sum(replaced)),
+        content_sum=digest_bytes(_content_sum(results.items())),
+        doomed=len(doomed),
+        named=[key for key in deletions if prefixes.over(key) is not None] if request.prefixes else [],
+    )
+
 
 class Forejudgement:
-    """Slow to make. `uploaded` is the request's attachment, and must delete every key now under its prefixes."""
+    """Findings, with the keys for which they no longer hold. Slow to make. `uploaded` is the request's attachment."""
 
-    def __init__(self, request: Request, uploaded: Writes, state: State, get_many: GetMany, at: Position) -> None:
-        self._state = state
-        self._uploaded = dict(zip(uploaded.keys, uploaded.values, strict=True))
+    def __init__(self, request: Request, uploaded: Writes, findings: Findings) -> None:
+        self._findings = findings
         self._outline = AttachmentOutline.of(uploaded, request.attachment_index) if request.attachment else None
-        self._expect = dict(request.expect)
-        self._prefixes = Prefixes(request.prefixes)
-        self._operands = [dict(each) for each in (request.adds, request.patches, request.at_least, request.at_most)]
-        keys = sorted(set(self._uploaded).union(self._expect, *self._operands))
-        found = {key: entry for key, entry in zip(keys, get_many(keys), strict=True) if entry}
-        written = self._uploaded | dict(zip(request.writes.keys, request.writes.values, strict=True))
-        self._derived, failures = derive(request, lambda key: found[key][0] if key in found else None, written)
-        self._unmet = [(key, at) for key, at in request.expect if (found[key][1] if key in found else 0) != at]
-        judge = Judge(state, at)
-        self._broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
-        # These keys go to the judge of the round. A failure is among them, since it may have mended by then.
-        self._open = {*(key for _, key in failures if key), *request.writes.keys}
+        self._derived = _by_key(findings.derived)
+        self.results = _by_key(uploaded) | self._derived
+        self._result_keys = sorted(self.results)
+        self._terms = {name: dict(getattr(findings.terms, name)) for name in _KEYED_TERMS}
+        self._prefixes = Prefixes(findings.terms.prefixes)
+        self._untouched = frozenset(findings.untouched)
+        self._other_keys = self._untouched.union(*self._terms.values())
+        self._spans = [(check.start, check.end) for check in findings.terms.ranges]
+        self._spans += [(prefix, prefix_end(prefix)) for prefix in self._prefixes.outermost]
         self._changed: set[bytes] = set()
-        self._sums = self._hashes([*self._uploaded, *self._derived], found.get)
+        count = len(uploaded.keys) + len(findings.derived.keys)
+        if len(self.results) != count or len(findings.replaced) != count * _HASH_BYTES:
+            raise Corrupt("a commit's findings are not those of its attachment")
+        is_malformed = b"" in self.results.values() or self._result_keys[-1:] >= [END]
+        self._refusal = (Verdict.MALFORMED, None) if is_malformed else findings.refusal
 
-    def note_changes(self, keys: Iterable[bytes]) -> None:
-        """It must be told of every key that is changed after the state that it was made from."""
-        self._changed.update(keys)
+    def note_changes(self, keys: Collection[bytes]) -> None:
+        """It must be told of every key that is changed between the findings' position and the round."""
+        self._changed |= self._concerning(keys)
 
-    def build(
-        self, proposal: Proposal, state: State, at: Position, recent: RecentRounds, index: Index
-    ) -> tuple[Draft, Index]:
-        """What `Judge.build` would give for this proposal alone."""
-        if (request := proposal.request) is None:
-            return Judge(state, at).build([proposal], recent, index, {})
-        changed = sorted(self._changed)
-        keys = sorted(self._open.union(changed))
-        adds, patches, at_least, at_most = ([(key, by[key]) for key in keys if key in by] for by in self._operands)
-        broken = self._broken or next((check for check in request.ranges if _meets(check, changed)), None)
-        uploaded = [key for key in keys if key in self._uploaded]
-        spoken_for = {*uploaded, *request.writes.keys}
-        under = [key for key in changed if self._prefixes.over(key) and key not in self._derived]
-        arrivals = [key for key in under if key not in spoken_for and state.get(key)]
-        rest = replace(
-            request,
-            writes=Writes(request.writes.keys + arrivals, request.writes.values + [None] * len(arrivals)),
-            expect=self._unmet + [(key, self._expect[key]) for key in keys if key in self._expect],
-            ranges=[RangeCheck(broken.start, broken.start, 1, 0)] if broken else [],  # which nothing satisfies
-            adds=adds,
-            patches=patches,
-            at_least=at_least,
-            at_most=at_most,
-            prefixes=sorted(set(filter(None, map(self._prefixes.over, keys)))),
+    def remainder(
+        self, request: Request, written: Collection[bytes], get: Callable[[bytes], Entry | None]
+    ) -> Remainder:
+        """`written` are the keys that its own round has changed before it, and `get` gives a record after that."""
+        findings, results = self._findings, self.results
+        changed = sorted(self._changed | self._concerning(written))
+        keys = sorted({*findings.open, *changed})
+        # Under a prefix a result does not depend on the old record, so only the digest and `expect` need that.
+        cleared = {key for key in keys if self._prefixes.over(key) is not None}
+        inline = _by_key(request.writes)
+        inline |= {key: self._derived[key] for key in keys if key in cleared and key in self._derived}
+        deleted, named = findings.doomed, set(findings.named)
+        for key in changed:
+            if key in cleared and key not in inline and key not in named and results.get(key) is None:
+                if key in results:
+                    deleted -= get(key) is None
+                elif get(key):
+                    inline[key] = None
+        terms = {
+            name: [(key, by_key[key]) for key in keys if key in by_key and (name == "expect" or key not in cleared)]
+            for name, by_key in self._terms.items()
+        }
+        reopened = {key: results[key] for key in keys if key in results}
+        attached = [key for key in reopened if key not in self._derived]
+        kept = [key for key in self._derived if key not in reopened]
+        settled = Settled(
+            results={key: value for key, value in results.items() if key not in reopened} if reopened else results,
+            inline=Writes(kept, [results[key] for key in kept]),
+            replaced_sum=int.from_bytes(findings.replaced_sum) - sum(map(self._replaced_term, reopened)),
+            content_sum=int.from_bytes(findings.content_sum) - _content_sum(reopened.items()),
+            outline=self._outline,
+            deleted=deleted,
         )
-        attached = {request.attachment: Writes(uploaded, [self._uploaded[key] for key in uploaded])}
-        draft, index = Judge(_Unscanned(state), at).build([replace(proposal, request=rest)], recent, index, attached)
-        if draft.verdicts == [Verdict.COMMITTED]:
-            rederived = {key for key in keys if key in self._derived}
-            old, new = self._hashes([*uploaded, *rederived], self._state.get)
-            moved = (self._sums[1] - new) * (2 * draft.commit + 1) - (self._sums[0] - old)
-            draft.digest = digest_bytes(int.from_bytes(draft.digest) + moved)
-            draft.attached_changes, draft.notes[0].outline = len(self._uploaded), self._outline
-            kept = {key: value for key, value in self._derived.items() if key not in rederived}
-            draft.changes.extend(list(kept), list(kept.values()), repeat(draft.commit, len(kept)))
-        return draft, index
+        rest = replace(request, writes=Writes(list(inline), list(inline.values())), ranges=[], prefixes=[], **terms)
+        refusal = self._refusal or self._conflict_with(changed)
+        return Remainder(rest, Writes(attached, [results[key] for key in attached]), refusal, settled)
 
-    def _hashes(self, keys: list[bytes], get: Callable[[bytes], Entry | None]) -> tuple[int, int]:
-        """Of the records that these keys had, and of the contents that they get."""
-        old = new = 0
-        for key in keys:
-            if entry := get(key):
-                old += record_hash(key, *entry)
-            if (value := self._uploaded.get(key) or self._derived.get(key)) is not None:
-                new += content_hash(key, value)
-        return old, new
+    def _concerning(self, keys: Collection[bytes]) -> set[bytes]:
+        """Those that it read or writes."""
+        concerned = set(self._other_keys.intersection(keys)) | (self.results.keys() & keys)
+        ordered = sorted(keys) if self._spans else []
+        for start, end in self._spans if ordered else ():
+            concerned.update(_between(ordered, start, end))
+        return concerned
 
+    def _conflict_with(self, changed: list[bytes]) -> Refusal | None:
+        if touched := self._untouched.intersection(changed):
+            return Verdict.CONFLICT, min(touched)
+        broken = (check for check in self._findings.terms.ranges if _between(changed, check.start, check.end))
+        return next(((Verdict.CONFLICT, check.start) for check in broken), None)
 
-class _Unscanned:
-    """A state whose ranges have been dealt with already."""
-
-    def __init__(self, state: State) -> None:
-        self.get = state.get
-
-    def scan(self, start: bytes, end: bytes) -> Iterator[Row]:
-        return iter(())
+    def _replaced_term(self, key: bytes) -> int:
+        at = bisect_left(self._result_keys, key) * _HASH_BYTES
+        return int.from_bytes(self._findings.replaced[at : at + _HASH_BYTES])
 
 
-def _meets(check: RangeCheck, sorted_keys: list[bytes]) -> bool:
-    at = bisect_left(sorted_keys, check.start)
-    return at < len(sorted_keys) and sorted_keys[at] < check.end
+def _by_key(writes: Writes) -> dict[bytes, bytes | None]:
+    return dict(zip(writes.keys, writes.values, strict=True))
+
+
+def _content_sum(writes: Iterable[tuple[bytes, bytes | None]]) -> int:
+    return sum(content_hash(key, value) for key, value in writes if value is not None)
+
+
+def _between(sorted_keys: list[bytes], start: bytes, end: bytes) -> list[bytes]:
+    return sorted_keys[bisect_left(sorted_keys, start) : bisect_left(sorted_keys, end)]

@@ -61,7 +61,7 @@ class Verdict(enum.IntEnum):
     CANCELLED = 6
     TOO_LATE = 7  # past its own last round
     COLLECTED = 8  # it refers to an object that collection may have deleted
-    TOO_COSTLY = 9  # to judge beside others: its writer must judge it ahead
+    TOO_COSTLY = 9  # to judge beside others: its writer must judge it ahead or, if it has, make a round for it
     MALFORMED = 10
     ANNOUNCED = 11  # it only names an attachment or manifest that is about to be proposed
 
@@ -74,6 +74,7 @@ class Note(Struct, array_like=True, gc=False, omit_defaults=True):
     attachment: str = ""  # the object that holds a large commit's writes
     key: bytes | None = None  # the key that caused a refusal
     outline: AttachmentOutline | None = None  # release 0.1.0 leaves it out
+    deleted: int = 0  # records that its attachment deleted for being under its prefixes
 
 
 class Decision(Struct, frozen=True):
@@ -84,7 +85,7 @@ class Decision(Struct, frozen=True):
     round: int
     key: bytes | None = None
     totals: dict[bytes, bytes] = {}  # what its adds came to, as JSON
-    deleted: int = 0  # records under its prefixes
+    deleted: int = 0  # records under its prefixes. A round's note counts only its attachment's
 
 
 class _Body(Struct, array_like=True):
@@ -198,8 +199,10 @@ class Frame(Struct, frozen=True, gc=False):
                     raise Corrupt(f"round {self.round} has a verdict of no known kind")
                 verdict = Verdict(verdicts[number])
                 commit = self.commit - verdicts.count(Verdict.COMMITTED, number + 1)
-                key = _note_keys(self)[number] if verdict > Verdict.EDITED else None
-                return Decision(id, verdict, commit, self.lineage, self.round, key)
+                if verdict <= Verdict.EDITED and not self.has_attachments:
+                    return Decision(id, verdict, commit, self.lineage, self.round)
+                note = _notes(self)[number]
+                return Decision(id, verdict, commit, self.lineage, self.round, note.key, deleted=note.deleted)
         return None
 
     @property
@@ -295,8 +298,8 @@ def _expanded_body(frame: Frame) -> bytes:
 
 
 @lru_cache(maxsize=1)  # one process may have a thousand refusals in the round
-def _note_keys(frame: Frame) -> list[bytes | None]:
-    return [note.key for note in frame.notes()]
+def _notes(frame: Frame) -> list[Note]:
+    return frame.notes()
 
 
 @lru_cache(maxsize=1)  # one process may have a thousand commits in the round

@@ -1,8 +1,9 @@
 """Turns proposals into one round, judging each at its own place in the order."""
 
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import islice
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from itertools import islice, repeat
+from typing import NamedTuple
 
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent
@@ -28,6 +29,7 @@ from bucketlog.protocol.records import (
 Refusal = tuple[Verdict, bytes | None]
 
 _WINDOW_BYTES = 8  # an id starts with its window
+_MOST_INSERTED = 2000  # into a sorted list, one by one
 
 
 class RecentRounds:
@@ -37,6 +39,7 @@ class RecentRounds:
         self.last_round = start.round
         self._rounds: dict[int, tuple[bytes, list[bytes]]] = {start.round: (start.chain, [])}
         self._decided: dict[bytes, int] = {}  # with the round
+        self._verdicts: dict[int, bytes] = {}  # by round
 
     @classmethod
     def of(cls, frames: list[Frame], position: Position) -> "RecentRounds":
@@ -52,9 +55,11 @@ class RecentRounds:
             ids = frame.ids()
             self._rounds[frame.round] = frame.chain, ids
             self._decided |= dict.fromkeys(ids, frame.round)
+            self._verdicts[frame.round] = frame.verdicts()
             self.last_round = frame.round
         while len(self._rounds) > keep_rounds + 1:
-            for id in self._rounds.pop(next(iter(self._rounds)))[1]:
+            self._verdicts.pop(self.first_round, None)
+            for id in self._rounds.pop(self.first_round)[1]:
                 self._decided.pop(id, None)
 
     @property
@@ -66,6 +71,10 @@ class RecentRounds:
 
     def has_decided(self, id: bytes) -> bool:
         return id in self._decided
+
+    def has_committed(self, id: bytes) -> bool:
+        round = self._decided.get(id)
+        return round is not None and self._verdicts[round][self._rounds[round][1].index(id)] == Verdict.COMMITTED
 
     def round_deciding(self, id: bytes) -> int | None:
         return self._decided.get(id)
@@ -126,20 +135,55 @@ def derive(
     return derived, failures
 
 
-class Judge:
-    """`state` must be the records at exactly `position`, the position of the head that will be replaced."""
+class Settled(NamedTuple):
+    """What was found ahead of a commit's round, and still holds at its place there."""
 
-    def __init__(self, state: State, position: Position, budget: Budget | None = None) -> None:
+    results: Mapping[bytes, bytes | None]
+    inline: Writes  # those of them that its attachment lacks
+    replaced_sum: int  # of their old records' terms in the digest
+    content_sum: int
+    outline: AttachmentOutline | None
+    deleted: int  # for its note
+
+
+class Remainder(NamedTuple):
+    """What is left to judge of a request that was judged ahead."""
+
+    request: Request
+    attached: Writes
+    refusal: Refusal | None
+    settled: Settled
+
+
+# Takes the request, the keys that the round has written before it, and the records after those writes.
+FindRemainder = Callable[[Request, Collection[bytes], Callable[[bytes], Entry | None]], Remainder]
+
+
+class Judge:
+    """`state` must be the records at exactly `position`, the position of the head that will be replaced.
+
+    So must the judgements in `forejudged`, which are by proposal, have taken in the log up to exactly there.
+    """
+
+    def __init__(
+        self,
+        state: State,
+        position: Position,
+        budget: Budget | None = None,
+        forejudged: Mapping[bytes, FindRemainder] | None = None,
+    ) -> None:
         self._state = state
         self._position = position
         self._budget = budget or Budget()
-        self.written: dict[bytes, Entry | None] = {}
+        self._forejudged = forejudged or {}
+        self.written: dict[bytes, Entry | None] = {}  # but for the last commit's settled results:
+        self._unlisted: tuple[Settled, int] | None = None  # a million would take long to list, and for nobody
         self._expected: dict[bytes, Entry | None] = {}  # most are written next, or expected by others too
         self._sorted_written: list[bytes] = []  # as of the last scan
         self._digest = int.from_bytes(position.digest)
         self._reads = self._bytes = 0  # what the round has cost,
         self._most_reads, self._most_bytes = UNLIMITED  # and where the request in hand must stop
-        self.put_off: list[Proposal] = []  # for want of budget
+        self.put_off: list[Proposal] = []  # for want of budget, or of a commit that it follows
 
     def refusal(self, request: Request) -> Refusal | None:
         """Why the request's preconditions fail now, if they do."""
@@ -161,10 +205,11 @@ class Judge:
     ) -> tuple[Draft, Index]:
         """Decide the proposals that can be decided here; the rest are left out, with no receipt.
 
-        The first always gets a verdict. Once one is put off, so are its writer's later ones.
+        The first that follows no other gets a verdict. Once one is over budget, so are its writer's later ones.
         """
         draft = Draft(self._position.lineage, self._position.commit)
         taken: set[bytes] = set()
+        committed: set[bytes] = set()
         windows: dict[bytes, bool] = {}  # whether each holds this round: a burst has only a few
         waiting: set[bytes] = set()  # writers
         (round_reads, round_bytes), write, cheap_write = self._budget
@@ -175,11 +220,18 @@ class Judge:
                 is_open = windows[stamp] = round in window_of(id)
             if id in taken or not is_open or not recent.proves_undecided(proposal):
                 continue
+            if proposal.follows and not all(it in committed or recent.has_committed(it) for it in proposal.follows):
+                self.put_off.append(proposal)
+                continue
             is_early = reads < half_reads and size < half_bytes
             if not is_early and (reads >= round_reads or size >= round_bytes or proposal.writer in waiting):
                 self.put_off.append(proposal)
                 continue
             more_reads, more_bytes = write if is_early else cheap_write
+            if self._forejudged:
+                self._list_settled()
+                if is_early and id in self._forejudged:  # the records that it reads are new, and so quick to find
+                    more_reads = max(more_reads, half_reads)
             self._most_reads, self._most_bytes = reads + more_reads, size + more_bytes
             try:
                 index = self._decide(draft, proposal, index, attached)
@@ -190,14 +242,20 @@ class Judge:
                     continue
                 draft.decide(id, Verdict.TOO_COSTLY, Note())
             taken.add(id)
+            if draft.verdicts[-1] is Verdict.COMMITTED:
+                committed.add(id)
         self.put_off = [proposal for proposal in self.put_off if proposal.id not in taken]
         draft.digest = digest_bytes(self._digest)
         return draft, index
 
     def _decide(self, draft: Draft, proposal: Proposal, index: Index, attached: Mapping[str, Writes]) -> Index:
-        if (request := proposal.request) is None:
+        request, remainder = proposal.request, None
+        if self._forejudged and request and (find_remainder := self._forejudged.get(proposal.id)):
+            remainder = find_remainder(request, self.written.keys(), self._get)
+            request = remainder.request
+        if request is None:
             draft.decide(proposal.id, Verdict.CANCELLED, Note())
-        elif refusal := self.refusal(request):
+        elif refusal := self.refusal(request) or (remainder.refusal if remainder else None):
             self._refuse(draft, proposal, *refusal)
         elif request.announces:
             self._refuse(draft, proposal, Verdict.ANNOUNCED, request.announces.encode())
@@ -208,9 +266,30 @@ class Judge:
             return edited or index
         elif request.attachment and not names.named_from(request.attachment, index.floor):
             draft.decide(proposal.id, Verdict.COLLECTED, Note())
+        elif remainder:
+            self._spend(remainder.settled.inline.size())
+            self._commit(draft, proposal, request, {request.attachment: remainder.attached})
+            if draft.verdicts[-1] is Verdict.COMMITTED:
+                self._add_settled(draft, remainder.settled)
+        elif request.forejudged:
+            draft.decide(proposal.id, Verdict.TOO_COSTLY, Note())
         else:
             self._commit(draft, proposal, request, attached)
         return index
+
+    def _add_settled(self, draft: Draft, settled: Settled) -> None:
+        """To the draft's last commit."""
+        inline, note = settled.inline, draft.notes[-1]
+        self._digest += settled.content_sum * (2 * draft.commit + 1) - settled.replaced_sum
+        self._unlisted = settled, draft.commit
+        note.outline, note.deleted = settled.outline, settled.deleted
+        draft.attached_changes += len(settled.results) - len(inline.keys)
+        draft.changes.extend(inline.keys, inline.values, repeat(draft.commit, len(inline.keys)))
+
+    def _list_settled(self) -> None:
+        if self._unlisted:
+            (settled, commit), self._unlisted = self._unlisted, None
+            self.written |= {key: None if value is None else (value, commit) for key, value in settled.results.items()}
 
     def _refuse(self, draft: Draft, proposal: Proposal, verdict: Verdict, key: bytes | None) -> None:
         self._spend(len(key or b""))
@@ -304,6 +383,8 @@ class Judge:
     def _written_keys(self, start: bytes, end: bytes) -> Iterator[bytes]:
         """Those that this round has put."""
         keys = self._sorted_written
+        if len(self.written) - len(keys) > _MOST_INSERTED:
+            keys[:] = sorted(self.written)
         for key in islice(reversed(self.written), len(self.written) - len(keys)):
             insort(keys, key)
         for at in range(bisect_left(keys, start), bisect_left(keys, end)):

@@ -16,6 +16,7 @@ OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"
 ANSWERS: Final = INBOX + "answers/"
+RENEWALS: Final = INBOX + "renewals/"
 HEARTBEATS: Final = "leases/"
 PROBES: Final = "probe/"
 SPOT_CHECK: Final = PROBES + "join"  # anyone may write it, to see how the bucket answers
@@ -29,7 +30,7 @@ _ROUND: Final = "([0-9]{15})"
 _NAMED_BY_ROUND: Final = re.compile(
     rf"{LINEAGES}[0-9a-f]{{16}}/(?:segments|attachments|snapshots|parts|heads)/{_ROUND}-[0-9a-f]{{16}}(?:\.outline)?"
     rf"|{INBOX}[0-9]/{_ROUND}-[0-9a-f]{{32}}-[0-9a-f]{{8}}(?:\.[0-9A-Za-z_/-]{{80,}})?"
-    rf"|{HEARTBEATS}{_ROUND}-[0-9a-f]{{16}}"
+    rf"|(?:{HEARTBEATS}|{RENEWALS}){_ROUND}-[0-9a-f]{{16}}"
     rf"|{ANSWERS}{_ROUND}-[0-9a-f]{{32}}"
 )
 LINEAGE_NOTE: Final = re.compile(rf"{LINEAGES}[0-9a-f]{{16}}/(origin|opened)")
@@ -72,8 +73,8 @@ def inbox_round(shard: int, round: int) -> str:
 
 
 def new_post(round: int, first_id: bytes, shards: int, random: Random, must_be_read: bool = False) -> str:
-    token = random.getrandbits(31) << 1 | must_be_read
-    return f"{inbox_round((token >> 1) % shards, round)}-{first_id.hex()}-{token:08x}"
+    token = random.randbytes(4)
+    return f"{inbox_round(token[0] % shards, round)}-{first_id.hex()}-{int.from_bytes(token) & ~1 | must_be_read:08x}"
 
 
 def must_be_read(post: str) -> bool:
@@ -88,6 +89,11 @@ def is_post_before(post: str, round: int) -> bool:
 def answer(first_id: bytes) -> str:
     """Like a post's name, so that it is collected as one."""
     return f"{ANSWERS}{int.from_bytes(first_id[:6]):015d}-{first_id.hex()}"
+
+
+def renewal(guest: bytes) -> str:
+    """Of a long turn. It is rewritten each second, so any collection may take it."""
+    return f"{RENEWALS}{0:015d}-{guest.hex()}"
 
 
 def first_id_of_post(key: str) -> bytes | None:

@@ -29,6 +29,15 @@ class RangeCheck(Struct, frozen=True, array_like=True):
     commit: int
 
 
+class Forejudged(Struct, frozen=True, array_like=True):
+    """Where a request was judged ahead, and what was found. See `forejudge.py`."""
+
+    at: Position
+    turn_ms: _Wait  # for its writer's own round, should those who hear of it not stay to fetch its objects
+    findings: bytes  # encoded, unless they are so long that
+    key: str = ""  # this object holds them
+
+
 class Request(Struct, array_like=True, gc=False):
     """Changes and their preconditions, which are accepted or refused together."""
 
@@ -48,6 +57,11 @@ class Request(Struct, array_like=True, gc=False):
     prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
     announces: str = ""  # an object that followers may fetch ahead, instead of any change
     attachment_index: Annotated[bytes, Meta(max_length=POINTER.size)] = b""  # for its outline
+    forejudged: Forejudged | None = None  # set by the writer, in place of the terms that make a judge read records
+
+    def objects(self) -> list[str]:
+        """Those that its judge must fetch."""
+        return [key for key in (self.attachment, self.forejudged.key if self.forejudged else "") if key]
 
     def size(self) -> int:
         return self.writes.size() + self.operand_size()
@@ -83,6 +97,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     author: str
     request: Request | None  # None cancels the id, unless it is decided already
     writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
+    follows: tuple[bytes, ...] = ()  # it is not decided until these ids are committed
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:

@@ -69,6 +69,7 @@ class Call:
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
         self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
+        self.is_one_commit = False  # it writes nothing after that
         self.depth = 0  # of the blocks that are open in it, in any task
         self.past_senders: list[Sender] = []
 
@@ -97,7 +98,7 @@ class Sender:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
         self.write: Write | None = None  # the latest. Any before it is known not to be saved
-        self.large: LargeWrite | None = None  # which the write forgets as it ends
+        self.follows: Sequence[Write] = ()
 
     def exposed_write(self) -> WriteState | None:
         """One that has an id counts as sent until it has ended, since this may be another thread's."""
@@ -114,7 +115,7 @@ class Claim(NamedTuple):
     number: int  # of the sender in the commit's history
 
     def attach(self, write: Write) -> None:
-        self.sender.large, self.sender.write, write.check = write.large, write, self.check
+        self.sender.write, write.check, write.follows = write, self.check, self.sender.follows
 
     def check(self) -> None:
         """Raises unless it may send a write."""
@@ -210,6 +211,12 @@ def as_one_call(folder: Path) -> Iterator[None]:
                 _runs.pop(call.run.key, None)
         with suppress(ValueError):  # a task that is dropped with its loop ends in another context
             _call.reset(token)
+
+
+def note_only_commit() -> None:
+    """For a call that has just begun, and is about to make its one commit. Part of a larger call is no such thing."""
+    if (call := current_call()) and call.depth == 1:
+        call.is_one_commit = True
 
 
 @contextmanager

@@ -5,7 +5,6 @@ import math
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -20,22 +19,20 @@ from bucketlog.errors import (
     Unavailable,
 )
 from bucketlog.local.copy import LocalCopy
-from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
-from bucketlog.protocol.frames import Decision, Verdict, attachment_payload, encode_attachment, inline_writes
+from bucketlog.protocol.frames import Decision, Verdict, inline_writes
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.pages import index_pointer
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Request, window_of
-from bucketlog.protocol.records import Writes
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.lapses import require_fences
-from bucketlog.writer.large import LargeCommit, LargeWrite, Overtaken, PatchedAhead, Untouched, keys_under
+from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
 from bucketlog.writer.naming import as_errand, enlist, name_in, name_in_current_error, naming_writes
+from bucketlog.writer.packing import Packed, Packer, Route
 from bucketlog.writer.pending import CLOSED, Fence, Write
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import refusal, with_effects
@@ -43,11 +40,9 @@ from bucketlog.writer.verdicts import refusal, with_effects
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
 _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
-_SERIES_LOOK_S = 1.5
+_LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
-
-_large_in_doubt: WeakKeyDictionary[OutcomeUnknown, LargeWrite | None] = WeakKeyDictionary()
 
 
 class Committer:
@@ -59,6 +54,7 @@ class Committer:
         self._local = local
         self._log, self._replica = log, log.replica
         self.writer = Writer(client, local, log)
+        self._packer = Packer(client, local, log, self._announce)
         self._unsettled = unsettled
         self._settling: dict[bytes, asyncio.Task[None]] = {}
         self._has_written = False
@@ -76,12 +72,8 @@ class Committer:
         finally:
             self._under_way -= 1
 
-    async def saved(
-        self, doubt: OutcomeUnknown, request: Request, timeout_s: float, large: LargeWrite | None = None
-    ) -> Decision | None:
+    async def saved(self, doubt: OutcomeUnknown, request: Request, timeout_s: float) -> Decision | None:
         """As `commit` would have given it, or None if it never will be saved. Raises the doubt if that remains."""
-        if large:
-            _large_in_doubt[doubt] = large
         try:
             decision = await self.outcome(bytes.fromhex(doubt.id), timeout_s)
         except Error:  # which might pass for "nothing was written"
@@ -100,7 +92,7 @@ class Committer:
             [[frame]] = [frames async for frames in self._log.rounds(decision.round - 1, decision.round)]
         except Error:  # which would pass for "nothing was written"
             raise doubt from None
-        return with_effects(decision, request, inline_writes(frame, decision.commit), _large_in_doubt.get(doubt))
+        return with_effects(decision, request, inline_writes(frame, decision.commit))
 
     async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
         """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
@@ -163,6 +155,10 @@ class Committer:
                     ids = [id for id in self._unsettled.ids() if id in ids]
         except TimeoutError:
             raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
+
+    def is_stuck(self, timeout_s: float) -> bool:
+        """Whether a write that has waited in line for half its time should give up, since the line is not moving."""
+        return self._env.now() - self._decided_at > timeout_s / 2 and not self._client.bucket.traffic.under_way
 
     async def close(self) -> None:
         self.is_closed = True
@@ -229,8 +225,7 @@ class Committer:
         """Waiting does not count against a write's time, for as long as those ahead are being decided."""
         left_s = self._env.patience(timeout_s / 2) if places.locked() else None
         async with places:
-            is_stuck = self._env.now() - self._decided_at > timeout_s / 2 and not self._client.bucket.traffic.under_way
-            if left_s and not left_s() and is_stuck:
+            if left_s and not left_s() and self.is_stuck(timeout_s):
                 raise self._client.nothing_written()
             yield
 
@@ -249,25 +244,27 @@ class Committer:
 
     async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
         tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
-        is_large = self._is_large(request) or bool(untouched)
+        route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
         is_first, patched = True, PatchedAhead(tuning)
+        write: Write | None = None
         while True:
             claim.check()
             try:
-                if is_large or request.writes.size() >= tuning.attachment_bytes:
-                    synced = await self._synced(timeout_s)
-                    request = replace(request, lineage=request.lineage or synced.lineage)
-                    write = await self._prepare(request, synced, fences, timeout_s, is_large, patched, untouched)
-                elif at := await self._place_in_series(request.writes.size(), timeout_s):
-                    write = self._write(*await self._attach(request, request.writes, at), fences)
+                if route is not Route.PLAIN or request.writes.size() >= tuning.attachment_bytes:
+                    at = await self._synced(timeout_s, may_be_outrun=not (write or preparations))
+                    request = replace(request, lineage=request.lineage or at.lineage)
+                    packed = await self._packer.pack(request, at, route, patched, untouched)
+                    await self._sleep_until(packed.fetched_at)
+                    if packed.large and not packed.request.forejudged:
+                        await packed.large.advance(self._log, await self._synced(timeout_s))
+                elif place := await self._place_in_series(request.writes.size(), timeout_s):
+                    packed = await self._packer.attach(request, request.writes, place)
                 else:
-                    write = Write(request, fences, self._replica.requests.count)
-                claim.attach(write)
-                attachment, large = write.request.attachment if write.request else "", write.large
+                    packed = None
+                claim.attach(write := self._write(request, packed, fences))
                 try:
                     decision = await self._decide(write, timeout_s)
                 except OutcomeUnknown as doubt:
-                    _large_in_doubt[doubt] = large
                     if saved := await self._saved_in_collected_round(write, request, doubt, timeout_s):
                         return saved
                     if write.request is None:
@@ -276,7 +273,8 @@ class Committer:
                 finally:
                     if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
                         request = replace(request, lineage=write.request.lineage)
-                    self.writer.rounds.builder.preparations.own.pop(attachment, None)
+                    if packed:
+                        self.writer.rounds.builder.preparations.own.remove(packed)
             except (Overtaken, Corrupt) as error:
                 if untouched and isinstance(error, Overtaken):
                     raise Conflict(str(error)) from error
@@ -285,14 +283,14 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
-            if decision.verdict is Verdict.TOO_COSTLY and not is_large:
-                is_large = True
+            if decision.verdict is Verdict.TOO_COSTLY and route is not Route.OWN_ROUND:
+                route = Route.FOREJUDGED if route is Route.PLAIN else Route.OWN_ROUND
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:
                 continue
             elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
                 is_first = False  # the reset may have come before the call
             elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
-                return with_effects(decision, request, write.written(), large)
+                return with_effects(decision, request, write.written())
             elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout
                 return decision
 
@@ -305,36 +303,6 @@ class Committer:
         with naming_writes(write):
             return await self.saved(doubt, request, timeout_s)
 
-    async def _prepare(
-        self,
-        request: Request,
-        at: Position,
-        fences: Sequence[Fence],
-        timeout_s: float,
-        is_large: bool,
-        patched: PatchedAhead,
-        untouched: Untouched | None,
-    ) -> Write:
-        """Upload its writes if they are many, and judge it ahead if it is large."""
-        env, large = self._env, None
-        view = self._local.view()
-        if is_large and request.patches:
-            request = await env.offload(partial(patched.of, request, view))
-        writes = request.writes
-        doomed = await env.offload(partial(keys_under, request, view)) if is_large and request.prefixes else []
-        uploaded, payloads, fetched_at = Writes(), dict[str, bytes](), -math.inf
-        if doomed or writes.size() >= env.tuning.attachment_bytes or len(writes.keys) > env.tuning.large_keys:
-            uploaded = Writes(writes.keys + doomed, writes.values + [None] * len(doomed))
-            request, payloads = await self._attach(request, uploaded, at)
-            fetched_at = await self._announce(request.attachment, len(payloads[request.attachment]))
-        if is_large:
-            large = await env.offload(partial(LargeCommit, request, uploaded, view, doomed, untouched))
-        await self._sleep_until(fetched_at)
-        if large:
-            large.payloads = payloads
-            await large.advance(self._log, await self._synced(timeout_s))
-        return self._write(request, payloads, fences, large)
-
     async def _place_in_series(self, size: int, timeout_s: float) -> Position | None:
         """Where the log is, if this write and a recent round are both hefty. Each swap would upload them all again.
 
@@ -346,7 +314,7 @@ class Committer:
             return None
         if self._env.now() - replica.known.confirmed_at > tuning.inline_recent_s / 4:
             try:
-                await asyncio.wait_for(self._synced(timeout_s), _SERIES_LOOK_S)
+                await asyncio.wait_for(self._synced(timeout_s), _LONGEST_LOOK_S)
             except TimeoutError:  # the choice is not worth waiting for a copy that cannot keep up
                 return None
         if not (header := replica.known.header) or header.pace_ms or header.combining.is_shared:
@@ -354,23 +322,6 @@ class Committer:
         since = self._client.clock.fine_time() - tuning.inline_recent_s
         frames = replica.known.head.frames if replica.known.head else replica.latest
         return header.position if any(it.time > since and it.size >= tuning.hefty_bytes for it in frames) else None
-
-    async def _attach(self, request: Request, writes: Writes, at: Position) -> tuple[Request, dict[str, bytes]]:
-        """Upload the writes. Gives the request that refers to them, and their payload by its key."""
-        env = self._env
-        key = names.new_object("attachments", at, env.random)
-        # Then each copy soon sorts it into a run.
-        paged = len(writes.keys) >= env.tuning.tail_changes or writes.size() >= env.tuning.tail_bytes
-
-        def encode() -> tuple[bytes, bytes, bytes]:
-            payload = attachment_payload(at.store_id, data := encode_attachment(writes, at, paged=paged))
-            return data, payload, index_pointer(payload)
-
-        data, payload, index = await env.offload(encode)
-        await self._client.create(key, data)
-        if len(data) >= env.tuning.announced_bytes:
-            await self._replica.objects.share(key, data)
-        return replace(request, writes=Writes(), attachment=key, attachment_index=index), {key: payload}
 
     async def _announce(self, key: str, size: int) -> float:
         """Nobody can write past a commit without it. Gives the time by which those who are writing should have it."""
@@ -385,15 +336,24 @@ class Committer:
         if (wait_s := time - self._env.now()) > 0:
             await asyncio.sleep(wait_s)
 
-    def _write(
-        self, request: Request, payloads: dict[str, bytes], fences: Sequence[Fence], large: LargeWrite | None = None
-    ) -> Write:
-        self.writer.rounds.builder.preparations.own |= payloads
-        return Write(request, fences, self._replica.requests.count, large)
+    def _write(self, request: Request, packed: Packed | None, fences: Sequence[Fence]) -> Write:
+        if packed is None:
+            return Write(request, fences, self._replica.requests.count)
+        self.writer.rounds.builder.preparations.own.append(packed)
+        large = None if packed.request.forejudged else packed.large
+        return Write(packed.request, fences, self._replica.requests.count, large)
 
-    async def _synced(self, timeout_s: float) -> Position:
+    async def _synced(self, timeout_s: float, may_be_outrun: bool = False) -> Position:
+        """On a full link the copy may never be current. With `may_be_outrun`, being in the current lineage will do."""
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
+                if may_be_outrun and self._replica.known.confirmed_by:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(_LONGEST_LOOK_S + 3 * self._client.distance_s):
+                            return (await self._log.whole_head()).position
+                    lineage, header = await self._log.current_lineage(), self._replica.known.header
+                    if header and header.position.lineage == lineage:
+                        return header.position
                 return (await self._log.whole_head()).position
         except (TimeoutError, Unavailable):
             raise self._client.nothing_written() from None

@@ -30,6 +30,7 @@ from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
 from bucketlog.writer.timing import LINGER_S, is_calm, shards_for
+from bucketlog.writer.turns import Turns
 from bucketlog.writer.vocabulary import (
     Action,
     Ask,
@@ -69,6 +70,7 @@ class Writer:
         self._children, self._listening = Children(), Children()
         self._answerer = Answerer(client, log, self._children)
         self._asker = Asker(client, local, log, self._pending, self.machine.lag, self._work)
+        self._turns = Turns(client, log.replica, self._children, self._work)
         self._driving: asyncio.Task[None] | None = None
         self._listener: MirroredListener | None = None
         self._strain = Strain(env, lambda: not is_calm(self._replica.known.combining.crowd))
@@ -223,6 +225,7 @@ class Writer:
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.clock.fine_time() if known.header else 0
         strains = self._strain.starved_s, self._poller.download_s
+        known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
         return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:

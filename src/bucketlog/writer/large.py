@@ -1,32 +1,29 @@
-"""Writes that take long to prepare. Each is prepared aside, kept abreast of the log, and given a round of its own.
+"""Writes that take long to prepare. Each is prepared aside, and kept abreast of the log until its round.
 
-So its round takes little longer than any other, and losing a race costs it only what was written meanwhile.
+So that round takes little longer than any other. Most large commits are posted with their findings, and share it.
+The rest, and resets, are given a round of their own, which their writers make.
 """
 
 import abc
-import asyncio
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
-from functools import partial
 from itertools import islice
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, Unavailable
+from bucketlog.errors import Conflict, HistoryGone, InvalidInput, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_commit_size, require_deletable
 from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES
 from bucketlog.protocol.forejudge import Forejudgement
-from bucketlog.protocol.frames import Draft, Frame, attachment_payload, attachment_writes
+from bucketlog.protocol.frames import Draft, Frame
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.json_text import merge_patch
-from bucketlog.protocol.judge import Prefixes, RecentRounds
+from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Changes, Writes, prefix_end, show_key
-from bucketlog.tasks import Flag, retrieve_failure
 from bucketlog.tuning import Tuning
 
 _RESTORE_S = 1.0
@@ -67,21 +64,31 @@ class LargeWrite(abc.ABC):
         """The round after `at`, where `view` is. An error withdraws the write."""
 
     async def advance(self, log: Log, to: Position) -> None:
-        try:
-            async with aclosing(log.rounds(self.at.round, to.round)) as batches:
-                async for frames in batches:
-                    if not frames[0].follows(self.at):
-                        raise HistoryGone
-                    if any(frame.is_reset for frame in frames):
-                        raise Overtaken("Another import or rewind came first, so nothing was written. Try again.")
-                    changes = Changes()
-                    for frame in frames:
-                        more = await log.changes_in(frame)
-                        changes.extend(more.keys, more.values, more.versions)
-                    await self.carry(changes)
-                    self.at = frames[-1].position(to.store_id)
-        except HistoryGone:
-            raise Overtaken("The log was collected or recovered meanwhile. Nothing was written: try again.") from None
+        async def take_in(changes: Changes, at: Position) -> None:
+            await self.carry(changes)
+            self.at = at
+
+        await _follow(log, self.at, to, take_in)
+
+
+async def _follow(log: Log, at: Position, to: Position, take: Callable[[Changes, Position], Awaitable[None]]) -> None:
+    """Gives `take` every change between the two, in batches, each with the position after it."""
+    try:
+        async with aclosing(log.rounds(at.round, to.round)) as batches:
+            async for frames in batches:
+                if not frames[0].follows(at):
+                    raise HistoryGone
+                if any(frame.is_reset for frame in frames):
+                    raise Overtaken("Another import or rewind came first, so nothing was written. Try again.")
+                changes = Changes()
+                for frame in frames:
+                    more = await log.changes_in(frame)
+                    changes.extend(more.keys, more.values, more.versions)
+                await take(changes, at := frames[-1].position(to.store_id))
+        if at.round == to.round and at.chain != to.chain:
+            raise HistoryGone
+    except HistoryGone:
+        raise Overtaken("The log was collected or recovered meanwhile. Nothing was written: try again.") from None
 
 
 class Untouched(NamedTuple):
@@ -93,40 +100,32 @@ class Untouched(NamedTuple):
     keys: frozenset[bytes]
     since: Position
 
+    async def require(self, log: Log, through: Position) -> None:
+        async def check(changes: Changes, _: Position) -> None:
+            if touched := self.keys.intersection(changes.keys):
+                shown = show_key(min(touched))
+                message = f"{shown!r} was written meanwhile, so nothing was written. Read it again and retry."
+                raise Conflict(message, shown)
+
+        await _follow(log, self.since, through, check)
+
 
 class LargeCommit(LargeWrite):
-    """Slow to make. `doomed` are the keys that `uploaded` deletes only for being under a prefix."""
-
-    def __init__(
-        self,
-        request: Request,
-        uploaded: Writes,
-        view: LocalView,
-        doomed: Iterable[bytes] = (),
-        untouched: Untouched | None = None,
-    ) -> None:
-        self._untouched, since = untouched or (frozenset(), view.position)
-        super().__init__(since)
-        self._judgement = Forejudgement(request, uploaded, view, view.get_many, view.position)
-        self.absorb_s = _ABSORB_KEY_S * (len(uploaded.keys) + len(request.adds) + len(request.patches))
-        self.absorb_s = max(self.absorb_s, _ABSORB_BYTE_S * uploaded.size())
-        self._doomed = dict.fromkeys(doomed, True)  # whether each is still there
-
-    @property
-    def deleted(self) -> int:
-        return sum(self._doomed.values())
+    def __init__(self, at: Position, judgement: Forejudgement) -> None:
+        super().__init__(at)
+        self.judgement = judgement
 
     async def carry(self, changes: Changes) -> None:
-        if touched := self._untouched.intersection(changes.keys):
-            shown = show_key(min(touched))
-            raise Conflict(f"{shown!r} was written meanwhile, so nothing was written. Read it again and retry.", shown)
-        self._judgement.note_changes(changes.keys)
-        for key, value in zip(changes.keys, changes.values, strict=True):
-            if key in self._doomed:
-                self._doomed[key] = value is not None
+        self.judgement.note_changes(changes.keys)
 
     def draft(self, proposal: Proposal, view: LocalView, recent: RecentRounds, index: Index) -> tuple[Draft, Index]:
-        return self._judgement.build(proposal, view, self.at, recent, index)
+        judge = Judge(view, self.at, forejudged={proposal.id: self.judgement.remainder})
+        return judge.build([proposal], recent, index, {})
+
+
+def absorb_s(keys: int, size: int) -> float:
+    """How long a process may need to take in so many changes."""
+    return max(_ABSORB_KEY_S * keys, _ABSORB_BYTE_S * size)
 
 
 def keys_under(request: Request, view: LocalView) -> list[bytes]:
@@ -183,45 +182,3 @@ class PatchedAhead:
             expect=[*request.expect, *self.guessed.items()],
             patches=[(key, patch) for key, patch in request.patches if key not in results],
         )
-
-
-class Prepared(NamedTuple):
-    payload: bytes
-    writes: Writes
-
-
-class Preparations:
-    """Fetches the attachments of proposals, while rounds go on without them."""
-
-    def __init__(self, client: BucketClient, store_id: bytes, progressed: Flag) -> None:
-        self._client = client
-        self._store_id = store_id
-        self._progressed = progressed
-        self._preparing: dict[bytes, asyncio.Task[Prepared | None]] = {}
-        self.own: dict[str, bytes] = {}  # payloads that need no download
-
-    def prepared(self, id: bytes, key: str) -> Prepared | None:
-        """None until it is ready; `progressed` is signalled then."""
-        if id not in self._preparing:
-            task = self._preparing[id] = asyncio.create_task(self._prepare(key))
-            task.add_done_callback(retrieve_failure)
-            task.add_done_callback(lambda _: self._progressed.set())
-        task = self._preparing[id]
-        if not task.done():
-            return None
-        if task.exception() or task.result() is None:
-            del self._preparing[id]
-        return task.result()
-
-    def keep_only(self, ids: Iterable[bytes]) -> None:
-        for id in sorted(self._preparing.keys() - ids) if self._preparing else ():
-            self._preparing.pop(id).cancel()
-
-    async def _prepare(self, key: str) -> Prepared | None:
-        try:
-            payload = self.own.get(key) or await self._client.read(key, partial(attachment_payload, self._store_id))
-            return Prepared(payload, attachment_writes(payload))
-        except Error as error:
-            logger.warning("skipping a large commit for now: %s", error)
-            await asyncio.sleep(1)
-            return None

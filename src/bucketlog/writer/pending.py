@@ -9,9 +9,9 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Error, HistoryGone, LeaseLost
+from bucketlog.errors import Error, HistoryGone, LeaseLost, Unavailable
 from bucketlog.local.copy import LocalCopy
-from bucketlog.protocol.frames import Decision, Frame, inline_writes
+from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
@@ -25,6 +25,10 @@ from bucketlog.writer.vocabulary import Errand
 CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WINDOWS = 16
+
+
+class OutOfOrder(Unavailable):
+    """A write that it had to follow was not committed, so it never can be. It may be sent again."""
 
 
 class Fence(Protocol):
@@ -61,18 +65,31 @@ class Write(WriteState, Errand):
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
+        self.follows: Sequence[Write] = ()  # no round decides it until these are committed
         self.refusal: Decision | None = None  # by the local copy at `seen`, which stands once that round is confirmed
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
 
     @property
     def is_large(self) -> bool:
-        """A large write is never posted: only this process has it prepared."""
+        """Whether it needs a round of its own. It is never posted, since only this process has it prepared."""
         return self.large is not None and self.request is not None
 
     @property
     def is_guarded(self) -> bool:
         return self.request is not None and bool(self.request.expect or self.request.ranges)
+
+    @property
+    def is_committed(self) -> bool:
+        return self.decision is not None and self.decision.verdict is Verdict.COMMITTED
+
+    @property
+    def can_be_followed(self) -> bool:
+        return self.is_committed or not (self.has_ended or self.error)
+
+    def withdraw_if_out_of_order(self) -> None:
+        if not all(write.can_be_followed for write in self.follows):
+            self.withdraw(OutOfOrder("An earlier write had to land first, and did not. Nothing was written."))
 
     @property
     def may_be_sent(self) -> bool:
@@ -109,7 +126,7 @@ class Write(WriteState, Errand):
         if self.stage in (Stage.WITHDRAWING, Stage.UNSENT):
             self.forget_posts()
         if self.has_ended:
-            self.large = None  # which may pin files
+            self.large, self.follows = None, ()  # which may pin files, and every earlier write
         if self.has_ended and not self.result.done():
             if self.decision:
                 self.result.set_result(self.decision)
@@ -180,6 +197,8 @@ class PendingWrites:
             if oldest.seen and oldest.seen.round == after:
                 oldest.give_up(cause)
         for write in self.waiting():
+            if write.follows:
+                write.withdraw_if_out_of_order()
             if write.seen and write.seen.round <= through.round and write.needs_confirmation:
                 await self._log.confirm(write.seen)
                 write.note_confirmed(write.seen.round)
@@ -191,13 +210,16 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
+            if write.follows:
+                write.withdraw_if_out_of_order()
             if write.stage is Stage.UNSENT and write.request and not write.refusal:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
                 if write.seen == at and not write.request.lineage:
                     write.request = replace(write.request, lineage=at.lineage)
                     write.is_lineage_guessed = not is_current
-                if is_current and write.seen == at and not write.large and write.request.has_preconditions():
+                is_next = is_current and write.seen == at and not (write.large or write.follows)
+                if is_next and write.request.has_preconditions():
                     self._refuse_if_unmet(write, write.request, at)
         return [write for write in self.waiting() if write.seen == at and write.may_be_sent]
 
@@ -219,7 +241,10 @@ class PendingWrites:
 
     def proposal(self, write: Write, at: Position) -> Proposal:
         seen = write.seen or at  # a writer that is behind can vouch for no more
-        return Proposal(write.id, seen.round, seen.chain, self._author, write.request)
+        proposal = Proposal(write.id, seen.round, seen.chain, self._author, write.request)
+        if write.follows and write.request:
+            proposal.follows = tuple(earlier.id for earlier in write.follows if not earlier.is_committed)
+        return proposal
 
 
 class Exposure:

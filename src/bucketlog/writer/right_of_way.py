@@ -4,7 +4,7 @@ A claim is a record that names a range of keys and a time, and its transaction's
 a round leaves out the writes to that range until then. Each write gives way only once, so none starves in its turn.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
 
@@ -28,7 +28,7 @@ class Claimed(msgspec.Struct, frozen=True, array_like=True):
     def key(self) -> bytes:
         return _CLAIMS + xxh3_64_digest(self.start).hex().encode()
 
-    def stands_before(self, request: Request, attached: Sequence[bytes]) -> bool:
+    def stands_before(self, request: Request, attached: Collection[bytes]) -> bool:
         keys = [*request.writes.keys, *attached, *(key for key, _ in chain(request.adds, request.patches))]
         is_claimant = any(key.startswith(_CLAIMS) for key in keys)  # or two of them could wait for each other
         return not is_claimant and any(self.start <= key < self.end for key in keys)
@@ -49,7 +49,7 @@ class RightOfWay:
         proposals: Sequence[Proposal],
         state: State,
         now: float,
-        attached_keys: Callable[[Proposal], Sequence[bytes]] = lambda _: (),
+        attached_keys: Callable[[Proposal], Collection[bytes]] = lambda _: (),
     ) -> Sequence[Proposal]:
         if not (claims := [claim for claim in _claims_in(state) if 0 < claim.until - now < 2 * LONGEST_CLAIM_S]):
             self._gave_way_to.clear()

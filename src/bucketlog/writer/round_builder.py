@@ -1,6 +1,6 @@
 """Builds the next version of `head` from proposals."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -9,15 +9,17 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
+from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.polling import POLLING_KEY, Polling
-from bucketlog.protocol.proposals import Post, Proposal
+from bucketlog.protocol.proposals import Post, Proposal, Request
 from bucketlog.protocol.records import Entry, State
-from bucketlog.replica.replica import Replica
+from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
-from bucketlog.writer.large import LargeWrite, Preparations, Prepared
+from bucketlog.writer.large import LargeWrite, absorb_s
+from bucketlog.writer.preparations import Preparations, Prepared
 from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.right_of_way import RightOfWay
 from bucketlog.writer.sealing import Sealer
@@ -34,13 +36,23 @@ class Agenda(Struct):
 
     proposals: list[Proposal] = []
     prepared: dict[str, Prepared] = {}  # by attachment
+    forejudged: dict[bytes, Forejudgement] = {}  # by proposal
     large: LargeWrite | None = None  # then it has the only proposal
+
+    @property
+    def absorb_s(self) -> float:
+        """How long others may need to take its round in."""
+        return self.large.absorb_s if self.large else absorb_s(self.forejudged_keys, 0)
+
+    @property
+    def forejudged_keys(self) -> int:
+        return sum(len(judgement.results) for judgement in self.forejudged.values())
 
 
 class RoundBuilder:
     """Chooses the proposals for a round, and has them judged against the local copy."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, progressed: Flag) -> None:
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, progressed: Flag) -> None:
         self._client = client
         self._tuning = client.env.tuning
         self._local = local
@@ -48,7 +60,7 @@ class RoundBuilder:
         self._is_checked = False
         self._ahead: ReadAhead | None = None
         self._built: tuple[bytes, bytes, dict[bytes, Entry | None]] | None = None  # chains before and after
-        self.preparations = Preparations(client, replica.store_id, progressed)
+        self.preparations = Preparations(client, log, progressed)
         self._right_of_way = RightOfWay()
         self._offered: Sequence[Proposal] = ()
         self._rounds_waited: dict[bytes, int] = {}  # by writer, since it was last served
@@ -62,18 +74,28 @@ class RoundBuilder:
         agenda, self._offered = Agenda(), proposals
         inline_bytes = attached_bytes = 0
 
-        def attached_keys(proposal: Proposal) -> Sequence[bytes]:
-            key = proposal.request.attachment if proposal.request else ""
-            prepared = self.preparations.prepared(proposal.id, key) if key and names.named_from(key, floor) else None
-            return prepared.writes.keys if prepared else ()
+        def needs_preparing(request: Request) -> bool:
+            """The judge refuses one whose objects may have been collected."""
+            is_packed = bool(request.attachment or request.forejudged)
+            return is_packed and all(names.named_from(key, floor) for key in request.objects())
+
+        def unnamed_keys(proposal: Proposal) -> Collection[bytes]:
+            request = proposal.request
+            prepared = request and needs_preparing(request) and self.preparations.prepared(proposal.id, request)
+            return prepared.keys if prepared else ()
 
         view, now = self._local.view(), self._client.clock.fine_time()
-        for proposal in self._right_of_way.passing(proposals[:_MOST_PROPOSALS], view, now, attached_keys):
+        for proposal in self._right_of_way.passing(proposals[:_MOST_PROPOSALS], view, now, unnamed_keys):
             if request := proposal.request:
-                if request.attachment and names.named_from(request.attachment, floor):
-                    prepared = self.preparations.prepared(proposal.id, request.attachment)
+                if (request.attachment or request.forejudged) and needs_preparing(request):
+                    prepared = self.preparations.prepared(proposal.id, request)
                     if prepared is None or attached_bytes > _MOST_ATTACHED_BYTES:
                         continue
+                    if large := prepared.large:
+                        keys = agenda.forejudged_keys + len(prepared.keys)  # which every writer must take in
+                        if large.at != view.position or (agenda.forejudged and keys > self._budget.round.reads / 2):
+                            continue
+                        agenda.forejudged[proposal.id] = large.judgement
                     agenda.prepared[request.attachment] = prepared
                     attached_bytes += len(prepared.payload)
                 inline_bytes += request.size()
@@ -95,7 +117,8 @@ class RoundBuilder:
             payloads = agenda.large.payloads
         else:
             attached = {key: prepared.writes for key, prepared in agenda.prepared.items()}
-            judge = Judge(self._records(view, combining), head.position, self._budget)
+            remainders = {id: judgement.remainder for id, judgement in agenda.forejudged.items()}
+            judge = Judge(self._records(view, combining), head.position, self._budget, remainders)
             draft, index = judge.build(agenda.proposals, recent, index, attached)
             self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
@@ -103,12 +126,13 @@ class RoundBuilder:
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
         frame = draft.frame(after, self._client.clock.fine_time(), index.waits_for_spares, follows_spares)
-        self._built = None if agenda.large or not self._ahead else (head.position.chain, frame.chain, judge.written)
+        is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
+        self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
         is_kept = index.collected == head.index.collected  # or the names in access logs would outlive an erasure
         name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
-        combining = replace(combining, name_key=name_key if combining.combiner else b"")
+        combining = replace(combining, name_key=name_key if combining.combiner or combining.crowd else b"")
         changed = draft.changes.last_of(POLLING_KEY)
         polling = Polling.decode(changed[0]) if changed else Polling.of(view)
         changed = draft.changes.last_of(MIRROR_KEY)

@@ -35,7 +35,7 @@ class Rounds:
         self._local = local
         self._log, self._replica = log, log.replica
         self._pending = pending
-        self.builder = RoundBuilder(client, local, log.replica, work)
+        self.builder = RoundBuilder(client, local, log, work)
         self._large_round = -1  # the last that this process made for a large write
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self.large_round_s = 0.0  # how long the last large write's round took to build and send
@@ -56,6 +56,7 @@ class Rounds:
                     await guest.large.advance(self._log, head.position)
             except Error as error:
                 self._abandon(guest, error)
+        await self.builder.preparations.catch_up(head.position)
 
     async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> Made:
         """Try for the round after `head`. Nothing is waited for before the request leaves."""
@@ -66,13 +67,16 @@ class Rounds:
             return Made(RequestResult.OUTDATED)
         if not (agenda.proposals or swap.even_if_empty):
             return Made(RequestResult.HELD_BACK)
+        info = _with_turn_for_unserved(_info(head, agenda, swap), posted, agenda)
         try:
-            new_head, attachments = self.builder.build(head, view, agenda, recent, _info(head, agenda, swap))
+            new_head, attachments = self.builder.build(head, view, agenda, recent, info)
         except Error as error:
             if guest is None:
                 raise
             self._abandon(guest, error)
             return Made(RequestResult.OUTDATED)
+        if not (agenda.proposals or swap.even_if_empty):  # each follows a write that is not committed
+            return Made(RequestResult.HELD_BACK)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
         confirm = self._log.confirmer.confirm_swap
@@ -108,10 +112,18 @@ class Rounds:
         guest.withdraw(error)
 
 
+def _with_turn_for_unserved(info: CombinerInfo, posted: list[Proposal], agenda: Agenda) -> CombinerInfo:
+    """A round that names no combiner may be this process's last, and a large commit takes longer than that to fetch."""
+    for proposal in () if info.combiner or info.guest else posted:
+        if proposal.request and proposal.request.forejudged and proposal not in agenda.proposals:
+            return replace(info, guest=proposal.writer, extra_ms=proposal.request.forejudged.turn_ms)
+    return info
+
+
 def _info(head: Head, agenda: Agenda, swap: Swap) -> CombinerInfo:
-    if agenda.large is None:
+    if not (agenda.large or agenda.forejudged):
         return swap.info
-    if agenda.large.keeps_turn and head.combining.guest:
+    if agenda.large and agenda.large.keeps_turn and head.combining.guest:
         return head.combining
-    absorb_ms = round(1000 * agenda.large.absorb_s)  # or the combiner would be deposed by others who are no quicker
+    absorb_ms = round(1000 * agenda.absorb_s)  # or the combiner would be deposed by others who are no quicker
     return replace(swap.info, extra_ms=swap.info.extra_ms + absorb_ms) if swap.info.combiner else swap.info

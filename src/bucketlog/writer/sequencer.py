@@ -4,6 +4,8 @@ A write deals first with each earlier call whose caller may have been interrupte
 
 - A call from an earlier run of the same loop is running again, so the write waits for it. If the oldest has not ended
   within the write's timeout, it is withdrawn, since it might hold up every later write for ever.
+  A plain commit need wait only until each such call has sent its own. It then names their ids, and the judge keeps the
+  order. So a line of them shares rounds.
 - If the call's loop stands still, the write takes its commit over: it settles the id, and sends the commit if need be.
 - A reset cannot be taken over, nor can a call that has no commit yet. The write cancels any id, and goes ahead. That
   call then goes on only if its loop has not stopped since it began, which shows that Ctrl-C has not passed it by.
@@ -22,14 +24,16 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.spares import Spares
 from bucketlog.tasks import run_all
-from bucketlog.writer.calls import Call, Claim, OpenCommit, earlier_runs, forget_if_closed
+from bucketlog.writer.calls import Call, Claim, OpenCommit, Sender, current_call, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.lapses import may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.naming import as_errand, enlist, naming_to_awaiters
 from bucketlog.writer.order import CHECK_S, in_callers_order
-from bucketlog.writer.pending import Fence
+from bucketlog.writer.pending import Fence, OutOfOrder, Write
 from bucketlog.writer.unsettled import UnsettledWrites
+
+_MOST_FOLLOWED = 64  # ids in one proposal
 
 
 class Sequencer:
@@ -48,6 +52,8 @@ class Sequencer:
         self._unsettled = unsettled
         self._spares = spares
         self._require_writable = require_writable
+        self._senders: dict[Call, Sender] = {}  # of the calls that are one commit, while they send it themselves
+        self._pause: asyncio.Future[None] | None = None
 
     async def commit(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None = None
@@ -61,15 +67,19 @@ class Sequencer:
             await self._spares.wait_if_exit_will_not(decision.round)
             return decision
 
-    async def behind_earlier_calls(self, timeout_s: float) -> None:
-        """Afterwards no call that the caller may have abandoned can land, unless its id is noted as unsettled."""
+    async def behind_earlier_calls(self, timeout_s: float, may_follow: bool = False) -> Sequence[Write]:
+        """Afterwards no call that the caller may have abandoned can land, unless its id is noted as unsettled.
+
+        With `may_follow`, that holds only once the writes that it gives are committed.
+        """
         if not (runs := earlier_runs()):
-            return
-        oldest = next((calls for _, calls in runs if any(call.is_running_here for call in calls)), None)
-        calls: list[Call] = []
+            return ()
+        calls = oldest = next((calls for _, calls in runs if any(call.is_running_here for call in calls)), [])
         await self._require_writable()
         try:
             async with self._client.env.timeout(timeout_s, unless=self._client.headway().was_made):
+                if may_follow and (writes := await self._last_writes([call for _, each in runs for call in each])):
+                    return writes
                 for run, calls in runs:
                     while any(call.is_running_here for call in calls):
                         await asyncio.sleep(CHECK_S)
@@ -79,8 +89,31 @@ class Sequencer:
             if calls is oldest and (stuck := [call for call in calls if call.is_running_here]):
                 for call in stuck:
                     call.withdraw()
-                return await self.behind_earlier_calls(timeout_s)
+                return await self.behind_earlier_calls(timeout_s, may_follow)
             raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
+        return ()
+
+    async def _last_writes(self, calls: Sequence[Call]) -> Sequence[Write]:
+        """Those whose commits would show that all these calls have written their last. Empty if there are none such."""
+        while True:
+            if not any(call.is_running_here and not self._write_of(call) for call in reversed(calls)):
+                writes = [self._write_of(call) for call in calls if call.depth]
+                followed = {earlier for write in writes if write for earlier in write.follows}
+                last = [write for write in writes if write and write not in followed] if all(writes) else []
+                if len(last) <= _MOST_FOLLOWED:
+                    return last
+            await self._pause_together()
+
+    def _write_of(self, call: Call) -> Write | None:
+        write = sender.write if call.is_running_here and (sender := self._senders.get(call)) else None
+        return write if write and write.can_be_followed else None
+
+    async def _pause_together(self) -> None:
+        """Those that wait wake in their order, in one turn of the loop. So each finds the write of the one before."""
+        if self._pause is None or self._pause.done():
+            self._pause = (loop := asyncio.get_running_loop()).create_future()
+            loop.call_later(CHECK_S, self._pause.set_result, None)
+        await asyncio.shield(self._pause)
 
     async def _overtake(self, calls: Sequence[Call], timeout_s: float) -> None:
         for call in calls:
@@ -148,22 +181,36 @@ class Sequencer:
         request = claim.commit.request
         for earlier in takewhile(lambda sender: sender is not claim.sender, claim.commit.senders):
             if (write := earlier.write) and write.id:
-                if saved := await self._saved_under(write.id, request, earlier.large, timeout_s):
+                if saved := await self._saved_under(write.id, request, timeout_s):
                     return saved
                 if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
                     request = replace(request, lineage=write.request.lineage)
         await self._require_writable()
         with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
+            if (call := current_call()) and call is claim.commit.call and call.is_one_commit:
+                return await self._send_in_line(request, claim, call, timeout_s)
             await self.behind_earlier_calls(timeout_s)
             return await self._committer.commit(request, claim, timeout_s)
 
-    async def _saved_under(
-        self, id: bytes, request: Request, large: LargeWrite | None, timeout_s: float
-    ) -> Decision | None:
+    async def _send_in_line(self, request: Request, claim: Claim, call: Call, timeout_s: float) -> Decision:
+        self._senders[call], began_at = claim.sender, self._client.env.work_time()
+        try:
+            while True:
+                claim.sender.follows = await self.behind_earlier_calls(timeout_s, may_follow=True)
+                try:
+                    return await self._committer.commit(request, claim, timeout_s)
+                except OutOfOrder:
+                    if self._client.env.work_time() - began_at > timeout_s / 2 and self._committer.is_stuck(timeout_s):
+                        raise self._client.nothing_written() from None
+        finally:
+            claim.sender.follows = ()
+            del self._senders[call]
+
+    async def _saved_under(self, id: bytes, request: Request, timeout_s: float) -> Decision | None:
         doubt = in_doubt(id, Error("Its event loop stood still, and the log could not be read afterwards."))
         try:
             await self._require_writable()  # a copy cannot tell
-            return await self._committer.saved(doubt, request, timeout_s, large)
+            return await self._committer.saved(doubt, request, timeout_s)
         except Error:
             self._unsettled.add(id)
             raise doubt from None

@@ -6,16 +6,12 @@ from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, Unavailab
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, show_key
-from bucketlog.writer.large import LargeCommit, LargeWrite
 
 
-def with_effects(
-    decision: Decision, request: Request, written: dict[bytes, bytes | None], large: LargeWrite | None = None
-) -> Decision:
+def with_effects(decision: Decision, request: Request, written: dict[bytes, bytes | None]) -> Decision:
     """Only the round says what an add came to, and what lay under a prefix."""
     named = set(request.writes.keys)
-    deleted = sum(value is None and key not in named for key, value in written.items())
-    deleted += large.deleted if isinstance(large, LargeCommit) else 0
+    deleted = decision.deleted + sum(value is None and key not in named for key, value in written.items())
     return replace(decision, totals={key: written[key] for key, _ in request.adds}, deleted=deleted)
 
 

@@ -15,6 +15,7 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "proposal_lifetime_s": (2.0, 60.0),
     "large_keys": (8, 20, 2000),
     "large_bytes": (400, 10 << 20, 10 << 20),
+    "shared_keys": (16, 100_000, 100_000),
     "round_reads": (10, 60, 40_000),
     "standing_s": (0.5, 3.0, 60.0),
     "attachment_bytes": (100, 400, 64 << 10),

@@ -14,7 +14,7 @@ from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.protocol.answers import Answer
-from bucketlog.protocol.forejudge import Forejudgement
+from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead
 from bucketlog.protocol.sealed_names import Seal
 from bucketlog.stored_log.shared_objects import SharedObjects
@@ -34,7 +34,8 @@ _CALLS = {
     "poll: aimed by a glance": (HeadRead, "aim_by"),
     "poll: part of a segment read": (SharedObjects, "read_range"),
     "write: answered ahead of the copy": (Answer, "decision"),
-    "write: judged ahead": (Forejudgement, "build"),
+    "write: judged ahead": (Forejudgement, "remainder"),
+    "write: judged ahead by another": (Findings, "decode"),
     "write: records kept": (ReadAhead, "advance"),
     "write: sealed name read": (Seal, "open"),
     "write: transaction queued": (PlaceInQueue, "take"),

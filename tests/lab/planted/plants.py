@@ -68,7 +68,6 @@ from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.large import LargeCommit
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.mailbox import Letter
 from bucketlog.writer.pending import PendingWrites, Write
@@ -619,9 +618,20 @@ def a_judgement_ahead_is_never_brought_up_to_date(note_changes, judgement, keys)
     pass
 
 
-@plant(LargeCommit, "carry", breaks=["wrong count"], needs=["burst", "put many", "delete prefix"])
-async def a_prefix_is_counted_as_it_was_when_prepared(carry, large, changes):
-    large._judgement.note_changes(changes.keys)
+@plant(Forejudgement, "remainder", breaks=["wrong sum", "bound ignored"], needs=["burst", "transfer"], large_keys=2)
+def a_judgement_ahead_overlooks_its_own_round(remainder, judgement, request, written, get):
+    return remainder(judgement, request, (), get)
+
+
+@plant(Judge, "_list_settled", breaks=["wrong sum", "bound ignored"], needs=["burst", "transfer"], large_keys=2)
+def a_round_overlooks_what_was_judged_ahead(list_settled, judge):
+    pass
+
+
+@plant(Forejudgement, "remainder", breaks=["wrong count"], needs=["burst", "put many", "delete prefix"])
+def a_prefix_is_counted_as_it_was_when_prepared(remainder, judgement, *args):
+    found = remainder(judgement, *args)
+    return found._replace(settled=found.settled._replace(deleted=judgement._findings.doomed))
 
 
 @plant(Judge, "_keys_under", breaks=["wrong changes", "wrong count"], needs=["burst", "delete prefix"])
