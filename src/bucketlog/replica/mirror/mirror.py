@@ -87,8 +87,9 @@ class Mirror:
 
     async def poll(self) -> None:
         """In place of a poll of `head`."""
+        polled_s = min(self._pace_s, self._env.now() - self._trust.heard_at)  # writers' looks come more often
         await self._read(_SILENCE_S + self._store.distance_s)
-        if self._is_turn(self._pace_s):
+        if self._is_turn(polled_s):
             self._children.ensure(self._check)
 
     def try_again(self, wake: Callable[[], None]) -> None:
