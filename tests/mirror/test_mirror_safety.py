@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
 
-from bucketlog import Diverged, InvalidInput, LeaseLost, Unavailable, Unfinished, aio
+from bucketlog import Diverged, InvalidInput, JoinRefused, LeaseLost, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.simulation import virtual
@@ -268,3 +268,16 @@ async def test_only_a_directory_bucket_that_answers_can_be_set():
         with pytest.raises(Unavailable):
             await db.set_mirror(EXPRESS_URL)
         assert ((status := await db.status()).commit, status.mirror) == (0, None)
+
+
+@virtual
+async def test_a_wipe_does_not_pass_for_a_server_that_ignores_conditions():
+    with World() as world:
+        owner, mirror = await founder(world, follow=False)
+        for delay_ms in range(10, 100, 3):
+            asyncio.get_running_loop().call_later(delay_ms / 1000, mirror.objects.clear)
+            with suppress(Unavailable):  # if it could not read back what it wrote
+                await owner.run(owner.db.set_mirror(EXPRESS_URL))
+        world.bucket.inject("ignore_if_match", prefix=EXPRESS)
+        with pytest.raises(JoinRefused):
+            await owner.run(owner.db.set_mirror(EXPRESS_URL))

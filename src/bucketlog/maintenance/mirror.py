@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from typing import Final, cast
 
@@ -14,7 +14,7 @@ from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.settings import is_directory_bucket
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Error, InvalidInput, Unavailable, Unfinished
+from bucketlog.errors import Error, InvalidInput, JoinRefused, Unavailable, Unfinished
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
@@ -26,6 +26,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.reports import MirrorStatus
 
 _ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering
+_PROBES: Final = 3
 _COPYING_S: Final = 1.0
 _POSTING_S: Final = 2.0  # writers stop posting to a mirror this soon after its copies are deleted
 _IF_GONE: Final = "If its bucket is gone for good, run `bucketlog mirror remove --force`."
@@ -39,7 +40,7 @@ async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence
     await checkout.require_home()
     url = url.rstrip("/")
     async with _client_of(checkout, url) as mirror:
-        await require_conditional_writes(mirror.bucket, checkout.env, checkout.timeout_s)
+        await _require_conditions(mirror)
 
     def plan(view: LocalView) -> Request:
         return Mirroring.of(view).changed_to(url, copies).replacing(view, f"Set the mirror to {url}")
@@ -49,6 +50,14 @@ async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence
         await checkout.refresh_mirror()
     await _tidy_former(checkout, fences)
     return saved
+
+
+async def _require_conditions(mirror: BucketClient) -> None:
+    """A mirror may be wiped at any time, and to one probe that looks like a condition that was ignored."""
+    for tries_left in reversed(range(_PROBES)):
+        with suppress(JoinRefused) if tries_left else nullcontext():
+            await require_conditional_writes(mirror.bucket, mirror.env, mirror.patience_s, keep=False)
+            return
 
 
 async def remove_mirror(checkout: Checkout, force: bool, fences: Sequence[Fence]) -> Decision:

@@ -18,6 +18,7 @@ _USED_LATER: Final = (
     "maintenance",
     "protocol",
     "replica",
+    "replica.mirror",
     "snapshots",
     "supervisor",
     "writer",
@@ -51,6 +52,6 @@ def load() -> Installation:
     """Import all that a runner needs, so that it never mixes two releases in one process."""
     installation = Installation(_PACKAGE)
     for package in _USED_LATER:
-        for module in pkgutil.iter_modules([str(_PACKAGE / package)], f"bucketlog.{package}."):
+        for module in pkgutil.iter_modules([str(_PACKAGE / package.replace(".", "/"))], f"bucketlog.{package}."):
             import_module(module.name)
     return installation
