@@ -73,6 +73,19 @@ async def test_one_slot_ends_each_job_before_it_starts_the_next_in_order(world, 
     assert await slots_in_line(db) == []
 
 
+@pytest.mark.parametrize("runner_is_first", [True, False])
+@virtual
+async def test_the_jobs_of_a_large_submission_start_in_its_order(world, starts, runner_is_first):
+    db, jobs = (await world.start("a")).db, backlog(1200)[::-1]
+    if not runner_is_first:
+        await db.commit(submit=jobs)
+    await start_runner(world, "runner", starts.definition())
+    await asyncio.sleep(10)
+    await db.commit(submit=jobs)
+    await until(lambda: len(starts) >= 20)
+    assert starts.ids[:20] == [job["id"] for job in jobs[:20]]
+
+
 @virtual
 async def test_a_slot_does_not_keep_the_attempts_that_it_has_ended(world, starts):
     db = (await world.start("a")).db

@@ -126,8 +126,10 @@ class Board:
         if before and frames and frames[0].follows(before) and not any(frame.is_reset for frame in frames):
             attachments = checkout.local.attachments(frames)
             if attachments is not None:
-                for changes in (frame.changes(attachments) for frame in frames):
-                    self._apply(zip(changes.keys, changes.values, changes.versions, strict=True), now)
+                for frame in frames:
+                    changes = frame.changes(attachments)
+                    rows = zip(changes.keys, changes.values, changes.versions, strict=True)
+                    self._apply(sorted(rows, key=_line_order) if frame.has_attachments else rows, now)
                 self.holds.settle(checkout.local.view, now)
                 if self.holds.paused == self._paused:
                     self.position = frames[-1].position(before.store_id)
@@ -152,7 +154,7 @@ class Board:
         if self.holds.paused != self._paused:
             self._paused, self._places = self.holds.paused, {}
         waiting = view.scan(keys.WAITING, prefix_end(keys.WAITING))
-        self._apply(sorted(waiting, key=lambda row: (row[2], int(row[1].rpartition(b",")[2][:-1]))), now)
+        self._apply(sorted(waiting, key=_line_order), now)
         for key, _, generation in rows:
             if key.startswith(keys.RUNNING):
                 id = key.removeprefix(keys.RUNNING).decode()
@@ -246,3 +248,11 @@ class Board:
             if self.is_open(lane):
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]
+
+
+def _line_order(change: LedgerChange) -> tuple[int, float]:
+    """Tables and attachments are sorted by key, so a waiting job states its place among those of its commit."""
+    key, value, version = change
+    if not key.startswith(_WAITING):
+        return version, math.inf  # after the claim, if there is one, so that its slot is no deserter
+    return version, int(value.rpartition(b",")[2][:-1]) if value else 0
