@@ -35,12 +35,34 @@ round's note now states it.
 
 ## What still takes a turn
 
-- A commit of over 100,000 keys or 16 MiB, which the combiner would have to decode. Those limits were chosen, not tuned.
+- A commit of over 100,000 keys or 16 MiB, which the combiner would have to decode, or of over 20,000 keys from a near writer.
+  Those limits were not tuned.
 - One with over about 20,000 changed keys, or that was judged over 1,024 rounds ago.
 - One that only commands hear of. They end before they could fetch it, so such a round names its writer as the guest.
 
 *Wrong guess:* that a round could take 100,000 keys of such commits. Every writer must take them all in before its next write, and the
 test of a round's size failed. They now get half of the round's budget of reads, as other costly writes do.
+
+## What it gains and costs
+
+Sixteen simulated writers 200 ms away each commit 2,500 keys at once, beside three near writers of small commits. Virtual time leaves
+out judging. Over three seeds, the slowest large commit fell from 15.4-15.6 s to 1.7-1.8 s, and the slowest small one from 1.05-1.11 s
+to 0.26-0.30 s.
+
+One near writer gains nothing. These are three alternating runs of `bench big-commit --writers 8 --all-near`, on four cores of a busy
+machine, in seconds: the median, with the range.
+
+| Keys | | Alone | Beside others | The others' p99 |
+|---|---|---|---|---|
+| 10,000 | Before | 0.32 (0.22-0.38) | 0.54 (0.48-0.54) | 0.33 (0.33-0.43) |
+| | Posted | 0.27 (0.24-0.29) | 0.58 (0.53-0.69) | 0.35 (0.34-0.36) |
+| 50,000 | Before | 0.65 (0.65-0.76) | 0.96 (0.84-1.11) | 0.36 (0.30-0.37) |
+| | Posted | 0.57 (0.52-0.82) | 1.39 (1.28-1.51) | 0.50 (0.45-0.52) |
+| 200,000 | Before | 2.4 (2.2-6.0) | 3.0 (2.9-3.3) | 0.49 (0.46-0.64) |
+| | Now, in a turn | 2.4 (2.0-2.5) | 3.7 (3.2-3.7) | 0.50 (0.48-0.77) |
+
+*Wrong guess:* that posting is always better. At 50,000 keys it was worse for everyone, so a near writer now posts only up to 20,000.
+The slower 200,000 beside others was not traced. Making its judgement takes less CPU than before: 0.13 s against 0.29 s for new keys.
 
 ## Long turns
 

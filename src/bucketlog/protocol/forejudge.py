@@ -65,16 +65,21 @@ def forejudge(
     at: Position,
     untouched: Iterable[bytes] = (),
 ) -> Findings:
-    """Slow. Its attachment has the `attached` writes, and deletes `doomed`: every other key now under its prefixes."""
-    uploaded = _by_key(attached) | dict.fromkeys(doomed)
-    keys = sorted(set(uploaded).union(key for name in _KEYED_TERMS for key, _ in getattr(request, name)))
+    """Slow. Its attachment has the `attached` writes, and deletes `doomed`: every other key now under its prefixes.
+
+    If it has an attachment, it has no writes of its own.
+    """
+    results = _by_key(attached)
+    results.update(dict.fromkeys(doomed))
+    read = {key for name in _KEYED_TERMS for key, _ in getattr(request, name) if key not in results}
+    keys = sorted([*results, *read])  # most are in order already, which a set would lose
     found = {key: entry for key, entry in zip(keys, get_many(keys), strict=True) if entry}
-    written, prefixes, judge = uploaded | _by_key(request.writes), Prefixes(request.prefixes), Judge(state, at)
+    written, prefixes, judge = results or _by_key(request.writes), Prefixes(request.prefixes), Judge(state, at)
     derived, failures = derive(request, lambda key: found[key][0] if key in found else None, written)
     unmet = [key for key, version in request.expect if (found[key][1] if key in found else 0) != version]
     broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
     lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
-    results = uploaded | derived
+    results.update(derived)
     replaced = [record_hash(key, *found[key]) if key in found else 0 for key in keys if key in results]
     deletions = (key for key, value in zip(attached.keys, attached.values, strict=True) if value is None)
     return Findings(
@@ -98,7 +103,8 @@ class Forejudgement:
         self._findings = findings
         self._outline = AttachmentOutline.of(uploaded, request.attachment_index) if request.attachment else None
         self._derived = _by_key(findings.derived)
-        self.results = _by_key(uploaded) | self._derived
+        self.results = _by_key(uploaded)
+        self.results.update(self._derived)
         self._result_keys = sorted(self.results)
         self._terms = {name: dict(getattr(findings.terms, name)) for name in _KEYED_TERMS}
         self._prefixes = Prefixes(findings.terms.prefixes)

@@ -21,7 +21,9 @@ from bucketlog.protocol.records import Writes
 from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all, start_lazily
 from bucketlog.writer.large import LargeCommit, PatchedAhead, Untouched, absorb_s, keys_under
-from bucketlog.writer.timing import turn_s
+from bucketlog.writer.timing import FAR_S, turn_s
+
+_NEAR_SHARE = 0.2  # of `shared_keys`. Above it, a near writer's turn delays others less than the combiner's decoding
 
 
 class Route(enum.Enum):
@@ -67,7 +69,8 @@ class Packer:
         watched = untouched.keys if untouched else frozenset()
         keys = request.key_count() + len(doomed) + len(watched)
         size = request.size() + sum(map(len, doomed)) + sum(map(len, watched))
-        is_shared = route is Route.FOREJUDGED and keys <= tuning.shared_keys and size <= tuning.round_bytes
+        most_keys = tuning.shared_keys * (1 if self._client.distance_s >= FAR_S else _NEAR_SHARE)
+        is_shared = route is Route.FOREJUDGED and keys <= most_keys and size <= tuning.round_bytes
         attached, writes = Writes(), request.writes
         if doomed or writes.size() >= tuning.attachment_bytes or len(writes.keys) > tuning.large_keys:
             attached, request = writes, replace(request, writes=Writes())
