@@ -87,6 +87,8 @@ class Poller:
 
     def want_fresh(self, max_age_s: float) -> None:
         """Poll, unless a process of this machine has done so within that time."""
+        if (info := self._replica.known.combining).combiner and not info.hears_mirror:
+            self._head_polled_at = -math.inf  # its rounds may reach the mirror only when somebody mends that
         self.schedule.look(self._env.now() - max_age_s)
         self._wake()
 
