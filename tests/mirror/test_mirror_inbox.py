@@ -54,8 +54,9 @@ async def test_posts_go_to_the_mirror_and_are_deleted_once_decided(size):
         owner, mirror = await founder(world, follow=False)
         _, writers = await combiner_and_writers(world, size)
         assert await inboxes_used(world, writers) == {"mirror"}
+        posts = set(mirror.keys(names.INBOX))  # the census may add one at any moment
         await asyncio.sleep(1)
-        assert set(mirror.keys(names.INBOX)) <= {names.BELL}
+        assert posts & set(mirror.keys(names.INBOX)) <= {names.BELL}
         await owner.run(owner.db.sync())
         assert (await owner.run(owner.db.get("count"))).value == 5 * (2 * size - 1)
 

@@ -95,6 +95,17 @@ def test_a_dead_combiner():
 
 
 @story
+def test_a_deputy():
+    """It reads a crowd's posts and watches `head` closely, so it is the first to replace a dead combiner."""
+    s = WriterStory(quiet_s=0)
+    s.round_of_another(CombinerInfo(b"ann", 25, 1400, deputy=s.machine.id))
+    s.hear("a crowd is waiting", others=1400, crowd=1400)
+    assert s.save() < 0.65
+    assert s.has_role and not s.times("glances") and not s.times("stops listening")
+    return s
+
+
+@story
 def test_a_combiner_that_died_long_ago():
     """It would have retired by now, so the writer does not wait for it."""
     s = WriterStory(ANN, quiet_s=60)

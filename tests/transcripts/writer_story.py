@@ -32,6 +32,7 @@ NOBODY = CombinerInfo()
 _EARS = {
     InboxMode.BELL: "reads the bell",
     InboxMode.GLANCE: "glances at the inbox",
+    InboxMode.STAND_BY: "reads the posts too",
     InboxMode.SERVE: "listens for posts",
     InboxMode.DEAF: "stops listening",
 }
@@ -211,4 +212,5 @@ class WriterStory(Story):
         parts = [f"{name(info.combiner)} at {info.distance_ms} ms" if info.combiner else "nobody"]
         parts += [f"a crowd of {info.crowd}"] * (info.crowd > 1)
         parts += [f"{name(info.guest)} as guest" if info.guest else ""] * bool(info.guest)
+        parts += [f"{name(info.deputy)} as deputy"] if info.deputy else []
         return ", ".join(parts + [f"{info.extra_ms} ms extra"] * bool(info.extra_ms))

@@ -132,7 +132,8 @@ async def test_a_spoiled_name_costs_one_read_of_the_post(spoil, value, no_bell):
         world.bucket.write(key, post("body").encode(at))
         await writing
         assert await value_in(world, "from") == value
-        assert world.bucket.count("GET", key) == (value == "body")
+        reads = sorted(world.bucket.count("GET", key, node.name) for node in nodes)
+        assert reads == [0, 0, *[value == "body"] * 2]  # by the combiner and its deputy
 
 
 @virtual

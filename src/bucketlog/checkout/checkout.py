@@ -191,6 +191,7 @@ class Checkout:
         if not self._is_following and not self._is_closing:
             self._is_following = True
             self._committer.writer.machine.following_since = self.env.now()
+            _ = self._sequencer  # loaded now, since a crowd's first writes all come at once
             self._poller.follow()
             self._start_tending()
 

@@ -22,7 +22,7 @@ from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
-HEADER_ROOM: Final = 319  # for the longest header, in its envelope
+HEADER_ROOM: Final = 338  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -39,6 +39,8 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     guest: bytes = b""  # the process that has been given the next round, for a large write
     name_key: bytes = b""  # with which to seal posts into their names
     hears_mirror: bool = False  # the combiner reads the mirror's inbox too
+    carried_percent: int = 0  # of recent posts, which came in another's object and so cost the bucket no write
+    deputy: bytes = b""  # the process that reads a crowd's posts too, and is first in line for the role
 
     @property
     def is_shared(self) -> bool:

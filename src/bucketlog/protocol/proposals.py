@@ -6,7 +6,7 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct, field
 
 from bucketlog.errors import Corrupt, InvalidInput
-from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, pack, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, Kind, pack, unpack, unwrap, unwrap_first, wrap
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
@@ -114,13 +114,14 @@ class Turn(Struct, array_like=True, tag=1):
 
 
 class Post(Struct, array_like=True, gc=False):
-    """An inbox object: one process's waiting proposals."""
+    """One process's waiting proposals."""
 
     writer: Annotated[bytes, Meta(max_length=16)]
     expires: float  # by the bucket's clock
     entries: list[Proposal | Turn] = []
     key: str = ""  # in the bell: the post that this copies, or only names if that is large
     wants_answer: bool = False  # its writer's copy is behind
+    can_deputise: bool = False  # its writer is staying, and is about as near the bucket as the combiner
 
     def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)
@@ -130,6 +131,16 @@ def decode_post(store_id: bytes, data: bytes) -> Post:
     if unwrap_first(Kind.POST, data).version != FORMAT_VERSION:  # its writer has been told that it cannot go on
         raise Corrupt("the post is of an older format")
     return unpack_post(unwrap(Kind.POST, store_id, data))
+
+
+def decode_posts(store_id: bytes, data: bytes) -> list[Post]:
+    """An inbox object has its sender's post, and then any that it carries for others."""
+    posts = list[Post]()
+    while data or not posts:
+        end = ENVELOPE_BYTES + len(unwrap_first(Kind.POST, data).payload)
+        posts.append(decode_post(store_id, data[:end]))
+        data = data[end:]
+    return posts
 
 
 def unpack_post(payload: bytes) -> Post:

@@ -31,7 +31,6 @@ from bucketlog.protocol.position import Position
 from bucketlog.replica.mirror.trust import MirrorTrust
 from bucketlog.replica.schedule import Rota
 from bucketlog.replica.state import after_round
-from bucketlog.wakeups import Wakeups
 
 T = TypeVar("T")
 
@@ -82,10 +81,11 @@ class News(Struct, frozen=True, array_like=True, gc=False):
 class Bulletin:
     """One process's access to its machine's news and rota for one store."""
 
-    def __init__(self, env: Environment, files: SharedFiles, wakeups: Wakeups, group: str, name: str) -> None:
+    def __init__(self, env: Environment, files: SharedFiles, listeners: Path, group: str, name: str) -> None:
         self._env = env
         self._files = files
-        self._wakeups = wakeups
+        self._wakeups = env.wakeups(listeners, group)
+        self.outbox_path = f"{listeners}/outbox-{group}"
         self._group = group
         self.name = name
         self.is_following = False  # it listens for more than its own verdicts,
@@ -109,7 +109,7 @@ class Bulletin:
             return None
         group = xxh3_128_hexdigest(pack((store_id, client.bucket.address(), env.boot_id())))
         name = f"{xxh32_hexdigest(bytes(folder))}-{tag.hex()}"
-        return cls(env, files, env.wakeups(listeners, group), group, name)
+        return cls(env, files, listeners, group, name)
 
     def listen(self, interest: Interest | None, wake: Callable[[], None]) -> None:
         """Call it again now and then, which keeps `is_alone` and `sharers` up to date."""
@@ -149,6 +149,10 @@ class Bulletin:
         """This one included."""
         self.others_awake()
         return self.sharers
+
+    @property
+    def has_neighbours(self) -> bool:
+        return self._neighbours > 0
 
     @property
     def _is_unheard(self) -> bool:

@@ -26,6 +26,7 @@ class Cleaner:
         self._keys: deque[str] = deque(maxlen=_MOST_KEPT)
         self._arrivals = self._deletes = 0
         self._has_failed = False
+        self.is_combiners = False  # a deputy's only forgets them
 
     def note(self, key: str) -> None:
         """A post that has been read, or need not be."""
@@ -41,7 +42,7 @@ class Cleaner:
                 self._arrivals, self._has_failed = 0, False
                 await asyncio.sleep(gap_s)
                 most = min(_MOST_KEYS, _WRITES_A_GAP - self._arrivals) if self._inbox.can_skip else _PROMPT_KEYS
-                if self._deletes < _MOST_DELETES and (keys := self._take(most)):
+                if self._deletes < _MOST_DELETES and (keys := self._take(most)) and self.is_combiners:
                     self._deletes += 1
                     deletes.create_task(self._delete(keys))
 

@@ -26,10 +26,11 @@ from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import Letter, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
 from bucketlog.writer.order import CANCELLATION_TURNS
+from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
-from bucketlog.writer.timing import LINGER_S, is_calm, shards_for
+from bucketlog.writer.timing import LINGER_S, ROUND_S, is_calm, shards_for, shares_posts
 from bucketlog.writer.turns import Turns
 from bucketlog.writer.vocabulary import (
     Action,
@@ -51,6 +52,7 @@ _REMEMBERED_POSTS = 16
 _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S = 0.1
+_PROVEN_RIGHTS_S = 30.0
 
 
 class Writer:
@@ -76,6 +78,7 @@ class Writer:
         self._strain = Strain(env, lambda: not is_calm(self._replica.known.combining.crowd))
         self._moved_at = client.moved_at
         self._seals_names = False
+        self._stored_post_at = -math.inf
         self._children.start(self._settle_in())
         self._own_posts: deque[str] = deque(maxlen=_REMEMBERED_POSTS)
 
@@ -270,6 +273,12 @@ class Writer:
             self._listener.first_round = max((frame.round for frame in frames if frame.time < stale_at), default=0)
         if inbox_mode is InboxMode.SERVE and not is_calm(info.crowd):
             self._listening.ensure(self._strain.watch)
+        if inbox_mode is InboxMode.STAND_BY:
+            self._answerer.owed.clear()  # their writers ask again
+            if self._env.now() - self._replica.known.advanced_at > 2 * ROUND_S or not info.combiner:
+                self.rounds.builder.get_ready(self._listener.room.proposals(), info)
+            else:
+                self.rounds.builder.rest()
         self._listener.listen(inbox_mode, info)
 
     def _note_post(self, post: Post) -> None:
@@ -298,23 +307,50 @@ class Writer:
         if not (writes := [write for write in writes if write.may_be_sent]):
             return
         name_key = header.combining.name_key if self._seals_names else b""
-        terms = self.machine.id, round_s, name_key, ahead is not None
+        terms = self.machine.id, round_s, name_key, ahead is not None, self.machine.is_staying(self._env.now())
         letter = Letter(
             self._client, self._inbox_for(writes, header.combining), self._pending, writes, known, header, *terms
         )
-        self._own_posts.append(letter.key)
+        outbox = None if ahead else self._outbox_for(writes, header)
+        if outbox and letter.leave_in(outbox):
+            self.machine.post_left(writes, header.position.round, self._env.now())
+            return self._work.set()
+        outbox = outbox if outbox and outbox.open() else None
+        if not outbox:  # or it may have others' posts in it
+            self._own_posts.append(letter.key)
         moved_at, sent_at = self._client.moved_at, self._env.now()
 
         async def send() -> None:
+            if outbox:
+                await letter.gather_from(outbox)
             ending = await letter.send()
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
-            self.machine.send_ended(writes, ending, self._env.now())
-            self.machine.lag.note_trip(self._env.now() - sent_at)
+            took_s = (now := self._env.now()) - sent_at
+            self.machine.send_ended(writes, ending, now, took_s * letter.is_bulky)
+            self.machine.lag.note_trip(took_s)
             if ending is not RequestResult.DONE:
                 self._seals_names &= not letter.is_name_refused
                 self._work.set()
+            else:
+                self._stored_post_at = sent_at
 
-        self._children.start(send())
+        sending = self._children.start(send())
+        if outbox:
+            sending.add_done_callback(lambda _: outbox.collect())  # it may be cancelled before it begins
+
+    def _outbox_for(self, writes: Sequence[Write], header: HeadHeader) -> Outbox | None:
+        """None if their post must go by itself."""
+        if not (
+            shares_posts(header.combining.crowd) and (bulletin := self._replica.bulletin) and bulletin.has_neighbours
+        ):
+            return None
+        outbox = Outbox(bulletin.outbox_path)
+        if any(write.sends > 1 for write in writes):
+            outbox.replace()
+            return None
+        # Only this process can check a fence as the request leaves, and it must not write by a neighbour's rights.
+        is_plain = all(write.request and not (write.fences or write.is_large) for write in writes)
+        return outbox if is_plain and self._env.now() - self._stored_post_at < _PROVEN_RIGHTS_S else None
 
     async def _swap(self, swap: Swap) -> None:
         if (head := (known := self._replica.known).head) is None:

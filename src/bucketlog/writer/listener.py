@@ -13,7 +13,7 @@ from bucketlog.errors import Error
 from bucketlog.protocol import names
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
-from bucketlog.protocol.proposals import Post, decode_post, unpack_post
+from bucketlog.protocol.proposals import Post, decode_posts, unpack_post
 from bucketlog.tasks import Children, Flag
 from bucketlog.writer import timing
 from bucketlog.writer.cleaner import Cleaner
@@ -28,10 +28,12 @@ _DEEP_LISTING_EVERY = 8
 _LISTINGS_A_BEAT = 4
 _LONE_SWEEP_S = 0.4
 _MOST_BELL_READS, _MOST_LISTINGS, _MOST_FETCHES = 10, 2, 128  # under way at once; listings for each shard
+_FIRST_FETCHES = 16  # until a crowd is announced, which a hundred new connections would put off
 _PAGE_KEYS, _GLANCED_KEYS = 1000, 100
 _UNLISTED_CROWD = 400  # a guess, when a glance does not reach the end
 _FULL_ROOM = 2000  # proposals; fetching more would only hold up the round
 _FETCH_TRIES = 10
+_LEAST_STALL_S = 0.35
 _KNOWN_POSTS = 50_000
 _DEAF_READS = 3  # failures in a row: one damaged post proves nothing. A read that hangs counts as all of them
 _EVIDENCE_S = 3.0  # older failures say nothing of the present
@@ -84,11 +86,13 @@ class Listener:
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
         self._inbox_mode = InboxMode.DEAF
-        self._is_putting_off = False
+        self._is_putting_off = self._is_deputys = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
         self._listing_until = self._sharded_until = -math.inf
         self._shards: list[_Shard] = []
         self._sweep_at = self._listed_at = -math.inf
+        self._listing_s = 0.0  # how long they have been taking
+        self._unanswered_since = -math.inf
         self._known: dict[str, None] = {}
         self._unfetched: deque[str] = deque()
         self._bell_etags: deque[str] = deque(maxlen=_MOST_BELL_READS)  # replies may pass one another
@@ -102,6 +106,8 @@ class Listener:
             if not self._bell_reads:
                 self._start_reading_the_bell()
             return
+        self._is_deputys, self._cleaner.is_combiners = inbox_mode is InboxMode.STAND_BY, inbox_mode is InboxMode.SERVE
+        inbox_mode = InboxMode.SERVE if self._is_deputys else inbox_mode
         now, self._inbox_mode, crowd = self._env.now(), inbox_mode, info.crowd
         self._name_key = info.name_key or self._name_key
         if not timing.is_calm(max(crowd, self._crowd)):
@@ -142,6 +148,11 @@ class Listener:
     def _is_deaf(self, now: float) -> bool:
         return any(now - at < _EVIDENCE_S and reads >= _DEAF_READS for at, reads in self._failing.values())
 
+    def _stall(self, now: float) -> float:
+        if not (self._listing_s and any(shard.flying for shard in self._shards)):
+            return 0.0
+        return (now - self._unanswered_since) / max(_LEAST_STALL_S, 4 * max(self._listing_s, self._client.latency_s))
+
     def heard(self, now: float, extra_s: float) -> Heard:
         room = self.room
         is_unread = ("bell" not in self._has_read and self._bell_reads > 0) or self._fetchers > 0
@@ -157,6 +168,9 @@ class Listener:
             is_unread,
             self._is_deaf(now),
             self._fetchers > 0,
+            int(100 * room.carried_share),
+            self._stall(now),
+            room.volunteer(),
         )
 
     async def _beat(self) -> None:
@@ -192,7 +206,7 @@ class Listener:
         reply = await self._inbox.get(names.BELL, etag)
         self._bell_reads -= 1
         is_new = isinstance(reply, Fetched) and reply.etag not in self._bell_etags
-        ring = self._decode(reply) if is_new and isinstance(reply, Fetched) else None
+        ring = next(iter(self._decode(reply)), None) if is_new and isinstance(reply, Fetched) else None
         # A damaged bell, or a missing one that the bucket calls denied, is mended by the ring of whoever gives way.
         is_sound = reply.hint is Hint.MISSING if isinstance(reply, Unknown) else bool(ring) == is_new
         self._note_read("bell", began_at, is_sound)
@@ -219,6 +233,8 @@ class Listener:
         round = self.recent.last_round
         self._shards = self._shards or [_Shard(n, now, round, self.first_round) for n in range(names.INBOX_SHARDS)]
         shards = self._shards if now < self._sharded_until else self._shards[:1]
+        if not any(shard.flying for shard in self._shards):
+            self._unanswered_since = now
         ready = [shard for shard in shards if shard.flying < _MOST_LISTINGS + timing.is_calm(self._crowd)]
         for shard in sorted(ready, key=lambda shard: shard.listed_at)[:_LISTINGS_A_BEAT]:
             shard.flying, shard.listed_at, self._sweep_at, self._listed_at = shard.flying + 1, now, math.inf, now
@@ -244,7 +260,8 @@ class Listener:
                 shard.starts.append((began_at, round))
                 break
             token = page.next_token
-        shard.flying -= 1
+        shard.flying, self._unanswered_since = shard.flying - 1, self._env.now()
+        self._listing_s += (self._unanswered_since - began_at - self._listing_s) / (4 if self._listing_s else 1)
         self._note_read("listing", began_at, not isinstance(page, Unknown))
 
     def _is_new(self, key: str) -> bool:
@@ -287,7 +304,8 @@ class Listener:
         if self._inbox_mode is not InboxMode.SERVE:  # of those that were sent again and again, the newest will do
             self._unfetched = deque({names.first_id_of_post(key): key for key in self._unfetched}.values())
         if self._may_fetch() or timing.is_calm(self._crowd + len(self._unfetched)):
-            for _ in range(min(len(self._unfetched), _MOST_FETCHES - self._fetchers)):
+            most = _FIRST_FETCHES if timing.is_calm(self._crowd) else _MOST_FETCHES
+            for _ in range(min(len(self._unfetched), most - self._fetchers)):
                 self._fetchers += 1
                 self._children.start(self._fetch_from(self._unfetched.popleft()))
 
@@ -296,36 +314,37 @@ class Listener:
 
     async def _fetch_from(self, key: str | None) -> None:
         while key:
-            if post := await self._fetch(key):
-                self._admit(post)
+            for place, post in enumerate(await self._fetch(key)):
+                self._admit(post, is_carried=place > 0)
             self._cleaner.note(key)
             key = self._unfetched.popleft() if self._unfetched and self._may_fetch() else None
         self._fetchers -= 1
-        if not self._fetchers:
+        if not (self._fetchers or self._is_deputys):
             self._arrived.set()
 
-    async def _fetch(self, key: str) -> Post | None:
-        """None if it cannot be read. That stalls nobody else, and its writer will post again."""
+    async def _fetch(self, key: str) -> list[Post]:
+        """Empty if it cannot be read. That stalls nobody else, and its writer will post again."""
         retry = Retry(self._env)
         while retry.failures < _FETCH_TRIES:
             began_at = self._env.now()
             reply = await self._inbox.get(key)
-            post = self._decode(reply) if isinstance(reply, Fetched) else None
+            posts = self._decode(reply) if isinstance(reply, Fetched) else []
             is_deleted = isinstance(reply, Unknown) and reply.may_be_missing and self._is_finished(key)
-            self._note_read("post", began_at, post is not None or is_deleted)
+            self._note_read("post", began_at, bool(posts) or is_deleted)
             if isinstance(reply, Fetched) or is_deleted:
-                return post
+                return posts
             await retry.pause(first_s=0.01, longest_s=0.1)
-        return None
+        return []
 
-    def _decode(self, reply: Fetched) -> Post | None:
+    def _decode(self, reply: Fetched) -> list[Post]:
         try:
-            return decode_post(self._store_id, reply.body)
+            return decode_posts(self._store_id, reply.body)
         except Error:
-            return None
+            return []
 
-    def _admit(self, post: Post) -> None:
+    def _admit(self, post: Post, is_carried: bool = False) -> None:
         if post.expires > self._client.time():
-            self.room.admit(post, self._env.now())
+            self.room.admit(post, self._env.now(), is_carried)
             self.on_post(post)
-            self._arrived.set()
+            if not self._is_deputys:
+                self._arrived.set()

@@ -7,6 +7,7 @@ so that nobody's progress depends on winning a race. There are three ways to a t
   since racers listen for the bell, the winner takes its write along, and becomes the combiner.
 - While `head` names one, a writer **posts**, and looks for its verdict, by the timetable in `posting.py`.
 - If that combiner is silent for too long, ignores it or is clearly further away, the writer **claims** the role.
+  A crowd's combiner names a **deputy**, who reads the posts too and claims first, with a round that decides them all.
 
 A write that is too large to post asks in its post for a round of its own, and is then the **guest**.
 A writer whose copy cannot keep up with the log only posts, by the rules in `lag.py`.
@@ -85,6 +86,10 @@ class Machine:
     def has_lost(self) -> bool:
         return self._losses > 0
 
+    def is_staying(self, now: float) -> bool:
+        """Whether it is fit to stand by for the role."""
+        return self.following_since <= now and self.leave_at == math.inf and now > self._gave_way_at + _UNFIT_S
+
     # Events
 
     def read_ended(self, succeeded: bool, now: float) -> None:
@@ -111,9 +116,10 @@ class Machine:
             if ending in (RequestResult.JOSTLED, RequestResult.FAILED):
                 self._note_failure(now)
 
-    def send_ended(self, writes: Sequence[Errand], ending: RequestResult, now: float) -> None:
+    def send_ended(self, writes: Sequence[Errand], ending: RequestResult, now: float, upload_s: float = 0) -> None:
+        """A bulky post's verdict must come down the link that it went up, so it is given that time again."""
         for write in writes:
-            write.sent_at = now if ending is RequestResult.DONE and write.sends else -math.inf
+            write.sent_at = now + upload_s if ending is RequestResult.DONE and write.sends else -math.inf
         if ending is not RequestResult.DONE:
             self._note_failure(now)
             if (
@@ -122,6 +128,9 @@ class Machine:
                 self._rest_until = now + _THROTTLED_S * min(3, self._failures) * self._random.uniform(0.5, 1)
         elif self.state is State.POSTING:
             self._note_success()
+
+    def post_left(self, writes: Sequence[Errand], round: int, now: float) -> None:
+        self._posting.note_left(writes, round, now)
 
     def hurry(self) -> None:
         """Little time is left to land a cancellation."""
@@ -148,13 +157,16 @@ class Machine:
             self._held_until = -math.inf  # so that any news ends the wait
             return [Wait(held_until)]
         self._give_way_if_unfit(facts, now)
+        self._posting.is_deputy = facts.known.combining.deputy == self.id and self.is_staying(now)
         ahead = self.ahead(facts, now)
         if (state := State.POSTING if ahead else self._state_for(facts, now)) is not self.state:
             self._enter(state, facts, now)
         actions = self._post_ahead(ahead, now) if ahead and now >= self._rest_until else self._act(facts, now)
+        stands_by = self._posting.is_deputy and not ahead and state in (State.POSTING, State.CLAIMING)
+        ears = [InboxMode.STAND_BY] if stands_by else _EARS[state]
         if actions and isinstance(wait := actions[-1], Wait):
-            return [*_EARS[state], *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
-        return [*_EARS[state], *self.lag.requests(facts, now), *actions]
+            return [*ears, *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
+        return [*ears, *self.lag.requests(facts, now), *actions]
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """Those of the log, if the copy is behind it and another process will answer. A read is then not waited for."""
@@ -178,6 +190,8 @@ class Machine:
             return State.YIELDING if is_guests else State.COMBINING
         is_open = not (info.combiner or info.guest or info.crowd) or _has_lapsed(facts, self._tuning, now)
         is_giving_way = now < self._gave_way_at + _GIVING_WAY_S
+        if not facts.writes and self._posting.is_deputy and not is_open:
+            return State.CLAIMING if facts.heard.others and self._posting.is_let_down(facts, now) else State.POSTING
         if not facts.writes:
             is_summoned = facts.heard.others or facts.heard.turn
             is_able = self.leave_at == math.inf and self._failures + self._losses < 2 and not is_giving_way

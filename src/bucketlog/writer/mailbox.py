@@ -21,6 +21,7 @@ from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn
 from bucketlog.replica.state import Known
 from bucketlog.writer import timing
 from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.vocabulary import RequestResult
 
@@ -54,11 +55,14 @@ class Letter:
         large_round_s: float,
         name_key: bytes,
         wants_answer: bool,
+        is_staying: bool,
     ) -> None:
         self._inbox = inbox
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
+        is_near = not timing.is_clearly_nearer(header.combining.distance_ms / 1000, round(1000 * client.distance_s))
+        post.can_deputise = is_staying and is_near and not wants_answer
         if guest := next((write for write in writes if write.is_large), None):
             turn_s = timing.turn_s(client.distance_s, client.latency_s, large_round_s)
             seen = guest.seen or at
@@ -75,14 +79,27 @@ class Letter:
             key = seal_with(name_key).name(key, payload)
         self.is_name_refused = False
         self._puts = [(key, body := post.encode(at), CREATE)]
-        self._is_bulky = len(body) > _BULKY_BYTES
+        self.is_bulky = len(body) > _BULKY_BYTES
         if timing.is_calm(crowd):
             ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
         self._exposure = Exposure(posted, None)
 
+    def leave_in(self, outbox: Outbox) -> bool:
+        """False if it must still be sent."""
+        return outbox.leave(self._puts[-1][1])
+
+    async def gather_from(self, outbox: Outbox) -> None:
+        """Take along the posts that neighbours leave in the next moment. The outbox must be open."""
+        try:
+            await asyncio.sleep(timing.GATHERING_S)
+        finally:
+            carried = outbox.collect()
+        if carried:
+            self._puts[-1] = self.key, self._puts[-1][1] + carried, CREATE  # a sealed name would hide them
+
     async def send(self) -> RequestResult:
-        if self._is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
+        if self.is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
             replies = [await self._put(*put) for put in reversed(self._puts)][::-1]
         else:
             replies = await asyncio.gather(*(self._put(*put) for put in self._puts))

@@ -1,6 +1,7 @@
 """A waiting writer's timetable: when to post, when to look for a verdict, and when the combiner is overdue. No I/O."""
 
 import math
+from collections.abc import Sequence
 from random import Random
 from typing import Final
 
@@ -10,16 +11,21 @@ from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send,
 
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _IGNORED_PATIENCES: Final = 8
+_DEPUTYS_GAP_S: Final = ROUND_S / 2
+_CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
+_CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
 
 
 class Posting:
     def __init__(self, random: Random) -> None:
         self._random = random
         self.rank = random.random()  # its place in line, among those who might take over
-        self._paced_until = self._sent_at = self._checked_at = -math.inf
+        self.is_deputy = False  # and then it is first in line, and watches `head` closely
+        self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
         self._look_at = math.inf
         self._unanswered = -1, math.inf  # the round of the last post, and since when it has waited in that round
         self._unanswered_posts = 0
+        self._was_all_sent = False  # in the last post, so that no earlier write waits for a look
         self._term = b"", -math.inf  # the combiner last seen, and since when
 
     def rest(self) -> None:
@@ -28,7 +34,7 @@ class Posting:
     def send(self, facts: Facts, now: float) -> list[Action]:
         """Those never posted, or posted so long ago that the combiner may have missed them."""
         info = facts.known.combining
-        gap_s = timing.post_gap_s(info.crowd) * facts.slowdown
+        gap_s = timing.post_gap_s(info.crowd, info.carried_percent) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
         due = [write for write in _first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
@@ -39,12 +45,19 @@ class Posting:
         self._unanswered_posts += 1
         for write in due:
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
+            write.left_in_round = None
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
         first_look_s = timing.first_look_s(info, facts.known.waits_for_spares)
         look_at = max(now + first_look_s, min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
-        self._look_at = look_at if len(due) == len(facts.writes) else min(self._look_at, look_at)
+        self._was_all_sent = len(due) == len(facts.writes)
+        self._look_at = look_at if self._was_all_sent else min(self._look_at, look_at)
         return [Send(due)]
+
+    def note_left(self, writes: Sequence[Errand], round: int, now: float) -> None:
+        for write in writes:
+            write.sent_at, write.left_in_round = now, round
+        self._look_at += _CARRIERS_LOOKS_S * self._was_all_sent
 
     def watch(self, facts: Facts, now: float) -> list[Action]:
         """A look if one is due, as one is at the moment when the combiner may be overdue. Then a wait."""
@@ -54,6 +67,9 @@ class Posting:
         if self._checked_at < overdue_at <= now and facts.distance_s >= timing.FAR_S and is_still:
             self._checked_at = now
             return [Read(whole=True)]  # which its claim would need next, at the cost of another trip
+        if self.is_deputy and now >= self._watched_at + _DEPUTYS_GAP_S:
+            actions.append(Look(_DEPUTYS_GAP_S / 2))
+            self._watched_at = now
         if now >= self._look_at or self._checked_at < overdue_at <= now:
             actions.append(Look(timing.shared_look_s(crowd) if now >= self._look_at else now - overdue_at))
             self._checked_at = self._checked_at if now >= self._look_at else now
@@ -61,7 +77,8 @@ class Posting:
             self._look_at = now + gap_s * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S
-        send_at = min(self._send_at(write, facts) for write in _first_in_line(facts))
+        watch_at = self._watched_at + _DEPUTYS_GAP_S if self.is_deputy else math.inf
+        send_at = min([watch_at, *(self._send_at(write, facts) for write in _first_in_line(facts))])
         return [*actions, Wait(min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf))]
 
     def is_let_down(self, facts: Facts, now: float) -> bool:
@@ -77,6 +94,8 @@ class Posting:
     def _send_at(self, write: Errand, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
         resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
+        if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
+            resend_s = _CARRIED_S
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
@@ -93,7 +112,13 @@ class Posting:
 
     def _patience_s(self, facts: Facts) -> float:
         known = facts.known
-        return timing.patience_s(known.combining, self.rank, facts.distance_s, facts.latency_s, known.waits_for_spares)
+        return timing.patience_s(
+            known.combining,
+            None if self.is_deputy else self.rank,
+            facts.distance_s,
+            facts.latency_s,
+            known.waits_for_spares,
+        )
 
 
 def _first_in_line(facts: Facts) -> list[Errand]:

@@ -14,7 +14,7 @@ from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.polling import POLLING_KEY, Polling
-from bucketlog.protocol.proposals import Post, Proposal, Request
+from bucketlog.protocol.proposals import Post, Proposal, Request, Turn
 from bucketlog.protocol.records import Entry, State
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
@@ -142,11 +142,18 @@ class RoundBuilder:
         return head.then(frame, index, combining, self._tuning), payloads
 
     def read_ahead(self, post: Post) -> None:
-        if not self._ahead:
-            return
         for entry in post.entries[:_MOST_AHEAD]:
-            if isinstance(entry, Proposal) and entry.request:
-                self._ahead.fetch(entry.request.writes.keys[:_MOST_AHEAD])
+            self._read_ahead(entry)
+
+    def get_ready(self, proposals: Sequence[Proposal], combining: CombinerInfo) -> None:
+        """For a round that this process may soon have to make."""
+        self._records(self._local.view(), combining)
+        for proposal in proposals[:_MOST_PROPOSALS]:
+            self._read_ahead(proposal)
+
+    def _read_ahead(self, entry: Proposal | Turn) -> None:
+        if self._ahead and isinstance(entry, Proposal) and entry.request:
+            self._ahead.fetch(entry.request.writes.keys[:_MOST_AHEAD])
 
     def rest(self) -> None:
         """A view keeps its files, so none is held by a process that makes no rounds."""

@@ -12,6 +12,8 @@ from bucketlog.writer.vocabulary import Facts, Heard, Swap, Wait
 _LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapping
 _COUNTING_S: Final = 1.0  # until then, it is too soon to have heard from everyone
 _STARVED_S: Final = 0.5
+_DEPUTY_S: Final = 15.0
+_UNCOUNTED_STALL: Final = 0.3  # beyond it, writers who have not been heard from may still be there
 _EXTRA_KEPT: Final = 0.93  # from one round to the next
 
 
@@ -22,6 +24,7 @@ class Term:
         self._inherited_crowd = inherited.crowd
         self._extra_ms = 0 if inherited.guest else inherited.extra_ms
         self._awaited_since = math.inf  # for its next round
+        self._named = b"", -math.inf  # its deputy, and when
         self._round_s = 0.0  # how long the last was awaited
 
     def note_round(self, now: float) -> None:
@@ -30,24 +33,37 @@ class Term:
     def next(self, facts: Facts, leave_at: float, now: float) -> Swap | Wait:
         heard, old = facts.heard, facts.known.combining
         crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
+        if heard.stall > _UNCOUNTED_STALL:
+            crowd = max(crowd, old.crowd)
         retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + self._standing_s)
         may_leave = leave_at < math.inf and not (heard.is_unread or replace(old, crowd=crowd).is_shared)
         is_needless = heard.lone_posts >= _LONE_POSTS and not (facts.writes or heard.turn)
         is_heir = not is_calm(self._inherited_crowd)  # perhaps every host is starved, and each handover costs
         is_starved = not is_calm(old.crowd) and facts.starved_s > _STARVED_S * (8 if is_heir else 1)
-        if now >= retire_at or may_leave or is_needless or is_starved:  # a crowd's first in line takes over
-            return Swap(CombinerInfo(crowd=0 if is_calm(crowd) else crowd), True, leave_at < math.inf)
+        is_unfit = is_starved or (heard.stall > 1 and not is_calm(old.crowd))
+        if now >= retire_at or may_leave or is_needless or is_unfit:  # a crowd's first in line takes over
+            info = CombinerInfo() if is_calm(crowd) else CombinerInfo(crowd=crowd, deputy=old.deputy)
+            return Swap(info, True, leave_at < math.inf)
         has_work = bool(facts.writes or heard.others or heard.turn)
         is_awaited = has_work or old.guest or not is_calm(max(crowd, old.crowd))
         alive_at = max(self._swapped_at, heard.last_post_at if is_calm(old.crowd) else -math.inf) + KEEP_ALIVE_S
         if not (has_work or (is_awaited and now >= alive_at)):
             self._awaited_since = math.inf
-            look_at = now + ROUND_S if leave_at < math.inf else math.inf  # to see whether the crowd has gone
+            look_at = now + ROUND_S if leave_at < math.inf or (heard.stall and is_awaited) else math.inf
             return Wait(min(alive_at if is_awaited else retire_at, look_at))
         self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
         distance_ms = min(round(1000 * facts.distance_s), old.distance_ms + is_calm(crowd))  # a crowd slows anybody
         info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now, facts.known.waits_for_spares))
+        info = replace(info, carried_percent=heard.carried_percent, deputy=self._deputy(heard, crowd, now))
         return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))
+
+    def _deputy(self, heard: Heard, crowd: int, now: float) -> bytes:
+        """It is replaced now and then, since it gives no sign of life."""
+        if is_calm(crowd):
+            self._named = b"", -math.inf
+        elif heard.volunteer and now - self._named[1] > _DEPUTY_S:
+            self._named = heard.volunteer, now
+        return self._named[0]
 
     def _extra(self, now: float, waits: bool) -> int:
         """An overloaded combiner asks for patience, since a successor would be no quicker."""

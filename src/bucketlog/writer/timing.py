@@ -16,12 +16,14 @@ FAR_S: Final = 0.1  # from the bucket
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is sent again
 FRESH_FOR_POST_S: Final = 2.5  # a header that is older does not say where a listing would find a post
 LINGER_S: Final = 2.0  # how long a combiner serves several writers after it is closed
+GATHERING_S: Final = 0.015  # for how long a carrier takes in its neighbours' posts
 MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
 
 _POSTS_PER_S: Final = 3350  # of the 3,500 writes that one S3 partition allows
 _LOOKS_PER_S: Final = 12_000  # that a crowd wants. A machine's writers share theirs, so the bucket sees a third
 _RINGING_CROWD: Final = 40  # a larger one would only overwrite one another's rings
 _SHARDED_CROWD: Final = 100
+_CARRYING_CROWD: Final = 320
 _BACKLOG: Final = 4000  # proposals, which take a combiner under a second
 _LEAST_POSTED: Final = 3
 _CHALLENGERS_PER_S: Final = 200
@@ -48,9 +50,14 @@ def shards_for(crowd: int) -> int:
     return names.INBOX_SHARDS if crowd >= _SHARDED_CROWD else 1
 
 
-def post_gap_s(crowd: int) -> float:
+def shares_posts(crowd: int) -> bool:
+    """Whether a machine's writers send their posts as one object, which costs them a wait and the combiner a GET."""
+    return crowd >= _CARRYING_CROWD and not is_calm(crowd)
+
+
+def post_gap_s(crowd: int, carried_percent: int = 0) -> float:
     """Between one writer's posts, on average. This is what keeps a burst under the bucket's limits."""
-    return crowd / _POSTS_PER_S
+    return crowd * (1 - carried_percent / 100) / _POSTS_PER_S
 
 
 def most_posted(crowd: int) -> int:
@@ -88,13 +95,17 @@ def resend_s(info: CombinerInfo, distance_s: float, latency_s: float, waits: boo
     return LOOKBACK_S + max(0.5, 8 * latency_s) + 2 * turnaround_s(info.crowd)
 
 
-def patience_s(info: CombinerInfo, rank: float, distance_s: float, latency_s: float, waits: bool = False) -> float:
+def patience_s(
+    info: CombinerInfo, rank: float | None, distance_s: float, latency_s: float, waits: bool = False
+) -> float:
     """How long `head` may stand still before a waiting writer takes over. `rank` is its place in line, from 0 to 1.
 
     The number of challengers starts near one and doubles with each round's time, up to a bound. Near ones go first.
+    The deputy has no rank, and has time for a swap before any of them.
     """
-    ahead = rank * max(4, info.crowd)
+    ahead = (rank or 0) * max(4, info.crowd)
     stagger_s = max(ROUND_S * math.log2(1 + ahead), ahead / _CHALLENGERS_PER_S) + distance_s / 2
+    stagger_s += 1.5 * ROUND_S * (bool(info.deputy) and rank is not None)
     if not (info.combiner or info.guest):
         return stagger_s
     swap_s = max(2 * ROUND_S + 3 * info.distance_ms / 1000, 3 * (latency_s - distance_s))  # it may be as slow as we are

@@ -15,6 +15,7 @@ class Errand:
     sent_at = -math.inf  # when its last post was stored; infinite while one is on its way
     first_sent_at = math.inf
     sends = 0
+    left_in_round: int | None = None  # if its last post was left with a carrier, which may never send it
 
     @property
     def is_large(self) -> bool:
@@ -31,7 +32,7 @@ class Errand:
 
     def forget_posts(self) -> None:
         """They no longer say what is wanted, so the next is due at once."""
-        self.sent_at, self.sends = -math.inf, 0
+        self.sent_at, self.sends, self.left_in_round = -math.inf, 0, None
 
 
 class Heard(NamedTuple):
@@ -45,6 +46,9 @@ class Heard(NamedTuple):
     is_unread: bool = False  # the first answers to its listening are still to come
     is_deaf: bool = False  # reads of the bell, the listing or posts keep failing
     is_fetching: bool = False  # a post that the bell or a listing has named
+    carried_percent: int = 0
+    stall: float = 0.0  # the time since a listing last ended, as a share of that after which they must be hanging
+    volunteer: bytes = b""  # a writer that is waiting, and could be the deputy
 
 
 class Facts(NamedTuple):
@@ -77,6 +81,7 @@ class InboxMode(enum.Enum):
     DEAF = enum.auto()
     BELL = enum.auto()  # read it once, while getting on with the next action
     GLANCE = enum.auto()  # list the inbox once, and fetch the posts if they are few
+    STAND_BY = enum.auto()  # read every post, but leave them all to the combiner
     SERVE = enum.auto()
 
 

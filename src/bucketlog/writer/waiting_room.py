@@ -7,6 +7,8 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Post, Proposal, Turn
 from bucketlog.writer import timing
 
+_AVERAGED_POSTS = 500
+
 
 class WaitingRoom:
     def __init__(self) -> None:
@@ -16,6 +18,9 @@ class WaitingRoom:
         self.last_post_at = -math.inf
         self.last_writer = b""
         self.lone_posts = 0  # in a row from that writer, who could have swapped instead
+        self._posts = 0
+        self.carried_share = 0.0  # of recent posts
+        self._volunteered: Post | None = None
 
     def __len__(self) -> int:
         return len(self._proposals)
@@ -24,7 +29,9 @@ class WaitingRoom:
     def is_empty(self) -> bool:
         return not (self._proposals or self._turns)
 
-    def admit(self, post: Post, now: float) -> None:
+    def admit(self, post: Post, now: float, is_carried: bool = False) -> None:
+        self._posts += 1
+        self.carried_share += (is_carried - self.carried_share) / min(self._posts, _AVERAGED_POSTS)
         for entry in post.entries:
             if isinstance(entry, Turn):
                 self._turns[post.writer] = entry, post.expires
@@ -34,6 +41,12 @@ class WaitingRoom:
         self._heard_at[post.writer] = self.last_post_at = now
         self.lone_posts = self.lone_posts + 1 if post.writer == self.last_writer and not post.wants_answer else 1
         self.last_writer = post.writer
+        if post.can_deputise:
+            self._volunteered = post
+
+    def volunteer(self) -> bytes:
+        post = self._volunteered
+        return post.writer if post and any(entry.id in self._proposals for entry in post.entries) else b""
 
     def prune(self, recent: RecentRounds, time: float) -> None:
         """Keep what can still be decided. One that has seen a later round than `recent` may yet be."""

@@ -70,6 +70,7 @@ def simulate(
         crowds = mock.patch.multiple(
             timing,
             _SHARDED_CROWD=plan.sharded_crowd,
+            _CARRYING_CROWD=plan.ringing_crowd,
             _RINGING_CROWD=plan.ringing_crowd,
             _BACKLOG=plan.backlog,
             _LEAST_POSTED=1,
