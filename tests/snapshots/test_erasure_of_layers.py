@@ -144,3 +144,27 @@ async def test_a_resets_layer_does_not_keep_the_base_that_holds_the_value(reset,
         assert not resetting.exception() or (reset, lands) == ("rewind", "after it")
         assert objects_with_secret(world) == []
         assert await joined_records(world) == await records(a.db)
+
+
+@virtual
+async def test_a_reader_takes_back_a_spare_that_landed_after_the_erasure_with_no_reply():
+    with World(tuning=LAYERED) as world:
+        world.bucket.is_behind_proxy = True
+        a = await with_a_base(world)
+        writer, reader = [await world.start(name, follow=False) for name in ("writer", "reader")]
+        spare = world.bucket.inject("hang", "PUT", "lineages/", client="writer")
+        writer.spawn(writer.db.put("secret", SECRET))
+        await spare.reached()
+        writer.crash()
+        spare = world.bucket.inject("late_write", "PUT", "lineages/", client="reader", seconds=10, count=1)
+        syncing = reader.spawn(reader.db.sync())
+        await spare.reached()
+        reader.pause()
+        await a.db.delete("secret")
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        await asyncio.sleep(10)
+        assert objects_with_secret(world)
+        reader.resume()
+        await syncing
+        assert objects_with_secret(world) == []

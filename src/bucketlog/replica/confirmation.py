@@ -193,11 +193,11 @@ class Confirmer:
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name."""
         client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
-        gap_s = _LOOK_GAP_S
+        gap_s, may_have_stored = _LOOK_GAP_S, False
 
         async def attempt() -> bool | Unknown:
             """False if the spare seems to be another round's."""
-            nonlocal is_absent, gap_s
+            nonlocal is_absent, gap_s, may_have_stored
             if not is_absent:
                 if not isinstance(found := await client.get_start(key, _START_BYTES), Unknown):
                     return frame.chain in found.body
@@ -212,15 +212,18 @@ class Confirmer:
                     return await attempt()
                 if not may_store:
                     return found.may_be_missing or found
-            if isinstance(stored := await spares.put(key, [frame]), Stored):
-                check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
-                checks.push_async_callback(stop, check)
-                checks.push_async_exit(partial(_wait_unless_cancelled, check))
+            stored = await spares.put(key, [frame])
+            may_have_stored |= isinstance(stored, Stored) or stored.hint not in (Hint.RACED, Hint.DENIED)
+            if isinstance(stored, Stored):
                 return True
             was_guessed, is_absent = is_absent, False
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
 
         is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
+        if is_ours and may_have_stored:
+            check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
+            checks.push_async_callback(stop, check)
+            checks.push_async_exit(partial(_wait_unless_cancelled, check))
         return b"" if is_ours else await read_rival(client, key, store_id, frame)
 
     async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> bool:
