@@ -26,9 +26,6 @@ These three were reasoned about, and not built. The price of our choice is that 
 they are paid from the start. They come every sixth of the history. A seventh, the old spacing, would come to about 43 bytes for
 each changed (arithmetic), against a target of 40.
 
-A wrong layer misleads whoever restores from it, until they fold or `verify`. Nothing checks it sooner. A fault in its maker's memory
-could cause one, as one in a combiner's could already put a wrong value in the log.
-
 Frequent layers needed three more rules:
 
 - **A base replaces layered snapshots that are later than it.** Otherwise one that takes minutes would lose to a layer every time. That
@@ -36,8 +33,21 @@ Frequent layers needed three more rules:
 - **Layers rest only on the newest base.** Otherwise a slow one would bring an erased base back.
 - **A layered snapshot replaces earlier ones in `head`.** Two stay, so that an import which builds on one has time to land.
 
-A layered import or rewind does overtake a base, which then starts again. A store that has one more often than a base takes to upload
-would get no base.
+A layered import or rewind does overtake a base, which then starts again. So an import makes a base itself once the layers are as large
+as the last. A store that is rewound more often than a base takes to upload would still get none.
+
+## Reading a layer back
+
+A wrong layer misleads whoever restores from it, until they fold or `verify`. At first nothing checked it sooner.
+
+| Option | Verdict |
+|---|---|
+| Work out its digest | Not built. It needs a block of the base for each scattered key, and the maker's copy may have folded those away. |
+| Have each restore recount | Not built. Every catch-up would cost the whole store. |
+| Read the new tables back, and compare them with a second sort and merge that share no code with the first | **Chosen.** |
+
+With 21,600 changes, `snapshot` took 0.24 to 0.26 CPU-s without the check, and 0.25 to 0.43 with it, three times in turn on a busy host.
+It misses a fault in memory between decoding a round and sorting it, as one in a combiner's could already put a wrong value in the log.
 
 ## Merging
 

@@ -68,6 +68,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-61](loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
 | [loss-62](loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
 | [trail-01](trail-01-recovery-cuts-the-live-trail.md) | a recovery that does not land cuts the live log's trail | fixed |
+| [trail-02](trail-02-recovery-forgets-rounds-before-a-reset.md) | a recovery that passes an import or rewind leaves earlier rounds off the trail | fixed |
 | [wrong-01](wrong-01-false-404-on-the-trail.md) | two 404s on the trail let a diverged checkout join | fixed |
 | [wrong-02](wrong-02-verify-under-garbled-reads.md) | `verify` calls a sound bucket damaged | fixed |
 | [wrong-03](wrong-03-output-without-a-checksum.md) | one flipped bit changes a job's output | fixed |
@@ -568,6 +569,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
+| [spares-16](spares-16-unanswered-spare-outlives-an-erasure.md) | a spare whose upload got no reply outlives an erasure | fixed |
+| [layers-01](layers-01-recovery-rests-on-layers-of-the-log.md) | a recovery stops at an import or rewind if a layer beneath it is lost or wrong | fixed |
+| [layers-02](layers-02-imports-never-call-for-a-base.md) | a store that only takes imports keeps replaced values past its history | fixed |
+| [layers-03](layers-03-nothing-checks-a-new-layer.md) | a layer that comes out wrong is published | fixed |
 | [renewer-05](renewer-05-blocked-loop-delays-timeouts.md) | a blocked loop delays the timeouts of an async runner | fixed |
 | [renewer-06](renewer-06-renewer-starved-in-a-container.md) | in a control group, a runner's jobs starve its renewer | fixed |
 | [fences-22](fences-22-holder-wipes-a-keepers-mark.md) | a daemon outlives its keeper if its command has taken a lease in Python | fixed |

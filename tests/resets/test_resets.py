@@ -207,3 +207,15 @@ async def test_an_import_that_is_paused_before_its_swap_meets(rival):
             found = await joined_records(world)
             assert found["k/0001"] == (1, commit) and "meanwhile" in found and ("rival" in found) == (rival == "import")
         await b.db.verify(bucket=True)
+
+
+@virtual
+async def test_a_rewind_past_a_whole_new_base_borrows_the_older_ones_parts():
+    with World(tuning=ON_REQUEST) as world:
+        db = (await world.start("a")).db
+        good = await bulk_import(db, {f"k/{n:04d}": "good" for n in range(1000)})
+        expected = await records(db)
+        await bulk_import(db, dict.fromkeys(expected, "bad"))
+        uploads = part_requests(world, "PUT")
+        await db.rewind(good)
+        assert part_requests(world, "PUT") == uploads and await joined_records(world) == expected

@@ -9,7 +9,7 @@ from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, newes
 from upkeep_helpers import fill, head_of, joined_records, records, recover, until
 
 from bucketlog import Corrupt
-from bucketlog.local.merge import merge, without_deletions
+from bucketlog.local.merge import cut, merge, without_deletions
 from bucketlog.protocol.manifest import Layer
 from bucketlog.snapshots.layers import first_to_merge
 from bucketlog.tuning import Tuning
@@ -222,6 +222,7 @@ async def test_a_wrong_layer_is_found_and_loses_nothing(monkeypatch):
     with World(tuning=LAYERED) as world:
         db = (await with_a_base(world)).db
         with monkeypatch.context() as patch:
+            patch.setattr("bucketlog.snapshots.layers.require_merge_of", lambda *_: None)
             patch.setattr("bucketlog.snapshots.layers.merge", lambda streams: without_deletions(merge(streams)))
             await add_layers(db, 1)
         await add_layers(db, 4)
@@ -318,3 +319,17 @@ async def test_a_follower_notices_a_log_that_grows_only_by_attachments():
             await writer.db.put(f"k{n}", random.randbytes(300_000).hex())
             await asyncio.sleep(1)
         await until(lambda: head_of(world).index.snapshots[-1].commit, limit_s=90)
+
+
+@pytest.mark.parametrize("step", ["sorting", "merging"])
+@virtual
+async def test_a_layer_that_comes_out_wrong_is_not_published(step, monkeypatch):
+    with World(tuning=LAYERED) as world:
+        db = (await with_a_base(world)).db
+        await db.commit(put={"k/0001": 1}, delete=["k/0050"])
+        if step == "sorting":
+            monkeypatch.setattr("bucketlog.snapshots.scratch_tables.newest_by_key", lambda changes: cut(changes, 0, 1))
+        else:
+            monkeypatch.setattr("bucketlog.snapshots.layers.merge", lambda streams: without_deletions(merge(streams)))
+        await db.snapshot()
+        assert await joined_records(world) == await records(db)

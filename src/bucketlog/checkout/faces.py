@@ -3,12 +3,14 @@
 import threading
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.staging import StagedCopy
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
@@ -17,7 +19,9 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.replica.bulletin import Interest
 from bucketlog.replica.replica import Replica
-from bucketlog.replica.restore import restore
+from bucketlog.replica.restore import Plan, restore
+from bucketlog.replica.routes import Overlay
+from bucketlog.stored_log.snapshots import read_manifest
 
 
 class LocalData(Protocol):
@@ -66,6 +70,14 @@ class Rebuilder:
 
     async def restore(self, head: Head) -> None:
         await restore(self._client, self._local, head, confirmation=None)
+
+    async def pass_reset(self, head: Head) -> None:
+        """`head` ends with one that follows the copy. Of a layered one, it needs and trusts only its own layer."""
+        snapshot, plan = head.index.snapshots[-1], None
+        if layers := (await read_manifest(self._client, snapshot)).at_version(snapshot.reset_commit).layers:
+            stage = await self._client.env.offload(partial(StagedCopy.of_live_copy, self._local))
+            plan = Plan(stage, [Overlay(stage.position.round, layers[-1].tables, stage.position, is_reset=True)])
+        await restore(self._client, self._local, head, confirmation=None, plan=plan)
 
     async def keep_copy(self) -> None:
         """Before it replaces records that it cannot compare with the log."""

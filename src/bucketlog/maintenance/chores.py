@@ -94,7 +94,8 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
     if not newest.is_base and age_s >= max(index.history_s, DEFAULT_HISTORY_S) * factor:
         return True  # or a quiet store would keep what its layers have deleted for ever
     is_spaced = is_base_old(head, now, index.history_s * factor, tuning)
-    is_outgrown = newest.layer_bytes + head.replay_bytes() >= base.size * tuning.layers_share
+    covering_bytes = newest.layer_bytes + head.replay_bytes()  # an import's layer is in no round of the log
+    is_outgrown = covering_bytes >= base.size * tuning.layers_share
     if head.index.takes_layers(tuning) and not (is_spaced or is_outgrown):
         return False
     due_bytes = max(tuning.snapshot_least_bytes, base.size * tuning.snapshot_share)
@@ -102,7 +103,7 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
         due_bytes *= _HASTY_SNAPSHOT
     if only_overdue:
         due_bytes = max(due_bytes, _overdue_bytes(base, tuning))
-    return head.replay_bytes(base) >= due_bytes
+    return max(head.replay_bytes(base), covering_bytes) >= due_bytes
 
 
 def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:

@@ -232,7 +232,8 @@ class Salvage:
             for end, frame in enumerate(frames):
                 if frame.is_reset:
                     await checkout.rebuilder.apply(frames[start:end])
-                    await checkout.rebuilder.restore(self._head_at_reset(frame))
+                    recent = [*checkout.local.recent_frames(), frame]  # which the recovery will add to the trail
+                    await checkout.rebuilder.pass_reset(replace(self._head_at_reset(frame), frames=recent))
                     start = end + 1
             await checkout.rebuilder.apply(frames[start:])
         finally:

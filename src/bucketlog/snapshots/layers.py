@@ -10,7 +10,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.local.merge import concatenate, merge
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_layer
-from bucketlog.local.view import Tables
+from bucketlog.local.view import Level, Tables
 from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
@@ -18,6 +18,7 @@ from bucketlog.protocol.manifest import Layer, Manifest, total_digest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, Changes, digest_bytes
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.snapshots.read_back import require_merge_of
 from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
@@ -34,12 +35,15 @@ async def upload_layered(
     kept, merged = Manifest(at, old.parts, old.layers[:first]), old.layers[first:]
     scratch = ScratchTables(checkout)
     async with aclosing(changes_between(checkout, head, newest.position, at)) as rounds:  # segments are soon replaced
-        runs = await scratch.sort(rounds)
+        runs = await scratch.sort(rounds, reads_back=True)
     runs = [*await scratch.open([ref for layer in merged for ref in layer.tables]), *runs]
     moved = digest_bytes(int.from_bytes(at.digest) - int.from_bytes(total_digest(kept.tables)))
 
     def write(stop: threading.Event) -> list[Table]:
-        return write_layer(scratch.table_set, until(stop, merge(Tables([], runs).streams(b"", END))), moved)
+        sources = partial(Tables([], runs).streams, b"", END)
+        made = write_layer(scratch.table_set, until(stop, merge(sources())), moved)
+        require_merge_of(sources(), until(stop, Level(made).stream(b"", END)))
+        return made
 
     tables = await in_thread(checkout, write)
     refs = await uploader.upload_tables([*tables, *(own or ())], at, index.floor)

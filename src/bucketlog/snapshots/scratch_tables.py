@@ -10,7 +10,8 @@ from bucketlog.local.merge import concatenate, newest_by_key
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes, Writes
+from bucketlog.protocol.records import END, Changes, Writes
+from bucketlog.snapshots.read_back import require_sorting_of
 from bucketlog.stored_log.remote_tables import RemoteTable
 from bucketlog.stored_log.snapshots import read_part
 from bucketlog.tasks import in_lanes
@@ -68,14 +69,17 @@ class ScratchTables:
                 return True
         return False
 
-    async def sort(self, rounds: AsyncIterable[Changes]) -> list[Table]:
+    async def sort(self, rounds: AsyncIterable[Changes], *, reads_back: bool = False) -> list[Table]:
         """The changes as runs, oldest first."""
         runs: list[Table | None] = []
         held, size = list[Changes](), 0
 
         def write() -> Table | None:
             changes = newest_by_key(concatenate(held))
-            return write_run(self.table_set, iter([changes]), filter_for=len(changes.keys)) if changes.keys else None
+            run = write_run(self.table_set, iter([changes]), filter_for=len(changes.keys)) if changes.keys else None
+            if reads_back:
+                require_sorting_of(held, run.stream(b"", END) if run else ())
+            return run
 
         async for changes in rounds:
             held.append(changes)

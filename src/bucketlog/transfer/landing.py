@@ -75,7 +75,10 @@ class Landing:
 
     async def _build(self, view: LocalView, index: Index) -> Replacement:
         tuning, size = self._env.tuning, sum(run.ref.size for run in self._runs)
-        if index.takes_layers(tuning) and size < tuning.layers_share * index.snapshots[-1].size:
+        newest = index.snapshots[-1]
+        # Each import makes upkeep begin its base again, so frequent ones must make their own.
+        is_base_overdue = newest.layer_bytes >= 2 * tuning.layers_share * index.base.size
+        if index.takes_layers(tuning) and size < tuning.layers_share * newest.size and not is_base_overdue:
             return await in_thread(self._checkout, partial(self._build_layer, view))
         parts = await parts_of(self._checkout, view, self._runs)
         await self._env.offload(partial(self._keep, parts, view.position))

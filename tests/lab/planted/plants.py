@@ -737,14 +737,18 @@ LAYERING = {"layered_least_bytes": 0, "layers_share": 20.0, "snapshot_least_byte
 SNAPSHOTS = ["put", "put many", "delete prefix", "snapshot"]
 
 
-@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, **LAYERING)
+def layers_are_not_read_back():
+    return mock.patch.object(layers, "require_merge_of", lambda *_: None)
+
+
+@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, given=layers_are_not_read_back, **LAYERING)
 def a_layer_drops_a_write(write_layer, table_set, stream, digest):
     batches = list(stream)
     lost = next((key for it in batches for key, value in zip(it.keys[1:], it.values[1:], strict=True) if value), None)
     return write_layer(table_set, (select(it, [key != lost for key in it.keys]) for it in batches), digest)
 
 
-@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, **LAYERING)
+@plant(layers, "write_layer", breaks=["wrong snapshot"], needs=SNAPSHOTS, given=layers_are_not_read_back, **LAYERING)
 def a_layer_drops_its_deletions(write_layer, table_set, stream, digest):
     return write_layer(table_set, without_deletions(stream), digest)
 
