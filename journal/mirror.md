@@ -86,6 +86,8 @@ With real processes, on four cores of a host that other work had filled:
   only delays that.
 - That `recover --to` could just forget the mirror. The simulation's witness found rounds that outlived a later erasure. Now it is
   kept as a former mirror, unless the recovery is forced.
+- That waiting writers could always look at the mirror. Under a combiner that could not reach it, they waited up to 1.3 s for a
+  checker. They now look at `head` unless the combiner hears the mirror. The figures above are from before this.
 - That a fleet would come back by itself. A trial found the mirror well, but did not wake the poller, whose next turn came after the
   trust had run out. So the fleet stayed on `head` for good, with no error anywhere.
 

@@ -303,6 +303,8 @@ class Poller:
         )
 
     def serving_mirror(self) -> "Mirror | None":
+        if self.awaits_verdicts and (info := self._replica.known.combining).combiner and not info.hears_mirror:
+            return None  # that combiner's rounds may reach the mirror only when someone checks it
         return mirror if (mirror := self._wanted_mirror()) and mirror.serves else None
 
     def _wanted_mirror(self) -> "Mirror | None":
