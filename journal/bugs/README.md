@@ -583,3 +583,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | open |
 | [mirror-01](mirror-01-wipe-during-the-probe.md) | a wipe during `mirror set` is taken for an unsafe server | fixed |
 | [job-39](job-39-large-submission-out-of-order.md) | the jobs of a large submission start in the order of their ids | fixed |
+| [mirror-02](mirror-02-garbled-reply-passes-for-a-spare.md) | a garbled reply passes for a spare that is missing | fixed |

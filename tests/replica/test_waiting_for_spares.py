@@ -213,3 +213,15 @@ def test_a_simulated_store_keeps_its_promises_when_a_swap_makes_head_again(seed)
 @pytest.mark.parametrize("seed", [72, 74])
 def test_a_simulated_store_keeps_its_promises_when_a_swap_makes_a_rival_round(seed):
     assert simulate(seed, is_like_minio=True, loses_bucket=True, relocates=False).violations == []
+
+
+@virtual
+async def test_a_garbled_reply_does_not_pass_for_a_spare_that_is_missing(world):
+    world.bucket.is_behind_proxy = True
+    node = await world.start("founder")
+    await node.run(node.db.put("k", 0))
+    before = len(world.bucket.keys("lineages/"))
+    for kind, method in ("conflict", "PUT"), ("html_200", "GET"):
+        world.bucket.inject(kind, method, "lineages/", count=1, when=lambda key: "/segments/" in key)
+    await node.run(node.db.put("k", 1))
+    assert len(world.bucket.keys("lineages/")) == before + 1

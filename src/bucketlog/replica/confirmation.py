@@ -219,12 +219,15 @@ class Confirmer:
             was_guessed, is_absent = is_absent, False
             return await attempt() if was_guessed and stored.hint is Hint.RACED else stored
 
-        is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-        if is_ours and may_have_stored:
+        rival = None
+        while rival is None:  # a reply that seemed to be another's was garbled, and there is no spare
+            is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
+            rival, is_absent = b"" if is_ours else await read_rival(client, key, store_id, frame), may_store
+        if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)
             checks.push_async_exit(partial(_wait_unless_cancelled, check))
-        return b"" if is_ours else await read_rival(client, key, store_id, frame)
+        return rival
 
     async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> bool:
         """Older releases would take that `head` for the log. True if it has already been replaced."""

@@ -1,7 +1,5 @@
 """What the spares in the bucket say of the rounds in a `head`. Nothing here writes."""
 
-from contextlib import suppress
-
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import Listed
@@ -19,8 +17,8 @@ async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame
     return isinstance(entry, Listed) and any(is_etag_of(spare, entry.etag) for spare in spares)
 
 
-async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes:
-    """A spare that has rotted, or has just been collected, must not stop the log."""
+async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes | None:
+    """None if nothing has that name. A spare that has rotted is no rival, since it must not stop the log."""
 
     def judge(data: bytes) -> bytes:
         if is_end_mark(data):
@@ -28,9 +26,12 @@ async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Fra
         theirs = decode_frames(unwrap(Kind.SEGMENT, store_id, data))[0]
         return data if theirs.previous == frame.previous and theirs.chain != frame.chain else b""
 
-    with suppress(DamagedObject, Missing):
+    try:
         return await client.read(key, judge)
-    return b""
+    except DamagedObject:
+        return b""
+    except Missing:
+        return None
 
 
 async def rival_of_last(client: BucketClient, head: Head) -> bytes:
@@ -38,9 +39,9 @@ async def rival_of_last(client: BucketClient, head: Head) -> bytes:
     if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
         return b""
     key, store_id = _spare_of(head, frame), head.position.store_id
-    return (
-        b"" if await is_spare_listed(client, key, store_id, frame) else await read_rival(client, key, store_id, frame)
-    )
+    if await is_spare_listed(client, key, store_id, frame):
+        return b""
+    return await read_rival(client, key, store_id, frame) or b""
 
 
 async def is_emptied(client: BucketClient, head: Head) -> bool:
