@@ -283,6 +283,8 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
+            if packed and decision.verdict > Verdict.EDITED:
+                await self._packer.take_back(packed)
             if decision.verdict is Verdict.TOO_COSTLY and route is not Route.OWN_ROUND:
                 route = Route.FOREJUDGED if route is Route.PLAIN else Route.OWN_ROUND
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:

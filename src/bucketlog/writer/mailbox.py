@@ -6,6 +6,7 @@ it seconds late, after an erasure.
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
 from functools import lru_cache
 from typing import TYPE_CHECKING
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 _BULKY_BYTES = 32 << 10
 _MOST_SEALED_BYTES = 690  # in base 64, with the rest of the name, within S3's 1,024 bytes
 _TURN_LIFETIME_S = 3.0
+_LONGEST_CARRY_S = 2.0  # later, a neighbour may have sent its write itself, and had the value erased
 
 
 @lru_cache(maxsize=2)
@@ -57,7 +59,8 @@ class Letter:
         wants_answer: bool,
         is_staying: bool,
     ) -> None:
-        self._inbox = inbox
+        self._inbox, self._env = inbox, client.env
+        self._made_at, self._send_by = client.env.now(), math.inf
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
@@ -97,6 +100,7 @@ class Letter:
             carried = outbox.collect()
         if carried:
             self._puts[-1] = self.key, self._puts[-1][1] + carried, CREATE  # a sealed name would hide them
+            self._send_by = self._made_at + _LONGEST_CARRY_S
 
     async def send(self) -> RequestResult:
         if self.is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
@@ -117,4 +121,7 @@ class Letter:
         )
 
     async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
-        return await self._inbox.put(key, body, replaces, self._exposure.may_send)
+        return await self._inbox.put(key, body, replaces, self._may_send)
+
+    def _may_send(self) -> bool:
+        return self._env.now() < self._send_by and self._exposure.may_send()

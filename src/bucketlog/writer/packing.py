@@ -3,12 +3,14 @@
 import enum
 import math
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
+from bucketlog.errors import Error
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, wrap
@@ -103,6 +105,13 @@ class Packer:
         if len(data) >= env.tuning.announced_bytes:
             await self._log.replica.objects.share(key, data)
         return Packed(replace(request, writes=Writes(), attachment=key, attachment_index=index), {key: payload})
+
+    async def take_back(self, refused: Packed) -> None:
+        """Its objects are made from old records, and may have come after an erasure's last listing."""
+        history_round = header.history_round if (header := self._log.replica.known.header) else 0
+        late = [key for key in refused.request.objects() if not names.named_from(key, history_round)]
+        with suppress(Error):  # the next collection takes them
+            await self._client.delete(late)
 
     async def _attach_and_announce(self, request: Request, writes: Writes, at: Position) -> Packed:
         if not writes.keys:
