@@ -11,6 +11,9 @@ from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send,
 
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _IGNORED_PATIENCES: Final = 8
+_LATEST_FIRST_LOOK_S: Final = 0.6
+_PROMPT_S, _LATEST_S = 0.005, 0.1  # of a wake-up
+_WAKES_A_LOOK, _WAKES_A_ROUND = 4, 12
 _DEPUTYS_GAP_S: Final = ROUND_S / 2
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
@@ -23,17 +26,22 @@ class Posting:
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
         self._look_at = math.inf
+        self._wake_at = math.inf
+        self._late_s = 0.0  # its recent wake-ups. On an overloaded host, more requests would only delay the combiner
+        self._in_vain_s = 0.0  # how long after its last posts a poll still found no verdict
         self._unanswered = -1, math.inf  # the round of the last post, and since when it has waited in that round
         self._unanswered_posts = 0
         self._was_all_sent = False  # in the last post, so that no earlier write waits for a look
         self._term = b"", -math.inf  # the combiner last seen, and since when
 
     def rest(self) -> None:
-        self.rank, self._look_at = self._random.random(), math.inf
+        self.rank, self._look_at, self._wake_at = self._random.random(), math.inf, math.inf
 
     def send(self, facts: Facts, now: float) -> list[Action]:
         """Those never posted, or posted so long ago that the combiner may have missed them."""
-        info = facts.known.combining
+        if now >= self._wake_at:
+            self._late_s = min(_LATEST_S, max(0.75 * self._late_s, now - self._wake_at - _PROMPT_S))
+        info, self._wake_at = facts.known.combining, math.inf
         gap_s = timing.post_gap_s(info.crowd, info.carried_percent) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
@@ -49,6 +57,9 @@ class Posting:
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
         first_look_s = timing.first_look_s(info, facts.known.waits_for_spares)
+        if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
+            first_look_s = max(first_look_s, self._in_vain_s)
+        self._in_vain_s *= 0.75
         look_at = max(now + first_look_s, min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
         self._was_all_sent = len(due) == len(facts.writes)
         self._look_at = look_at if self._was_all_sent else min(self._look_at, look_at)
@@ -62,6 +73,8 @@ class Posting:
     def watch(self, facts: Facts, now: float) -> list[Action]:
         """A look if one is due, as one is at the moment when the combiner may be overdue. Then a wait."""
         crowd, actions = facts.known.combining.crowd, list[Action]()
+        if any(write.sends for write in facts.writes):
+            self._in_vain_s = min(_LATEST_FIRST_LOOK_S, max(self._in_vain_s, facts.known.confirmed_at - self._sent_at))
         overdue_at = self._waited_from(facts) + self._patience_s(facts) + 0.002
         is_still = timing.is_calm(crowd) and facts.known.confirmed_at > self._waited_from(facts) + timing.KEEP_ALIVE_S
         if self._checked_at < overdue_at <= now and facts.distance_s >= timing.FAR_S and is_still:
@@ -74,12 +87,14 @@ class Posting:
             actions.append(Look(timing.shared_look_s(crowd) if now >= self._look_at else now - overdue_at))
             self._checked_at = self._checked_at if now >= self._look_at else now
             gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s) * max(1, facts.slowdown / 2.5)
-            self._look_at = now + gap_s * self._random.uniform(0.85, 1.15)
+            self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._late_s) * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S
         watch_at = self._watched_at + _DEPUTYS_GAP_S if self.is_deputy else math.inf
         send_at = min([watch_at, *(self._send_at(write, facts) for write in _first_in_line(facts))])
-        return [*actions, Wait(min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf))]
+        wake_at = min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf)
+        self._wake_at = max(now, wake_at)
+        return [*actions, Wait(wake_at)]
 
     def is_let_down(self, facts: Facts, now: float) -> bool:
         """Whether the combiner has been silent for too long, or goes on making rounds without these writes."""
@@ -93,9 +108,9 @@ class Posting:
 
     def _send_at(self, write: Errand, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
-        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
+        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4) + _WAKES_A_ROUND * self._late_s
         if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
-            resend_s = _CARRIED_S
+            resend_s = _CARRIED_S + _WAKES_A_ROUND * self._late_s
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
@@ -112,7 +127,7 @@ class Posting:
 
     def _patience_s(self, facts: Facts) -> float:
         known = facts.known
-        return timing.patience_s(
+        return _WAKES_A_ROUND * self._late_s + timing.patience_s(
             known.combining,
             None if self.is_deputy else self.rank,
             facts.distance_s,

@@ -1,0 +1,45 @@
+"""A waiting writer asks less of an overloaded fleet."""
+
+import math
+from random import Random
+
+from msgspec.structs import replace
+
+from bucketlog.protocol.head import CombinerInfo, first_head
+from bucketlog.protocol.position import genesis
+from bucketlog.replica.state import Known
+from bucketlog.writer.posting import Posting
+from bucketlog.writer.vocabulary import Errand, Facts, Look, Send
+
+
+def wait_in_vain(posting, crowd, now, seconds, late_s=0.0):
+    """When it posts and looks, and when it would claim the role, while `head` stands still."""
+    header = replace(first_head(genesis(bytes(16), bytes(8), 0)).header(), combining=CombinerInfo(b"other", 0, crowd))
+    began, write, posts, looks, claims_at = now, Errand(), [], [], math.inf
+    while now < began + seconds:
+        facts = Facts(Known(header, advanced_at=began, confirmed_at=now), [write])
+        *actions, wait = posting.send(facts, now) + posting.watch(facts, now)
+        if any(isinstance(action, Send) for action in actions):
+            posts.append(now - began)
+            write.sent_at = now
+        looks += [now - began for action in actions if isinstance(action, Look)]
+        if posting.is_let_down(facts, now):
+            claims_at = min(claims_at, now - began)
+        now = wait.until + late_s
+    return posts, looks, claims_at
+
+
+def test_one_whose_timers_run_late_looks_posts_and_claims_later_but_not_without_bound():
+    posts, looks, claims_at = wait_in_vain(Posting(Random(0)), 1, 0, 2)
+    late_posts, late_looks, late_claims_at = wait_in_vain(Posting(Random(0)), 1, 0, 2, late_s=0.06)
+    assert len(late_looks) < len(looks) / 2 and late_posts[1] > posts[1] + 0.5 and late_claims_at > claims_at + 0.5
+    assert wait_in_vain(Posting(Random(0)), 1, 0, 5, late_s=0.5)[2] < claims_at + 2
+
+
+def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_again():
+    posting = Posting(Random(0))
+    usual_s = wait_in_vain(posting, 200, 0, 0.8)[1][0]
+    assert wait_in_vain(posting, 200, 10, 0.8)[1][0] > 2 * usual_s
+    for began in range(20, 120, 10):
+        wait_in_vain(posting, 200, began, 0.1)
+    assert wait_in_vain(posting, 200, 200, 0.8)[1][0] < 1.01 * usual_s
