@@ -1,0 +1,72 @@
+# What a follower's wake costs
+
+## The problem
+
+A poll cost 2 ms of CPU, and a watching checkout nearly as much for each batch of news. That was 0.8% of a laptop's core,
+and would be 2.6% at a mirror's pace. With 2,000 checkouts on one host it filled the cores.
+
+All figures but the last section's are from four cores of a busy virtual machine, on Python 3.11. Old and new code ran at
+the same time on one test store, for 20 s, once.
+
+## The floor
+
+| After 80 ms of sleep | µs |
+|---|---|
+| An asyncio timer that does nothing | 190 |
+| A timer, and one exchange on an open asyncio stream | 500 |
+| `stat`; opening a file and appending; writing 32 kB in place | 30; 60; 110 |
+
+So polls every 80 ms need 0.6% of a core on this event loop, and polls every 0.3 s need 0.17%.
+
+*Wrong guess:* that a 304's 67 system calls were its cost. It made 820 Python calls, and `perf` of the shortened path
+still puts 74% in the interpreter and 17% in the kernel. No function stands out. We infer that a process wakes with cold caches, and
+pays for each distinct function that it runs. So it pays to leave out whole steps, and trimming one gains little.
+
+## What changed
+
+| Step that is now left out | For whom |
+|---|---|
+| Reading the news and the rota, seven times a poll. The news is written every 2 s, and the rota every 10. | A machine's only listener. A newcomer wakes it. |
+| Storing a 304's date, but for once a second. The process's own reads use the exact date. | Any follower |
+| Waking watchers and the fetcher of announcements for a 304 | All |
+| Planning the next poll after a 304, or after news when that poll is far off | All |
+| Reading back and checking rounds that it has just appended | A reader |
+| A timer of its own for upkeep's check, which now shares another wake | All |
+| Every wake for users' records, after 3 s with no read or watch. The next read takes the news first. | One with a poller and a deputy beside it |
+
+| Share of a core | Before | After |
+|---|---|---|
+| A laptop that gets a 304 every 80 ms | 2.58% | 1.52% |
+| Its Python calls and system calls for each | 820, 67 | 380, 14 |
+| A laptop that watches 2 commits a second | 0.78% | 0.55% |
+| Four watchers on a machine: the poller, its deputy, each other | 0.82, 0.39, 0.24% | 0.72, 0.37, 0.20% |
+| A checkout there that nobody watches | 0.20% | 0.035% |
+
+They went in together, so **only the last row is one change's own gain**. The second row of changes then applied only to lone listeners, and
+stored every 2 s. Four more came later, and were not timed: a lone follower plans 2 s of polls at once, tidying is not woken
+by a 304, a repeated GET keeps its signature for 10 s, and idle connections share one timer.
+
+The targets were 0.3% at the everyday load and 1% at a mirror's pace, and **neither has been shown**.
+
+| Not built | Why |
+|---|---|
+| Mapping the news into memory | A cache file that is cut short would kill the process. |
+| Showing rounds from memory, and storing them later | Another process of the checkout could then read an earlier commit. |
+| A native module | There is no hot spot. |
+
+## At full size
+
+Two thousand checkouts on 32 quiet cores, all near:
+
+| | d2eef10 | 08ce9f5 |
+|---|---|---|
+| `sustained --seconds 15`, commits a second | 1,378, 1,371, 626 | 1,527, 1,435, 1,630 |
+| `burst`, all saved | The same | 6.5 s |
+
+The target was a factor of two, and the cores are still full. In a crowd few replies are 304s and every checkout
+watches, so little of the above applies. A follower at 1,500 commits a second spends 21% of its CPU on finding keys in the
+tail's rounds, 11% on appending them and 7% on reading the news. The rest is flat. What is left to try is to expand only a
+round's keys, or to index them once for a machine.
+
+*Tried and dropped:* a writer in a crowd leaves the news alone if a neighbour's poll will wake it for its verdict. A scale
+model of 250 checkouts made 364 commits a second on 28.0 s of CPU, against 374 on 26.3.
