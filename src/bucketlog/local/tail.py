@@ -124,7 +124,9 @@ class LazyLayer:
         mark, unsearched = key_mark(key), rounds.frames[searched:]
         if not self._affords(1 + len(unsearched)):
             return self.indexed().find(key)
-        for frame in reversed([frame for frame in unsearched if frame.may_change(mark)]):
+        for frame in reversed(unsearched):
+            if not (frame.may_change(mark) and (key < SYSTEM or frame.may_change_system)):
+                continue
             opened, changes = self._opened
             if frame is not opened:
                 is_likely = frame.may_change_under(key)  # in a large round, many marks match by chance
