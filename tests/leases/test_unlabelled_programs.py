@@ -587,7 +587,8 @@ with db.lease("x"):
 def test_a_release_that_close_overtakes_does_not_let_the_program_of_a_broken_lease_go(cli, store, url, tmp_path):
     os.mkfifo(gate := cli.folder / "gate")
     bucketlog.join(url, tmp_path / "other")
-    options = {"command": [sys.executable], "stdin": subprocess.PIPE, "env": store.environ("holder")}
+    unaware = store.environ("holder") | {"BUCKETLOG_CACHE": "off"}  # news of the break would spare it the release
+    options = {"command": [sys.executable], "stdin": subprocess.PIPE, "env": unaware}
     holder = cli.start("-c", CLOSED_IN_ITS_RELEASE, **options)
     holder.stdout.readline()
     with bucketlog.open(tmp_path / "other", max_staleness=0) as other:
