@@ -63,6 +63,9 @@ Two thousand checkouts on 32 quiet cores, all near:
 | `sustained --seconds 15`, commits a second | 1,378, 1,371, 626 | 1,527, 1,435, 1,630 |
 | `burst`, all saved | The same | 6.5 s |
 
+Later, a028306 made 1,510, 1,768 and 1,596 against 1,095, 1,386 and 1,477. Both builds also have changes to the combiner.
+A member spent about 4 ms for each advance, which includes its own writes and requests: about 0.3 and 0.9 for each.
+
 The target was a factor of two, and the cores are still full. In a crowd few replies are 304s and every checkout
 watches, so little of the above applies. A follower at 1,500 commits a second spends 21% of its CPU on finding keys in the
 tail's rounds, 11% on appending them and 7% on reading the news. The rest is flat. What is left to try is to expand only a
@@ -70,3 +73,16 @@ round's keys, or to index them once for a machine.
 
 *Tried and dropped:* a writer in a crowd leaves the news alone if a neighbour's poll will wake it for its verdict. A scale
 model of 250 checkouts made 364 commits a second on 28.0 s of CPU, against 374 on 26.3.
+
+## A burst's first second
+
+A timeline of that model showed where a burst's p99 is made. For 0.8 to 2.8 s `head` named a crowd of at most one, while
+175 writers looked every 30 ms, posted again and claimed the role. They starved the combiner that would have calmed them.
+
+| Change, by itself, in the model | Without | With |
+|---|---|---|
+| A writer whose timers run late waits 4 times that to look, and 12 times to post again or claim: `burst`, all saved | 3.70, 3.34, 3.33 s | 2.80, 2.88, 2.99 s |
+| In a crowd, the first look waits as long as the last were in vain: CPU in `sustained`, once | 28.0 s | 24.7 s |
+
+The model divides the fleet's rates of posts and looks by eight. In it, d2eef10 took 4.57 s once. The first change can delay a
+takeover from an overloaded host by 1.2 s.
