@@ -228,6 +228,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-33](other-33-followers-take-turns-to-erase.md) | a machine's followers take turns to erase | fixed |
 | [other-34](other-34-finalizer-inside-an-import.md) | a finalizer re-enters the import of `shutil` | fixed |
 | [other-35](other-35-recipes.md) | two recipes fail, and two need GNU's tools | fixed |
+| [other-36](other-36-decided-posts-gather.md) | decided posts gather in the inbox, and hung listings stall a crowd | fixed |
 | [other-37](other-37-macs.md) | four faults on Macs | fixed |
 | [other-38](other-38-import-ignores-ctrl-d.md) | an import from a terminal reads on after Ctrl-D | fixed |
 | [again-01](again-01-failed-job-and-a-workers-thread.md) | a failed job's lease stays with a worker's thread | fixed |
