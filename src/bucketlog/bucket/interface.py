@@ -48,7 +48,7 @@ class Unknown(Struct, frozen=True):
         raise TypeError("an unknown answer is neither true nor false")
 
 
-WITHHELD: Final = Unknown(Hint.UNSENT, "its lease ran out before it could be sent")
+WITHHELD: Final = Unknown(Hint.UNSENT, "its deadline passed before it could be sent")
 
 
 class Fetched(Struct, frozen=True):
