@@ -119,15 +119,6 @@ class Environment:
         """That this thread has used."""
         return time.thread_time()
 
-    def cpu_wait_s(self) -> float | None:
-        """For which this thread has been ready to run, and had no core. None if the system does not say."""
-        with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-            return int(file.read().split()[1]) / 1e9
-        return None
-
-    def cores(self) -> int:
-        return usable_cores()
-
     def boot_id(self) -> str:
         return boot_id()
 

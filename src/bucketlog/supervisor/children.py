@@ -57,6 +57,7 @@ async def run_child(
     stop: asyncio.Event | None = None,
     pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
+    niceness: int = 0,
     on_lingering: Callable[[], None] = lambda: None,
     on_terminal_back: Callable[[], None] = lambda: None,
     on_thawed: Callable[[float, float], None] = lambda now, until: None,
@@ -76,7 +77,7 @@ async def run_child(
     supervisor = _Supervisor(checkout, holding, argv, on_lingering, on_thawed)
     try:
         try:
-            await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground)
+            await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), foreground, niceness)
         except OSError as error:
             raise CannotStart(f"Could not start {argv[0]!r}: {error}.") from error
         return await supervisor.wait(stop or asyncio.Event(), pass_on)
@@ -109,7 +110,12 @@ class _Supervisor:
         self._relay = _DeadlineRelay(checkout.env, holding, parents, self._command, self._path, on_thawed)
 
     async def launch(
-        self, env: Mapping[str, str], cwd: str | os.PathLike[str] | None, streams: Sequence[Stream], foreground: bool
+        self,
+        env: Mapping[str, str],
+        cwd: str | os.PathLike[str] | None,
+        streams: Sequence[Stream],
+        foreground: bool,
+        niceness: int,
     ) -> None:
         command = self._command
         _remove_expired(self._path.parent)
@@ -125,7 +131,7 @@ class _Supervisor:
             except OSError as error:
                 cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
                 raise CannotStart(str(cause)) from cause
-            await command.launch(environ, cwd, streams, marker, self._path, foreground)
+            await command.launch(environ, cwd, streams, marker, self._path, foreground, niceness)
         while foreground and command.group is None and not command.is_over:
             await self._reported.wait()
         if foreground and command.group is not None:

@@ -128,6 +128,7 @@ class SupervisedCommand:
         marker: int,
         deadline_file: Path,
         is_foreground: bool,
+        niceness: int,
     ) -> None:
         try:
             words = [os.fsencode(word) for word in self._argv]
@@ -146,7 +147,7 @@ class SupervisedCommand:
                 files |= {number: number for number in (inherited_files() if is_foreground else [])}
                 watchdog.find_keeper([theirs.fileno(), marker, *files.values()], is_foreground)
             notes = [os.fsencode(deadline_file), os.fsencode(marker_of(deadline_file))]
-            launch = Launch(words, variables, folder, list(files), mark, notes)
+            launch = Launch(words, variables, folder, list(files), mark, notes, niceness)
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
         except (OSError, ValueError) as error:
             raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error

@@ -95,9 +95,6 @@ class VirtualEnvironment(Environment):
     def cpu_s(self) -> float:
         return 0.0
 
-    def cpu_wait_s(self) -> float | None:
-        return None
-
     def boot_id(self) -> str:
         return self.clock.boot_id
 

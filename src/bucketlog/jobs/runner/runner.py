@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import Retry
 from bucketlog.bucket.timekeeping import STAMP_KEPT_S
 from bucketlog.checkout import CLOSED, Checkout, Interest, turnaround_s
+from bucketlog.environment import usable_cores
 from bucketlog.errors import (
     Conflict,
     Corrupt,
@@ -32,7 +33,6 @@ from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner import installation, roll_call
-from bucketlog.jobs.runner.admission import Admission
 from bucketlog.jobs.runner.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.runner.block_watch import BlockWatch
 from bucketlog.jobs.runner.board import Board
@@ -41,6 +41,7 @@ from bucketlog.jobs.runner.chores import Chores, JobChore
 from bucketlog.jobs.runner.clock_check import check_clock, check_date
 from bucketlog.jobs.runner.execution import Executor
 from bucketlog.jobs.runner.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
+from bucketlog.jobs.runner.priority import niceness_of_commands
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
@@ -103,7 +104,8 @@ async def work(
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
     renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
-    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
+    niceness = niceness_of_commands(min(concurrency, _most_children()), usable_cores(), ttl_s)
+    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads, niceness)
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
@@ -166,8 +168,6 @@ class Runner:
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
         self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency) if number < max_jobs]
         self._claims_left = max_jobs
-        self._admission = Admission(self._env, parts.ttl_s)
-        self._has_told_of_shortage = False
         self._route_keys = list(map(routes.route_key, parts.definitions))
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
@@ -254,8 +254,7 @@ class Runner:
         if until_idle and all(chore.due_at > timing.now for chore in chores) and self._is_idle():
             return None
         self._awaits_turn = self._board.due_count > 0 or any(chore.due_at <= timing.now for chore in chores)
-        self._admission.look(sum(attempt.phase is not Phase.CLAIMING for attempt in self._attempts))
-        in_line, absent, room = self._free_slots()
+        in_line, absent = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
         wake_at = self._board.next_due_at - self._checkout.clock.due_time() + timing.now
@@ -263,12 +262,9 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
-        if not room and self._admission.most_jobs < len(self._slots):
-            self._hold_back(in_line)
-            in_line, wake_at = set(), min(wake_at, self._admission.look_again_at)
         found, ask_again_at = offers(self._board, in_line, timing, self._env.random.random())
         wake_at = min(wake_at, ask_again_at)
-        for offer in sorted(found, key=lambda offer: offer.at)[:room]:
+        for offer in found:
             if self._has_come(offer.at, timing):
                 self._start(offer.slot, self._work_from, offer)
             elif offer.at > timing.now:
@@ -286,19 +282,6 @@ class Runner:
             elif self._has_come(at, timing):
                 self._start(chore.do, chore.do)
         return wake_at
-
-    def _hold_back(self, in_line: set[bytes]) -> None:
-        """Unless it is about to have room, jobs must not wait for its slots."""
-        if not self._admission.is_short_of_cpu:
-            return
-        if in_line:
-            self._start(_LEAVING, self._leave_line)
-        if self._board.due_count and not self._has_told_of_shortage:
-            self._has_told_of_shortage = True
-            self._reporter.warn(
-                f"While it is short of CPU, this runner takes {self._admission.most_jobs} jobs at once, not "
-                f"{len(self._slots)}. For more, give it more cores or a longer TTL."
-            )
 
     def _prepare_for_slots(self, slots: JobChore, timing: ClaimTiming) -> float:
         """Whoever is to submit the next slots checks the clock just before. Returns when to ask again."""
@@ -429,13 +412,11 @@ class Runner:
         await steering.introduce(self._checkout, {name: definition}, self._board.capabilities.queues)
         await limits.enforce(self._checkout, name)
 
-    def _free_slots(self) -> tuple[set[bytes], list[bytes], int]:
-        """Those that stand in line, those that should join it, and how many more jobs the runner may claim."""
+    def _free_slots(self) -> tuple[set[bytes], list[bytes]]:
+        """Those that stand in line, and the others."""
         taken = self._tasks.keys() | {attempt.slot for attempt in self._attempts}
         in_line = {slot for slot in self._slots if slot not in taken and self._is_in_line(slot)}
-        absent = [slot for slot in self._slots if slot not in taken and slot not in in_line]
-        room = max(0, self._admission.most_jobs - (len(self._slots) - len(in_line) - len(absent)))
-        return in_line, absent[: max(0, room - len(in_line))] if self._admission.is_short_of_cpu else absent, room
+        return in_line, [slot for slot in self._slots if slot not in taken and slot not in in_line]
 
     def _is_in_line(self, slot: bytes) -> bool:
         """With the capabilities that this runner now has."""
@@ -498,7 +479,7 @@ class Runner:
             yield keys.slot_key(claim.runner, 0), ledger.encode(claim.capabilities)
 
     async def _join_line(self) -> None:
-        _, absent, _ = self._free_slots()
+        _, absent = self._free_slots()
         changes: dict[bytes, bytes | None] = dict.fromkeys(absent, ledger.encode(self._board.capabilities.hash))
         expect = []
         if not self._board.lists_capabilities(self._board.capabilities.hash):

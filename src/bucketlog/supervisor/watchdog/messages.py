@@ -34,6 +34,7 @@ class Launch(NamedTuple):
     descriptors: list[int]  # the command's numbers for those that were sent, after the socket and the marker
     mark: bytes
     notes: list[bytes]  # files to remove at the end
+    niceness: int  # added to the keeper's, which must stay prompt
 
 
 class Exit(NamedTuple):
