@@ -27,7 +27,6 @@ _BROKEN: Final = b"broken as "
 _COUNTER_BYTES: Final = 8
 _RENEWERS_COUNTERS: Final = 1 << 62  # a holder's own start at 1
 _FOREIGN_COUNTERS: Final = 1 << 63
-_FRONT_BYTES: Final = 1024
 _DELETE_TIMEOUT_S: Final = 1.0
 _LATE_TIMER_S = 0.02
 _MOST_WAITS = 4
@@ -205,10 +204,19 @@ class Renewal:
         self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
+        self.on_renewed: Callable[[], object] = lambda: None
 
     @property
     def has_written(self) -> bool:
         return self._has_marked or self._last_counter > 0
+
+    @property
+    def etag(self) -> str:
+        return self._etag
+
+    def note_etag(self, etag: str) -> None:
+        """Of another renewer's write. It spares a refused try and a read, and a wrong one costs only those."""
+        self._etag = etag
 
     async def run(self) -> None:
         deadline = self._deadline
@@ -300,10 +308,11 @@ class Renewal:
         if self._is_at_live_place or await self._is_live(place, timeout_s):
             self._is_at_live_place, self._unproven = True, None
             self._deadline.note_renewal(sent_at)
+            self.on_renewed()
 
     async def _is_live(self, place: Bucket, timeout_s: float) -> bool:
         """A place that the store has left may have been cleared, and then takes a new heartbeat that nobody watches."""
-        reply = await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
+        reply = await self._side.read_front(place, timeout_s)
         if isinstance(reply, Unknown):
             self._side.note_failure("read head", reply)
         with suppress(Corrupt):

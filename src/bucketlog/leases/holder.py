@@ -99,6 +99,11 @@ class HeldLease:
     def is_lost(self) -> bool:
         return self.deadline.has_ended
 
+    @property
+    def heartbeat_etag(self) -> str:
+        """As this process's own renewals last knew it."""
+        return self._renewal.etag
+
     def keep_renewing(self) -> None:
         """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
         is_needed = not (self._delegate and self._delegate.is_renewing())
@@ -110,7 +115,7 @@ class HeldLease:
         """Before the grant is sent."""
         if delegate:
             self._delegate, self.deadline.refresh = delegate, delegate.refresh
-            self.deadline.on_end = delegate.withdraw
+            self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
 
     def tell_delegate(self) -> None:
         if self._delegate:

@@ -21,6 +21,7 @@ Work = Callable[[], Coroutine[Any, Any, None]]
 # Leases that were granted together fall due together, and must not use up the bucket's 3,500 writes a second.
 _RENEWALS_AT_ONCE = 200
 _DELETIONS_AT_ONCE = 64
+_FRONT_BYTES = 1024
 
 
 class SideLoop:
@@ -30,6 +31,7 @@ class SideLoop:
         self._client, self.env, self.store_id = client, client.env, store_id
         self._home = self._loop = asyncio.get_running_loop()
         self._tasks: dict[Work, asyncio.Task[None]] = {}
+        self._unsent_reads: dict[tuple[Bucket, float], asyncio.Future[object]] = {}
         self._closed = asyncio.Event()
         self._twin_of = client.bucket
         self._buckets = [client.bucket]  # the last is in use
@@ -48,6 +50,20 @@ class SideLoop:
             self._twin_of = moved
             self._buckets.append(moved.twin())
         return self._buckets[-1]
+
+    async def read_front(self, place: Bucket, timeout_s: float) -> object:
+        """The reply to a GET of `head` that is sent after this call. All who ask in one turn of the loop share it."""
+        if shared := self._unsent_reads.get(key := (place, timeout_s)):
+            return await asyncio.shield(shared)
+        shared = self._unsent_reads[key] = self._loop.create_future()
+        reply: object = None  # for the others, if this task is cancelled
+        self._loop.call_soon(self._unsent_reads.pop, key)
+        try:
+            await asyncio.sleep(0)
+            reply = await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
+            return reply
+        finally:
+            shared.set_result(reply)
 
     async def follow_move(self) -> None:
         """Leave a closed place without waiting for the checkout's loop."""

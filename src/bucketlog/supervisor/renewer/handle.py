@@ -266,7 +266,8 @@ class Delegation:
     def _order(self) -> Order:
         lease, deadline = self._lease, self._lease.deadline
         times = deadline.began_at, deadline.renewed_at, deadline.seen_open_at
-        return Order(self._place, self._terms, deadline.timing, *times, lease.generation, lease.lineage)
+        known = lease.generation, lease.lineage, lease.heartbeat_etag
+        return Order(self._place, self._terms, deadline.timing, *times, *known)
 
 
 def _memory_file() -> int:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Final
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
-from bucketlog.bucket.interface import Fetched
+from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import OutlastingDeadline
 from bucketlog.leases.heartbeat import Renewal
@@ -65,13 +65,17 @@ class _Lease:
             if (last := file.reports.read(slot)) and last.token == self.token:  # from a renewer that has died
                 self._report = last
                 self.deadline.adopt(last.renewed_at, last.seen_open_at, last.ended_by)
-        self.follow(order)
         self._renewal = Renewal(store.side, order.terms, self.deadline, self._may_write)
+        self._ordered_etag = CREATE
+        self.follow(order)
         self.deadline.listeners.append(self._publish)
 
     def follow(self, order: Order) -> None:
         if not self.generation:
             self.generation, self.lineage = order.generation, order.lineage
+        if order.etag != self._ordered_etag:
+            self._ordered_etag = order.etag
+            self._renewal.note_etag(order.etag)
         self.deadline.adopt(order.renewed_at, order.seen_open_at)
 
     def keep_renewing(self) -> None:
@@ -83,7 +87,7 @@ class _Lease:
 
     def _may_write(self) -> bool:
         with suppress(OSError):
-            if self._runner.is_running and self._publish(is_writing=True):
+            if self._runner.is_running_this_turn and self._publish(is_writing=True):
                 order = self._file.orders.read(self._slot)
                 return isinstance(order, Order) and order.terms.token == self.token
         return False

@@ -77,6 +77,7 @@ class Order(Struct, frozen=True, tag=True, array_like=True):
     seen_open_at: Moment
     generation: int  # 0 while it is pending
     lineage: bytes
+    etag: str  # of its heartbeat, after the runner's own renewals
 
 
 class Alarm(Struct, frozen=True, tag=True, array_like=True):
