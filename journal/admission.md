@@ -1,5 +1,7 @@
 # A runner takes only the jobs that it has the CPU to keep
 
+This is no longer in use: [commands yield](priority.md) instead. Its code and tests are kept as [a patch](admission.patch), which is part of commit afac822.
+
 ## The problem
 
 The test of [ledger-04](bugs/ledger-04-saturated-host-restarts-jobs.md) runs 64 computing jobs on one core at a TTL of 3 s. It passed

@@ -8,6 +8,6 @@ Showed: With 64 computing jobs on one core and a TTL of 3 s, most leases lapsed 
 
 Cause: The renewer got a fifth of the CPU that it needed.
 
-Fix: A runner [takes only the jobs that it has the CPU to keep](../admission.md).
+Fix: A crowded runner's [commands yield to its renewals](../priority.md). The [first fix](../admission.md) hung jobs that wait for one another.
 
-Test: `test_jobs_that_compute_are_taken_a_safe_number_at_a_time` in `tests/jobs/test_job_admission.py`, and ledger-04's.
+Test: `tests/cli/test_cli_crowded_runners.py`, and ledger-04's.

@@ -21,6 +21,7 @@ On a crowded machine each of those also waits for a core. Single requests took u
 *Wrong guess:* that the markers, which are written without short turns, held the renewals up. They were done within 15 s either way.
 
 Options: The [renewer](../renewer.md) escapes the GIL, but serves only jobs and their locks. Using it for every `db.lease` would cost each
-holder a process and 15 MB, and one that hung with the GIL would keep its leases. That has not been built.
+holder a process and 15 MB, and one that hung with the GIL would keep its leases. That has not been built, nor has
+[one heartbeat for many leases](../shared-heartbeats.md).
 
 Test: `test_leases_outlive_any_number_of_busy_threads` in `tests/known_issues/test_open_starved_renewals.py`.
