@@ -32,7 +32,8 @@ With `n` slots, the renewer needs `n` renewals in a third of the TTL, and an equ
 at 16 ms for a renewal that takes one. All of a runner's commands get the same, since a process cannot raise its priority again, and later jobs would starve beside earlier ones.
 
 Outside a control group Linux may share the cores by session, and nice then counts only within one. Lowering the keeper's session would make it late to freeze
-its command. So a command that yields gets a session of its own, which its keeper lowers.
+its command. Giving the command [a session of its own](priority-of-sessions.patch) to lower was built, and is not in use. Without privileges, a machine
+may lower only ten sessions a second. And outside a group the workload then overran with 8 rivals, where nice alone passed with 16, in 102 s.
 
 ## What it costs, and where it breaks
 

@@ -41,14 +41,6 @@ def test_only_the_commands_of_a_crowded_runner_yield_and_never_their_keepers(cli
     assert (command, keeper) == (min(19, os.nice(0) + niceness), os.nice(0))
 
 
-@pytest.mark.skipif(not os.path.exists("/proc/self/autogroup"), reason="this kernel never shares the cores by session")
-def test_the_session_of_such_a_command_yields_too_and_is_not_its_keepers(cli):
-    lowered = "until grep -q 'nice 9' /proc/self/autogroup; do sleep 0.1; done"
-    define(cli, job=script(f"{lowered}; cat /proc/$PPID/autogroup > seen"))
-    work_off(cli, 1, concurrency=64)
-    assert (cli.folder / "seen").read_text().endswith("nice 0\n")
-
-
 @pytest.mark.parametrize(("cores", "most"), [(1, 25), (4, 50), (16, 100)])
 def test_commands_keep_their_priority_up_to_the_numbers_in_the_manual(cores, most):
     assert [niceness_of_commands(jobs, cores, ttl_s=30) for jobs in (1, most, most + 1, 1000)] == [0, 0, 1, 19]

@@ -7,7 +7,6 @@ import signal
 from contextlib import suppress
 from typing import NoReturn
 
-from .family import has_proc
 from .messages import Launch, Report, encode, read_message
 from .sentinel import wear
 
@@ -18,32 +17,16 @@ class Gate:
     def __init__(self, launch: Launch, descriptors: list[int]) -> None:
         waiting, self._opening = os.pipe()
         self._failure, failing = os.pipe()  # a successful exec closes it unwritten
-        self._niceness = launch.niceness
-        # Linux may share the cores by session. The command then needs its own to yield, or its keeper would too.
-        self._must_lower_session = bool(launch.niceness) and has_proc() and os.path.exists("/proc/self/autogroup")
         self.pid = os.fork()
         if self.pid == 0:
             try:
                 os.close(self._opening)
-                if self._must_lower_session:
-                    os.setsid()
-                    os.write(failing, b"\n")
                 _wait_and_become(launch, descriptors, waiting, failing)
             finally:
                 os._exit(127)
+        os.setpgid(self.pid, self.pid)
         for descriptor in waiting, failing, *descriptors:
             os.close(descriptor)
-        if self._must_lower_session:
-            os.read(self._failure, 1)  # its process group exists from now on
-            self.lower_session()
-        else:
-            os.setpgid(self.pid, self.pid)
-
-    def lower_session(self) -> None:
-        """Call it until the process is reaped: without privileges, a whole machine may do this ten times a second."""
-        if self._must_lower_session:
-            with suppress(OSError), open(f"/proc/{self.pid}/autogroup", "wb", buffering=0) as file:
-                self._must_lower_session = not file.write(b"%d" % self._niceness)
 
     def open(self) -> None:
         with suppress(BrokenPipeError):
@@ -75,8 +58,8 @@ def _wait_and_become(launch: Launch, descriptors: list[int], waiting: int, faili
             os.dup2(copy, place)
         if launch.cwd is not None:
             os.chdir(launch.cwd)
-        with suppress(OSError):  # a sandbox may forbid it
-            if launch.niceness:
+        if launch.niceness:
+            with suppress(OSError):  # a sandbox may forbid it
                 os.nice(launch.niceness)
         _execute(launch.argv, launch.environ)
     except OSError as error:

@@ -134,8 +134,6 @@ class _Command:
         if uptime >= self._look_at and self._state is not _CommandState.GATED:
             self._family.lay_tripwires()
             self._look_at = uptime + min(_LONGEST_LOOK_S, _FIRST_LOOK_S + (uptime - self._started_at) / 4)
-        if not self._exit:
-            self._gate.lower_session()
         is_watchful = self._state is _CommandState.FROZEN or self._exit
         waits = [at - now for at in (times.freeze_at, times.warn_at, times.kill_at)]
         waits += [self._end_at - uptime, self._look_at - uptime, _WATCHFUL_SLEEP_S if is_watchful else _LONGEST_SLEEP_S]
