@@ -17,7 +17,7 @@ and it ends within 120 s. Each figure is one run, on a shared machine with a loa
 | Commands under `SCHED_IDLE` | Not run | Overran |
 | Nice 19, and the runner passes on ETags twice a second | Not run | Overran |
 | Also one read of `head` and one look at the runner for each turn of the loop | Not run | Two leases lapsed |
-| **Also each ETag at once** (chosen) | | No job was suspended in either run. One passed in 106 s, and one overran. |
+| **Also each ETag at once** (chosen) | Passed with 4 and 16, in 30 and 80 s | No job was suspended in either run. One passed in 106 s, and one overran. |
 | [One heartbeat for many leases](shared-heartbeats.md) | Not built | |
 
 *Wrong guess:* that priority had been ruled out. At nice 10, 64 commands still weigh as much as seven processes. At 19 they weigh as one.
