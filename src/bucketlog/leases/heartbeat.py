@@ -15,7 +15,6 @@ from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import LeaseDeadline
 from bucketlog.leases.grants import BROKEN, Terms
 from bucketlog.leases.side_loop import SideLoop
-from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, kind_of, unwrap, wrap
 from bucketlog.protocol.head import HeadBytes
 

@@ -31,7 +31,6 @@ class SideLoop:
         self._client, self.env, self.store_id = client, client.env, store_id
         self._home = self._loop = asyncio.get_running_loop()
         self._tasks: dict[Work, asyncio.Task[None]] = {}
-        self._unsent_reads: dict[tuple[Bucket, float], asyncio.Future[object]] = {}
         self._closed = asyncio.Event()
         self._twin_of = client.bucket
         self._buckets = [client.bucket]  # the last is in use
@@ -52,18 +51,8 @@ class SideLoop:
         return self._buckets[-1]
 
     async def read_front(self, place: Bucket, timeout_s: float) -> object:
-        """The reply to a GET of `head` that is sent after this call. All who ask in one turn of the loop share it."""
-        if shared := self._unsent_reads.get(key := (place, timeout_s)):
-            return await asyncio.shield(shared)
-        shared = self._unsent_reads[key] = self._loop.create_future()
-        reply: object = None  # for the others, if this task is cancelled
-        self._loop.call_soon(self._unsent_reads.pop, key)
-        try:
-            await asyncio.sleep(0)
-            reply = await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
-            return reply
-        finally:
-            shared.set_result(reply)
+        """The reply to a GET of `head` that is sent after this call."""
+        return await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
 
     async def follow_move(self) -> None:
         """Leave a closed place without waiting for the checkout's loop."""

@@ -13,11 +13,11 @@ from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import OutlastingDeadline
 from bucketlog.leases.heartbeat import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
-from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
 from bucketlog.supervisor.renewer.alarms import Countdown
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Report, SharedFile
+from bucketlog.supervisor.renewer.shared_reads import SharingSideLoop
 from bucketlog.tasks import Flag
 
 _IDLE_LOOK_S: Final = 10.0  # at a runner whose socket a fork may be keeping open
@@ -30,7 +30,7 @@ class _Store:
     def __init__(self, place: Place, env: Environment) -> None:
         self._place = place
         self._client = BucketClient(place.bucket(), env, REQUEST_TIMEOUT_S)
-        self.side = SideLoop(self._client, place.store_id, needs_thread=False)
+        self.side = SharingSideLoop(self._client, place.store_id)
         self.renewals = Renewals[_Lease](self.side)
         self.is_reached = False
 

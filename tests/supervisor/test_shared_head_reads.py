@@ -3,7 +3,7 @@
 import asyncio
 from unittest import mock
 
-from bucketlog.leases.side_loop import SideLoop
+from bucketlog.supervisor.renewer.shared_reads import SharingSideLoop
 from bucketlog_lab.simulation import virtual
 
 
@@ -18,7 +18,7 @@ class Place:
 
 
 def asker():
-    side = SideLoop(mock.Mock(), b"store", needs_thread=False)
+    side = SharingSideLoop(mock.Mock(), b"store")
     return lambda place: asyncio.create_task(side.read_front(place, 10))
 
 
