@@ -588,12 +588,14 @@ SHORT_MEMORIES = {
 def a_ring_is_taken_for_news(decode, listener, reply):
     """The post that it names is vouched for up to the newest round, as if its writer had only just sent it."""
     bucket = listener._client.bucket._bucket
-    if (ring := decode(listener, reply)) and ring.key in bucket.objects:
-        at = HeadBytes(bucket.read(names.HEAD)).header.position
-        ring.entries = decode(listener, Fetched(bucket.read(ring.key), "", 0)).entries
-        for entry in ring.entries:
-            entry.seen_round, entry.seen_chain = at.round, at.chain
-    return ring
+    rung = vars(bucket).setdefault("rung_posts", {})  # as if they had not been deleted
+    for ring in (rings := decode(listener, reply)):
+        if body := rung.get(ring.key) or bucket.read(ring.key):
+            rung[ring.key], at = body, HeadBytes(bucket.read(names.HEAD)).header.position
+            ring.entries = [entry for post in decode(listener, Fetched(body, "", 0)) for entry in post.entries]
+            for entry in ring.entries:
+                entry.seen_round, entry.seen_chain = at.round, at.chain
+    return rings
 
 
 @plant(Letter, "_put", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
