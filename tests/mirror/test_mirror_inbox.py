@@ -101,3 +101,15 @@ async def test_posts_that_a_dead_combiner_left_are_deleted(clear):
         assert len(mirror.keys(names.INBOX)) > 1
         await owner.run(clear(owner.db))
         assert mirror.keys(names.INBOX) == []
+
+
+@pytest.mark.parametrize("fault", ["outage", "hang", "denied"])
+@virtual
+async def test_a_writer_that_can_poll_the_mirror_but_not_post_there_turns_to_the_store(fault):
+    with world_of_s3() as world:
+        await founder(world, follow=False)
+        _, writers = await combiner_and_writers(world)
+        world.bucket.inject(fault, "PUT", EXPRESS, client=(victim := writers[0].name))
+        before = world.bucket.count("PUT", names.INBOX, victim)
+        assert await longest_wait_s(writers, 10) < 1.5
+        assert world.bucket.count("PUT", names.INBOX, victim) > before
