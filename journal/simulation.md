@@ -134,6 +134,10 @@ standing combiner: the wait before a takeover was counted for each write, and ea
 A plant can rot. One told its callers apart by looking six frames up the stack, and did nothing once a seventh came
 between. Plants now replace the step that they mean.
 
+The model can be wrong too. In one seed two commits deleted a key, and both were reverted, newest first. The first revert
+had no need to write the key, so the model missed it and faulted the second for restoring the key. It now asks of each
+later write whether its commit was reverted in time.
+
 ## Plants that few seeds caught
 
 Any change of timing reshuffles the seeds, so a plant's test is a fresh draw at every commit. Of 30 seeds each, seven plants

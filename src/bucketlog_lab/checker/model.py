@@ -102,7 +102,9 @@ class Model:
         is_undone = is_undone or any(
             history.write_at[commit].reverts is not None for commit in later if commit in history.write_at
         )
-        return bool(later) and later[0] <= through and not is_undone
+        # A revert undoes a write that changed no value without writing its key.
+        reverted = {sent.reverts for commit, sent in history.write_at.items() if commit <= through}
+        return not is_undone and any(commit <= through and commit not in reverted for commit in later)
 
     def _effect(self, history: History, sent: Sent, commit: int) -> dict[str, Record | None]:
         if sent.reverts is not None:

@@ -119,7 +119,18 @@ def neighbour_is_cancelled(closing):
     return [*attempt(1, 1), *cancel, *attempt(4, 4, job="k"), *others, *failure]
 
 
+def deleted_twice_and_restored(**fourth):
+    """Commits 2 and 3 delete the key, and commit 5 reverts commit 2."""
+    writes = [*saved("p", 1, 1, put={"a": 1}), *saved("d", 2, 2, delete=["a"]), *saved("e", 3, 3, delete=["a"])]
+    return [*writes, *saved("x", 4, 4, **fourth), *saved("r", 5, 5, reverts=2)]
+
+
 BAD = {
+    "a revert passes over a second deletion": ("wrong changes", deleted_twice_and_restored(put={"b": 1})),
+    "a second deletion is reverted too late": (
+        "wrong changes",
+        [*deleted_twice_and_restored(put={"b": 1}), *saved("late", 6, 6, reverts=3)],
+    ),
     "a job fails for a neighbour whose grant had closed": ("job spent", neighbour_is_cancelled(closing=3)),
     "a rewind of a finished job is taken for a cause": (
         "job spent",
@@ -338,6 +349,7 @@ BAD = {
 }
 
 GOOD = {
+    "two deletions of one key are reverted, newest first": deleted_twice_and_restored(reverts=3),
     "a job's write loses to others for its whole timeout": job_whose_write_gives_up(),
     "a write that was given up on overtakes another process's": [
         *unknown("x", 1, process="p"),
