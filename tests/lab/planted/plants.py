@@ -726,7 +726,16 @@ def a_revert_goes_by_values(spares, *args):
     return True
 
 
-@plant(Revert, "_plan_at", breaks=["wrong changes"], needs=["burst", "revert"])
+@plant(
+    Revert,
+    "_plan_at",
+    breaks=["wrong changes"],
+    needs=["put many", "revert"],
+    activities={"put many": 1, "revert": 2},
+    processes=[1] * 4,
+    operations=300,
+    fault_phase_s=10,
+)
 def a_revert_expects_only_its_first_key(plan_at, *args):
     plan = plan_at(*args)
     del plan.request.expect[1:]
