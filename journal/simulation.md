@@ -169,6 +169,22 @@ forgotten the round that decided it. A job could refuse to stop only during its 
 
 The first 1,000 seeds with these scenes found that a disk which filled as a transaction queued was reported as an outage.
 
+A revert that expects only its first key was first caught by the 34th seed. With four machines that write many keys and
+revert often, 27 of 40 fresh seeds catch it.
+
+## A limit that chance could break
+
+A test of leases under faults required over 15 turns in 40 pauses, in each of six seeds. One seed gave 14.
+
+| Code | Seeds | Mean turns | Standard deviation | Seeds with 15 or fewer |
+|---|---|---|---|---|
+| 454bce2 | 600 | 22.1 | 3.2 | 7 |
+| a028306, where it failed | 600 | 21.9 | 3.1 | 8 |
+
+So progress had not measurably changed, and about 7% of reshuffles would fail the test. A new test requires a mean over
+20 in 30 seeds. The six seeds go on for 20 more pauses, in which each must pass 15 turns and start a new one.
+One slow seed that recovers no longer fails, but by these figures a general loss of a tenth of the turns fails more often than before.
+
 ## What it does not cover
 
 - Code between two awaits is atomic here, so races between processes inside SQLite or the file system are left to the
