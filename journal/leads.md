@@ -47,9 +47,9 @@ Testers and developers, all models, left these, from reading the code unless it 
 - Spares may pile up where only short commands run. Two unsealed rounds by 0.2.0 put later spares out of `recover`'s reach.
 - `test_a_lock_gets_no_reprieve` rests on the phase of the sweeps, and fails on 4 of 30 other seeds.
 - `upgrade` may never prove a holder dead while listings take over a third of its TTL.
-- Three virtual-clock tests pass by a thin margin, and failed while a join drew one more random number:
+- Four virtual-clock tests pass by a thin margin, and failed while a join drew one more random number:
   `test_a_read_on_a_full_link_waits_for_one_poll_and_not_two`, `test_a_roll_call_waits_for_a_fleet_that_polls_slowly`,
-  and `test_bucket_head_and_disk_stay_bounded_under_endless_writes`.
+  `test_promise_2_turns_never_overlap_under_faults_and_pauses` and `test_bucket_head_and_disk_stay_bounded_under_endless_writes`.
   So did one seed of `test_nobody_waits_for_the_download_and_each_machine_makes_one`. No lost write or wrong answer was among
   the failed checks, but whether each bound or the product is wrong has not been settled.
 

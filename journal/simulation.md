@@ -181,9 +181,9 @@ A test of leases under faults required over 15 turns in 40 pauses, in each of si
 | 454bce2 | 600 | 22.1 | 3.2 | 7 |
 | a028306, where it failed | 600 | 21.9 | 3.1 | 8 |
 
-So progress had not measurably changed, and about 7% of reshuffles would fail the test. A new test requires a mean over
-20 in 30 seeds. The six seeds go on for 20 more pauses, in which each must pass 15 turns and start a new one.
-One slow seed that recovers no longer fails, but by these figures a general loss of a tenth of the turns fails more often than before.
+So progress had not measurably changed, and about 7% of reshuffles would fail the test. It stays as it is. Commit
+fcebf56 holds a replacement that judges the mean of 30 seeds. That was taken back, since it changes a fault test's
+workload and nobody else had checked it.
 
 ## What it does not cover
 

@@ -213,9 +213,9 @@ async def test_promise_2_after_recover_nothing_is_granted_until_every_old_holder
         await c.run(claim(checkout_of(c), "job/1", TTL))
 
 
+@pytest.mark.parametrize("seed", range(6))
 @virtual
-async def take_turns_under_faults_and_pauses(seed):
-    """The times at which each generation held the lease, and how many had held it after 40 of the 60 pauses."""
+async def test_promise_2_turns_never_overlap_under_faults_and_pauses(seed):
     with World(seed) as world:
         nodes, turns = [await world.start(f"n{n}", timeout=4) for n in range(4)], {}
         for kind in "slow_down", "lost_reply", "missing", "hang", "corrupt_body", "resent":
@@ -236,18 +236,10 @@ async def take_turns_under_faults_and_pauses(seed):
         sweep(nodes[0])
         for node in nodes:
             node.spawn(work(node))
-        counts = []
-        for _ in range(60):
+        for _ in range(40):
             (node := world.bucket.random.choice(nodes)).pause()
             await asyncio.sleep(world.bucket.random.uniform(0, 7))
             node.resume()
-            counts.append(len(turns))
-        return turns, counts[39]
-
-
-@pytest.mark.parametrize("seed", range(6))
-def test_promise_2_turns_never_overlap_under_faults_and_pauses(seed):
-    turns, after_40_pauses = take_turns_under_faults_and_pauses(seed)
-    assert len(turns) > max(15, after_40_pauses)
-    for earlier, later in pairwise(sorted(turns)):
-        assert turns[earlier][-1] < turns[later][0]
+        assert len(turns) > 15
+        for earlier, later in pairwise(sorted(turns)):
+            assert turns[earlier][-1] < turns[later][0]
