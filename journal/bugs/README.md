@@ -587,3 +587,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [mirror-02](mirror-02-garbled-reply-passes-for-a-spare.md) | a garbled reply passes for a spare that is missing | fixed |
 | [post-01](post-01-paused-carrier-undoes-an-erasure.md) | a paused carrier uploads a neighbour's erased value | fixed |
 | [post-02](post-02-findings-outlast-an-erasure.md) | a large commit's findings keep an erased value | fixed |
+| [erasure-41](erasure-41-sync-beside-a-fold.md) | `sync` leaves an erased value while a neighbour folds | fixed |

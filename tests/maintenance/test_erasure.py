@@ -7,7 +7,7 @@ import os
 import re
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
@@ -18,7 +18,9 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, records
 
 import bucketlog
+from bucketlog.environment import Environment
 from bucketlog.local.compaction import Compactor
+from bucketlog.local.machine_cache import machine_cache
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.tasks import stop
@@ -134,6 +136,24 @@ def test_what_a_short_command_leaves_of_a_large_copy_is_erased_by_a_later_sync(u
     assert files_with_secret(tmp_path / "b")
     subprocess.run([sys.executable, "-m", "bucketlog", "sync"], cwd=tmp_path / "b", check=True)  # it gets only a 304
     assert files_with_secret(tmp_path) == []
+
+
+def test_sync_erases_though_a_stopped_neighbour_has_the_turn_to_fold(url, tmp_path):
+    bucketlog.init(url, tmp_path / "a")
+    with bucketlog.open(tmp_path / "a", follow=False) as db:
+        db.commit(put={"token": SECRET, "other": 1})
+        db.snapshot()
+    bucketlog.join(url, tmp_path / "b")
+    with patch.dict(os.environ, BUCKETLOG_CACHE="off"), bucketlog.open(tmp_path / "a", follow=False) as db:
+        db.delete("token")
+        with bucketlog.open(tmp_path / "b", follow=False) as other:
+            other.sync()
+        db.snapshot()
+        db.gc(keep_history=0)
+    assert files_with_secret(tmp_path / "b")
+    with closing(machine_cache(Environment(), tmp_path / "b").claim("fold")):
+        subprocess.run([sys.executable, "-m", "bucketlog", "sync"], cwd=tmp_path / "b", check=True)
+    assert files_with_secret(tmp_path / "b") == []
 
 
 @virtual

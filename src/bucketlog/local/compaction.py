@@ -53,6 +53,8 @@ _SWEEP_AGAIN_S: Final = 30.0
 _LOOK_AGAIN_S: Final = 20.0  # for a neighbour's fold
 _OVERDUE_PURGE_S: Final = 600.0
 _OVERDUE_FOLD_S: Final = 3600.0
+_SLOW_FOLD_S, _SLOW_FOLD_BYTES_PER_S = 3.0, 5e6
+_TURN_POLL_S: Final = 0.1
 _LONG_STRETCH: Final = re.compile(b"\x01{64,}")
 _READS_A_LOOK_UP: Final = 8  # a scan passes this many records in the time that one key takes to find
 _QUICK_FOLD_BYTES: Final = 16 << 20
@@ -171,6 +173,19 @@ class Compactor:
             raise_if_stopped(files.closed)
         self._purge_at = 0.0
 
+    def finish_purge(self) -> None:
+        """For a process that will not come back to it. It waits as long as a neighbour's fold should take."""
+        files = self._files
+        if (state := files.state()).folded_round >= state.history_round:
+            return
+        patience_s = _SLOW_FOLD_S + files.consistently(files.tables).size / _SLOW_FOLD_BYTES_PER_S
+        with suppress(Stopped):
+            while not (turn := self._turn_to_fold()) and (patience_s := patience_s - _TURN_POLL_S) > 0:
+                if files.closed.wait(_TURN_POLL_S):
+                    return
+            with closing(turn) if turn else nullcontext():
+                self.purge(quick=False, can_wait=False)
+
     def _purge_state_file(self, history_round: int) -> None:
         files, database = self._files, self._files.database
         through = min(files.state().base.round, database.last_round_stored_with(history_round))
@@ -237,8 +252,7 @@ class Compactor:
         if files.consistently(urgency) < 1:
             self._fold_overdue_at = math.inf
             return True
-        cache = machine_cache(files.env, files.folder)
-        turn = cache.claim("fold") if cache else PoolClaim(files.folder, None)
+        turn = self._turn_to_fold()
         if turn is None and can_wait and not self._has_waited_to_fold():
             return False
         self._fold_overdue_at = math.inf
@@ -252,6 +266,10 @@ class Compactor:
                 self._shared.exchange(only_new_runs=True)
                 files.consistently(self._fold_runs)
         return True
+
+    def _turn_to_fold(self) -> PoolClaim | None:
+        cache = machine_cache(self._files.env, self._files.folder)
+        return cache.claim("fold") if cache else PoolClaim(self._files.folder, None)
 
     def _has_waited_to_fold(self) -> bool:
         """For so long that whoever has the turn is taken to be stopped."""

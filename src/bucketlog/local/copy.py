@@ -276,6 +276,11 @@ class LocalCopy:
             if not quick or state.tail_bytes >= _LARGE_TAIL_BYTES:
                 release_free_memory()
 
+    def compact_and_purge(self) -> None:
+        """Slow. Like `compact`, but it leaves no erasure for later because a neighbour is folding."""
+        self.compact()
+        self._compactor.finish_purge()
+
     def purge(self) -> bool:
         """Slow. Leave no byte of the records that the store's history no longer holds, but in open views' files.
 
