@@ -50,7 +50,8 @@ commits gains nothing. A process must also have stored a post in the last 30 s, 
 We weighed a receipt from the carrier. It would cost every passenger a wake, where a timeout of half a second and eight rounds costs one only
 after a fault.
 
-Below the write limit, sharing is a trade. So it begins at 320 writers, but at 40 on MinIO, which ran on the same four cores.
+Below the write limit, sharing is a trade. So it begins at 320 writers. MinIO, which ran on the same four cores, gained from 40 (e80a18c).
+That was taken out: it went by the `Server` header, and a crowd of one machine then sent no post that a listing alone could read.
 
 | Commits a second | A post each | Shared |
 |---|---|---|

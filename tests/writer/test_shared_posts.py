@@ -62,18 +62,6 @@ async def test_a_machines_writers_share_their_posts_and_the_pace_allows_for_that
         assert len(objects) < 300 / 2 and await total(world) == 300
 
 
-@pytest.mark.parametrize("is_minio", [False, True])
-@virtual
-async def test_a_small_crowd_shares_its_posts_only_on_minio(is_minio, monkeypatch):
-    monkeypatch.setattr(timing, "_CARRYING_CROWD", 100)
-    with s3_world() as world:
-        world.bucket.is_like_minio = is_minio
-        nodes = await one_machines_crowd(world)
-        objects = note_objects(world)
-        await asyncio.gather(*(node.spawn(write(node.db, 10)) for node in nodes))
-        assert (max(map(len, objects)) > 1) == is_minio
-
-
 @pytest.mark.parametrize("fault", ["pause", "crash", "hang"])
 @virtual
 async def test_a_carrier_that_fails_costs_its_neighbours_about_a_second(fault, monkeypatch):

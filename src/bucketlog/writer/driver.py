@@ -340,8 +340,9 @@ class Writer:
 
     def _outbox_for(self, writes: Sequence[Write], header: HeadHeader) -> Outbox | None:
         """None if their post must go by itself."""
-        is_shared, bulletin = shares_posts(header.combining.crowd, self._client.bucket.server), self._replica.bulletin
-        if not (is_shared and bulletin and bulletin.has_neighbours):
+        if not (
+            shares_posts(header.combining.crowd) and (bulletin := self._replica.bulletin) and bulletin.has_neighbours
+        ):
             return None
         outbox = Outbox(bulletin.outbox_path)
         if any(write.sends > 1 for write in writes):

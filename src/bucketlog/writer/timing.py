@@ -50,12 +50,9 @@ def shards_for(crowd: int) -> int:
     return names.INBOX_SHARDS if crowd >= _SHARDED_CROWD else 1
 
 
-def shares_posts(crowd: int, server: str) -> bool:
-    """Whether a machine's writers send their posts as one object, which costs them a wait and the combiner a GET.
-
-    On S3 that pays only near the write limit, but MinIO is held back by each object that it stores.
-    """
-    return (crowd >= _CARRYING_CROWD or server == "MinIO") and not is_calm(crowd)
+def shares_posts(crowd: int) -> bool:
+    """Whether a machine's writers send their posts as one object, which costs them a wait and the combiner a GET."""
+    return crowd >= _CARRYING_CROWD and not is_calm(crowd)
 
 
 def post_gap_s(crowd: int, carried_percent: int = 0) -> float:
