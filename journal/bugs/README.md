@@ -588,3 +588,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [post-01](post-01-paused-carrier-undoes-an-erasure.md) | a paused carrier uploads a neighbour's erased value | fixed |
 | [post-02](post-02-findings-outlast-an-erasure.md) | a large commit's findings keep an erased value | fixed |
 | [erasure-41](erasure-41-sync-beside-a-fold.md) | `sync` leaves an erased value while a neighbour folds | fixed |
+| [recover-23](recover-23-store-reopens-during-a-survey.md) | a recovery offers to discard a store that has just reopened | fixed |

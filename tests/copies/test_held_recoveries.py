@@ -210,3 +210,22 @@ async def test_a_release_that_does_not_check_the_end_mark_refuses_the_head_of_a_
         await world.start("old", follow=False)
     await recover_to(saver, None)
     assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_a_recovery_does_not_offer_to_discard_a_store_that_reopened_during_its_survey(world):
+    (saver, operator), head = await in_step(world, "saver", "operator")
+    world.bucket.delete("head")
+    survey = world.bucket.inject("hold", "LIST", "lineages/", client="operator")
+    recovering = asyncio.ensure_future(recover_to(operator, NEW))
+    await survey.reached()
+    operator.pause()
+    world.bucket.write("head", head)
+    await saver.db.put("saved", 1)
+    for key in filter(is_spare, world.bucket.keys("lineages/")):  # so that nothing leads the survey to the next round
+        world.bucket.delete(key)
+    await saver.db.put("saved", 2)
+    world.bucket.heal(survey)
+    operator.resume()
+    with pytest.raises(Conflict, match="takes writes again"):
+        await recovering

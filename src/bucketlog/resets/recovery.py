@@ -139,6 +139,7 @@ class _Recovery:
         self._is_elsewhere = to is not None
         self._is_forced = False
         self._predecessors = Predecessors(checkout, origin, to or origin)
+        self._surveyed: list[Place] = []
         self._to_close: list[Place] = []
         self._salvage = Salvage(checkout, discard)
         self._began_at = checkout.position
@@ -247,6 +248,8 @@ class _Recovery:
 
     async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
+        if self._left_out.commit is not None and not self._may_discard:
+            await self._require_none_reopened()
         self._require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
         if self._is_elsewhere and found.replaces == CREATE:  # so that a rerun knows the objects there for its own
@@ -541,6 +544,14 @@ class _Recovery:
             return f"The head of {url} is {'missing' if found.is_missing else 'damaged'}."
         return f"{url} was rolled back, and is now at commit {found.head.position.commit}."
 
+    async def _require_none_reopened(self) -> None:
+        """Or the commits that the survey could not reach may be a live store's, which nobody should discard."""
+        for place in self._surveyed:
+            if not (place.is_live or place.unread):
+                async with aclosing(place.client()) as client:
+                    if (await look_at(client, place.server, self._checkout.folder, None)).is_live:
+                        raise Conflict(f"{place.url} takes writes again, so nothing was recovered.")
+
     def _require_nothing_lost(self) -> None:
         if not self._may_discard:
             self._left_out.refuse()
@@ -568,6 +579,7 @@ class _Recovery:
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
         checkout, salvage, env = self._checkout, self._salvage, self._checkout.env
+        self._surveyed = places
         settled_at = env.now() + LATE_SPARE_WAIT_S  # every `head` has been read
         heads = {place: head for place in places if (head := place.last_head)}
         for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
