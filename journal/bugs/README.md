@@ -589,3 +589,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [post-02](post-02-findings-outlast-an-erasure.md) | a large commit's findings keep an erased value | fixed |
 | [erasure-41](erasure-41-sync-beside-a-fold.md) | `sync` leaves an erased value while a neighbour folds | fixed |
 | [recover-23](recover-23-store-reopens-during-a-survey.md) | a recovery offers to discard a store that has just reopened | fixed |
+| [layers-04](layers-04-slow-collection-uses-its-own-base.md) | a slow collection drops history from after it was called | fixed |

@@ -333,3 +333,17 @@ async def test_a_layer_that_comes_out_wrong_is_not_published(step, monkeypatch):
             monkeypatch.setattr("bucketlog.snapshots.layers.merge", lambda streams: without_deletions(merge(streams)))
         await db.snapshot()
         assert await joined_records(world) == await records(db)
+
+
+@virtual
+async def test_a_slow_collection_does_not_begin_the_history_at_its_own_base():
+    with World(tuning=LAYERED) as world:
+        db = (await with_a_base(world)).db
+        await add_layers(db, 3)
+        await asyncio.sleep(100)
+        swap = world.bucket.inject("hold", "PUT", "head")
+        collecting = asyncio.ensure_future(db.gc(keep_history=4))
+        await swap.reached()
+        await asyncio.sleep(10)
+        world.bucket.heal(swap)
+        assert (await collecting).oldest_commit == 1

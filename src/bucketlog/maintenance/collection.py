@@ -74,7 +74,8 @@ async def collect(
     is_time_for_base = is_asked_for and history_s is not None and is_base_old(before, now, history_s, tuning)
     needs_base = is_time_for_base and await lacks_base(checkout, before)
     done: list[str] = []  # what it has changed that users can see
-    planned_from = partial(_Collector, checkout, history_s, remember, is_erasure, fences, done)
+    aged_by = now if needs_base and not is_erasure else math.inf  # its own base is for next time, however long it takes
+    planned_from = partial(_Collector, checkout, history_s, aged_by, remember, is_erasure, fences, done)
     if dry_run:
         plan = await planned_from(before).rehearse()
         return replace(plan, oldest_commit=before.position.commit) if needs_base and is_erasure else plan
@@ -116,6 +117,7 @@ class _Collector:
         self,
         checkout: Checkout,
         history_s: float | None,
+        aged_by: float,
         remember: bool,
         is_erasure: bool,
         fences: Sequence[Fence],
@@ -125,6 +127,7 @@ class _Collector:
         self._checkout = checkout
         self._client = checkout.client
         self._before = before
+        self._aged_by = aged_by
         self._fences = fences
         self._is_erasure = is_erasure
         self._history_s = before.index.history_s if history_s is None else history_s
@@ -246,7 +249,8 @@ class _Collector:
 
     def _plan(self, head: Head) -> RaiseFloor:
         age_by = agreed_time if self._history_s < self._before.index.history_s else time_to_age_by
-        return plan_floor(head, age_by(head, self._client.clock), self._history_s, self._checkout.env.tuning)
+        now = min(age_by(head, self._client.clock), self._aged_by)
+        return plan_floor(head, now, self._history_s, self._checkout.env.tuning)
 
     def _as_planned(self, head: Head) -> Head:
         index = self._floor.apply(head.index, head.position) or head.index
