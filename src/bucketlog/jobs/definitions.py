@@ -2,13 +2,13 @@
 
 import os
 import re
-import tomllib
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Final, Literal
 
 import msgspec
 
+from bucketlog.config_file import CONFIG_NAME, read_tables
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import (
     DEFAULT_KEEP_DAYS,
@@ -20,8 +20,6 @@ from bucketlog.jobs.model import (
     require_number,
 )
 
-CONFIG_NAME: Final = "bucketlog.toml"
-MAX_CONFIG_BYTES: Final = 16 << 20
 MAX_TRIES: Final = 100
 MAX_LIMIT: Final = 1_000_000
 LONGEST_BACKOFF_S: Final = 3600.0
@@ -134,32 +132,7 @@ def difference_warning(setting: str, names: Sequence[str]) -> str:
 
 
 def read_config(path: Path) -> dict[str, JobDefinition]:
-    try:
-        document = tomllib.loads(read_text(path, MAX_CONFIG_BYTES))
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise InvalidInput(f"{path} is not valid TOML: {error}.") from None
-    tables = document.pop("jobs", {})
-    if document or not isinstance(tables, dict):
-        raise InvalidInput(f"{path} may hold only tables like [jobs.NAME]. Check {next(iter(document), 'jobs')!r}.")
-    return {name: _define(path, name, table) for name, table in tables.items()}
-
-
-def read_text(path: Path, max_bytes: int) -> str:
-    try:
-        return read_utf8(path, max_bytes)
-    except OSError as error:
-        raise InvalidInput(f"Could not read {path}: {error.strerror}.") from None
-
-
-def read_utf8(path: Path, max_bytes: int) -> str:
-    with path.open("rb") as file:
-        data = file.read(max_bytes + 1)
-    if len(data) > max_bytes:
-        raise InvalidInput(f"{path} is over the limit of {max_bytes >> 20} MiB.")
-    try:
-        return data.decode("utf-8-sig")
-    except UnicodeDecodeError as error:
-        raise InvalidInput(f"{path} is not UTF-8 text (see byte {error.start}). Save it as UTF-8.") from None
+    return {name: _define(path, name, table) for name, table in read_tables(path, "jobs").items()}
 
 
 def _define(path: Path, name: str, table: Any) -> JobDefinition:

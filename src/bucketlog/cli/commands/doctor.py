@@ -14,9 +14,10 @@ from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
 from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
+from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment, file_system_of
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
-from bucketlog.jobs.definitions import CONFIG_NAME, read_config
+from bucketlog.jobs.definitions import read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 from bucketlog.places.residence import describe_copy

@@ -58,7 +58,8 @@ async def submit(session: Session) -> None:
 
 def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
     """Some runner may define it in Python, but a misspelt name would wait for ever."""
-    from bucketlog.jobs.definitions import CONFIG_NAME, read_config
+    from bucketlog.config_file import CONFIG_NAME
+    from bucketlog.jobs.definitions import read_config
 
     with suppress(InvalidInput):
         if job.name not in read_config(workspace / CONFIG_NAME):

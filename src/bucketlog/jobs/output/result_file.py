@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import Any, Final
 
 from bucketlog.checkout import Checkout
+from bucketlog.config_file import read_utf8
 from bucketlog.errors import InvalidInput
-from bucketlog.jobs.definitions import read_utf8
 from bucketlog.local.disk import entries, exists
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import Retry
 from bucketlog.bucket.timekeeping import STAMP_KEPT_S
 from bucketlog.checkout import CLOSED, Checkout, Interest, turnaround_s
+from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import usable_cores
 from bucketlog.errors import (
     Conflict,
@@ -26,7 +27,7 @@ from bucketlog.errors import (
     NotRestored,
 )
 from bucketlog.jobs import steering
-from bucketlog.jobs.definitions import CONFIG_NAME, JobDefinition
+from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.stragglers import is_marked
