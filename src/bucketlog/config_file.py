@@ -1,0 +1,45 @@
+"""Reads a workspace's bucketlog.toml. Each section's own package checks what is in it."""
+
+from pathlib import Path
+from typing import Any, Final, Literal, get_args
+
+from bucketlog.errors import InvalidInput
+
+CONFIG_NAME: Final = "bucketlog.toml"
+MAX_CONFIG_BYTES: Final = 16 << 20
+
+Section = Literal["jobs", "indexes", "prefixes"]
+
+
+def read_tables(path: Path, section: Section) -> dict[str, Any]:
+    """What each [section.NAME] holds, by name."""
+    import tomllib
+
+    try:
+        document = tomllib.loads(read_text(path, MAX_CONFIG_BYTES))
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise InvalidInput(f"{path} is not valid TOML: {error}.") from None
+    for name, tables in document.items():
+        if name not in get_args(Section) or not isinstance(tables, dict):
+            raise InvalidInput(
+                f'{path} may hold only tables like [jobs.NAME], [indexes.NAME] and [prefixes."PREFIX"]. Check {name!r}.'
+            )
+    return dict(document.get(section, {}))
+
+
+def read_text(path: Path, max_bytes: int) -> str:
+    try:
+        return read_utf8(path, max_bytes)
+    except OSError as error:
+        raise InvalidInput(f"Could not read {path}: {error.strerror}.") from None
+
+
+def read_utf8(path: Path, max_bytes: int) -> str:
+    with path.open("rb") as file:
+        data = file.read(max_bytes + 1)
+    if len(data) > max_bytes:
+        raise InvalidInput(f"{path} is over the limit of {max_bytes >> 20} MiB.")
+    try:
+        return data.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InvalidInput(f"{path} is not UTF-8 text (see byte {error.start}). Save it as UTF-8.") from None
