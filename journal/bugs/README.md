@@ -571,6 +571,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
 | [spares-16](spares-16-unanswered-spare-outlives-an-erasure.md) | a spare whose upload got no reply outlives an erasure | fixed |
+| [spares-17](spares-17-older-writer-under-a-held-recovery.md) | a held recovery leaves out a write of release 0.2.3 | fixed |
 | [layers-01](layers-01-recovery-rests-on-layers-of-the-log.md) | a recovery stops at an import or rewind if a layer beneath it is lost or wrong | fixed |
 | [layers-02](layers-02-imports-never-call-for-a-base.md) | a store that only takes imports keeps replaced values past its history | fixed |
 | [layers-03](layers-03-nothing-checks-a-new-layer.md) | a layer that comes out wrong is published | fixed |

@@ -5,6 +5,7 @@ import math
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -77,6 +78,16 @@ PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, th
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
+
+
+class _NextWriter(NamedTuple):
+    """Whether whoever makes the next round waits for its spare, and so meets an end mark."""
+
+    may_wait: bool
+    must_wait: bool
+
+
+_ANY_WRITER = _NextWriter(may_wait=True, must_wait=False)
 
 
 class _Overtaken(Conflict):
@@ -152,7 +163,7 @@ class _Recovery:
         self._purge: Purge | None = None
         self._on_erasures = ""  # for the report
         self._is_dry_run = dry_run
-        self._waited = True  # for spares, at `_held`
+        self._next_writer = _ANY_WRITER  # after `_held`
         self._old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
         self._emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
 
@@ -257,7 +268,7 @@ class _Recovery:
             if (found := await examine(client)).body != backup_head(checkout.store_id):
                 raise occupied(client.bucket, "something new")
         found = await self._stop_if_emptied(found)
-        view, salvage, self._waited = checkout.local.view(), self._salvage, self._waits_for_spares
+        view, salvage, self._next_writer = checkout.local.view(), self._salvage, self._writer_after_copy()
         held = self._held = view.position
         # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
@@ -282,7 +293,7 @@ class _Recovery:
         id, time = new_id(start.round, 1, env.random), client.time()
         home = await new_home(client, self._endpoints())
         recent, noted = checkout.local.recent_frames(), noted_in(view)
-        waits = self._waited
+        waits = waited = self._next_writer.may_wait
         if self._is_elsewhere:
             waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
 
@@ -320,14 +331,14 @@ class _Recovery:
                 for earlier in reversed(self._to_close):  # the last is the one that may take writes
                     async with aclosing(earlier.client()) as old:
                         await self._require_no_late_round(old, earlier.found, held)
-                        await self._predecessors.close(earlier, held, start.round, self._before_replacing, self._waited)
+                        await self._predecessors.close(earlier, held, start.round, self._before_replacing, waited)
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
                 if not self._is_elsewhere or self._predecessors.has_met_target:
                     is_end_free = await self._require_no_late_round(client, found, fork)
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
                 report, landed = await self._swap(found, kept, new_head, id)
-            await mark_ends(client, held, self._waited, found, mark)
+            await mark_ends(client, held, waited, found, mark)
             if is_end_free and fork != held:
                 await mark_end(client, fork, mark)
             with _unknown_if_unavailable(id):
@@ -349,36 +360,35 @@ class _Recovery:
                     report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
-    @property
-    def _waits_for_spares(self) -> bool:
-        """The store's setting as far as the local copy has come, and so the rule for the round after that."""
-        frames = self._checkout.local.recent_frames()
-        return not frames or frames[-1].leaves_wait_on
+    def _writer_after_copy(self) -> _NextWriter:
+        """Only a round of format 3 states the rule for the next. Before that, each writer chose by its server."""
+        if self._was_old_format or not (frames := self._checkout.local.recent_frames()):
+            return _ANY_WRITER
+        return _NextWriter(may_wait=frames[-1].leaves_wait_on, must_wait=frames[-1].leaves_wait_on)
 
     async def _require_no_late_round(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
 
         True if it found the name of the next round's spare free, in a store that waits.
         """
-        if (
-            self._salvage.has_met(client.bucket, names.spare_after(last))
-            if self._waited
-            else found.head or found.forward
-        ):
-            return False
+        by_name = self._next_writer.may_wait and not self._salvage.has_met(client.bucket, names.spare_after(last))
+        by_listing = not (self._next_writer.must_wait or found.head or found.forward)
         try:
-            is_late = await (has_round_after(client, last) if self._waited else self._has_new_remains(client, last))
+            is_late = by_name and await has_round_after(client, last)
+            is_late = is_late or (by_listing and await self._has_new_remains(client, last))
         except Unavailable as error:
             self._do_without(error)
             return False
         if is_late:
             raise Conflict(_late_write(client.bucket.url))
-        return self._waited
+        return by_name
 
     async def _has_new_remains(self, client: BucketClient, last: Position) -> bool:
         """Of later rounds, in a store that does not wait: there a spare's name cannot be foretold."""
         first = names.spare(last.lineage, last.round + 1, b"")
         for entry in await client.listing(first[: first.rindex("/") + 1], first):
+            if self._next_writer.may_wait and entry.key == names.spare_after(last):
+                continue  # it may be an end mark, so it is read by name
             if not self._salvage.has_met(client.bucket, entry.key) and await client.listed(entry.key):
                 return True
         if (surveyed := self._old_heads.get((client.bucket.url, client.bucket.endpoint))) is None:
@@ -438,8 +448,8 @@ class _Recovery:
             report, head, before = replace(self.report(found), replaced_head=kept), new_head(), found
             if found.body == notice:
                 await self._require_no_late_round(client, found, self._held)
-            if found.replaces == CREATE and not self._waited:
-                # No end mark guards this store. So the swap names an object, which any write would have replaced.
+            if found.replaces == CREATE and not self._next_writer.must_wait:
+                # A write may pass an end mark. So the swap names an object, which any write would have replaced.
                 if etag := await replace_head(client, CREATE, notice):
                     found = HeadStatus(etag, notice)
                     continue
@@ -461,7 +471,7 @@ class _Recovery:
                 goes_on = before.head and found.head and self._left_out.goes_on_from(before.head, found.head)
                 if found.body == notice:
                     before = found
-                elif found.store_id is None and found.replaces != before.replaces and not self._waited:
+                elif found.store_id is None and found.replaces != before.replaces and not self._next_writer.must_wait:
                     changed = f"Someone else has just changed {client.bucket.url}"
                     if before.replaces == CREATE:  # so only the notice was sent
                         raise Conflict(f"{changed}, so nothing was recovered.")
@@ -599,10 +609,10 @@ class _Recovery:
                 await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
                 snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
             may_lead_on = len(places) > 1 and checkout.position != before
-            if self._waits_for_spares and not is_settled:  # a later spare is reported only on another read of `head`
-                await asyncio.sleep(settled_at - env.now())
+            if self._writer_after_copy().may_wait and not is_settled:
+                await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
                 may_lead_on = True
-        if unread_versions and checkout.local.recent_frames() and self._waits_for_spares:
+        if unread_versions and self._writer_after_copy().must_wait:
             logger.warning("%s. But this store waits for a spare of every write.", unread_versions.problem)
         elif unread_versions:
             self._do_without(unread_versions)
