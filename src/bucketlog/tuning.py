@@ -98,5 +98,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     collect_least_bytes: int = 128 << 10  # of new log, before a collection that drops no snapshot is worth making
     collect_grace_s: float = 3600.0  # spares running uploads
     kept_snapshots: int = 6  # bases, spread over the history, beside the newest and those of resets
+    expiry_records: int = 5000  # deleted by one commit,
+    expiry_rest_factor: float = 2.0  # and the pause after it while others write, in times what it took
     upkeep_crowd: int = 50  # with this many writers at once, snapshots and collection wait
     census_period_s: float = 600.0  # how long a machine's marker lasts

@@ -6,7 +6,6 @@ import shutil
 import socket
 import subprocess
 import sys
-from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
@@ -133,12 +132,10 @@ def test_the_recipe_for_another_language(db, url):
         db.put("owner", "x" * 2_000_000)
 
 
-def test_the_recipe_for_old_results(db, url):
-    keys = [f"results/{date.today() - timedelta(days=ago)}/a" for ago in (400, 93, 90, 88, 1)]
-    db.commit(put=dict.fromkeys(["results/2", *keys], 1))
-    for _ in "some are old", "none is":
-        run_shell(recipe("Keeping 90 days of results", url))
-        assert list(db.scan().keys()) == ["results/2", *keys[3:]]
+def test_the_page_on_expiry(db):
+    (_, rules), (_, transcript) = blocks_of("docs/expiry.md")
+    Path("bucketlog.toml").write_text(rules)
+    run_console(transcript)
 
 
 def test_the_recipe_for_being_on_call(db, url):

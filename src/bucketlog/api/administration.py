@@ -58,7 +58,7 @@ class AsyncAdministration(AsyncWrites):
     async def gc(
         self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
     ) -> Collection:
-        """Delete what the log no longer needs.
+        """Delete what the log no longer needs, and the records that are past their `keep`.
 
         It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
         call gave `remember=True`. History begins at a base, so more may be kept. A commit records who
@@ -224,16 +224,16 @@ class AsyncAdministration(AsyncWrites):
         return Upgrade(self._checkout.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run, waits)
 
     async def keep_up(self, *, only_if_overdue: bool = False) -> list[str]:
-        """Do the merging, snapshot and collection that are due, and name those that were done.
+        """Do the merging, snapshot, collection and expiry that are due, and name those that were done.
 
         A database that follows the log does this unasked. `only_if_overdue` is for a short-lived writer that may be
         the store's only user: it nearly always makes no request, takes a few seconds at most, and only logs a failure.
         """
         if only_if_overdue:
             return await keep_up_if_overdue(self._checkout)
-        from bucketlog.maintenance.maintainer import keep_up
+        from bucketlog.maintenance.maintainer import keep_up_once
 
-        return list(map(str, await keep_up(self._checkout, eager=True, fences=ambient_fences(self._checkout))))
+        return await keep_up_once(self._checkout, only_overdue=False, fences=ambient_fences(self._checkout))
 
 
 def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
@@ -251,4 +251,4 @@ async def keep_up_if_overdue(checkout: Checkout) -> list[str]:
         return []
     from bucketlog.maintenance.maintainer import keep_up_briefly
 
-    return list(map(str, await keep_up_briefly(checkout)))
+    return await keep_up_briefly(checkout)

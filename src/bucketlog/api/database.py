@@ -446,16 +446,20 @@ class AsyncDatabase(AsyncAdministration):
         config: str | os.PathLike[str] | None = None,
         prune: bool = False,
         dry_run: bool = False,
+        allow_expiry: bool = False,
     ) -> list[SettingChange]:
-        """Give the store the schedules, limits and queues that `work` would find with these `functions` and `config`.
+        """Give the store the schedules, limits and queues that `work` would find here, and each prefix's `keep`.
 
-        Those of a job that they do not define are removed only with `prune`.
+        Those of a job or a prefix that `functions` and `config` lack are removed only with `prune`. A new or shorter
+        `keep` deletes records for good, so it needs `allow_expiry`. A dry run says how many.
         """
-        from bucketlog.jobs.definitions import find_definitions
+        from bucketlog.jobs.definitions import find_config, find_definitions
         from bucketlog.jobs.steering import apply
+        from bucketlog.maintenance.expiry.rules import read_rules
 
-        definitions = find_definitions(self._checkout.folder.parent, self._opened_at, config, functions)
-        return await apply(self._checkout, definitions, prune, dry_run)
+        places = self._checkout.folder.parent, self._opened_at, config
+        definitions, path = find_definitions(*places, functions), find_config(*places, is_needed=not functions)
+        return await apply(self._checkout, definitions, read_rules(path) if path else {}, prune, dry_run, allow_expiry)
 
     async def work(
         self,

@@ -182,6 +182,14 @@ class Timekeeper:
             times.append(self._env.wall_time())
         return min(times) - _ROUNDING_S, max(times)
 
+    def widest_bounds(self) -> tuple[float, float]:
+        """For the ages of users' records. No source is ever overruled, however long the others have agreed.
+
+        An age is the difference of two such bounds, so it does not matter which way the bucket rounds its dates.
+        """
+        dates, own = (self.time(), self.bucket.time() or self.time()), self._env.wall_time()
+        return min(*dates, own), max(max(dates) + _ROUNDING_S, own)
+
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""
         latest = self.proven_bounds()[1]

@@ -8,10 +8,10 @@ from typing import Any, NamedTuple
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli.session import Session
+from bucketlog.snapshots.reports import SECONDS_IN
 
 Run = Callable[[Session], Awaitable[int | None]]  # it may return an exit code
 
-_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _BYTES = {"k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
 
 
@@ -49,7 +49,7 @@ def whole_number(text: str) -> int:
 
 
 def seconds(text: str) -> float:
-    return _amount(text, _SECONDS, "seconds, or a time such as 90s, 5m, 2h or 14d")
+    return _amount(text, SECONDS_IN, "seconds, or a time such as 90s, 5m, 2h or 14d")
 
 
 def positive_seconds(text: str) -> float:
@@ -60,7 +60,7 @@ def positive_seconds(text: str) -> float:
 
 def span(text: str) -> float:
     """Where a bare number could be taken for days as easily as for seconds."""
-    if (amount := _amount(text, _SECONDS, "a time such as 2h or 14d")) and text[-1].lower() not in _SECONDS:
+    if (amount := _amount(text, SECONDS_IN, "a time such as 2h or 14d")) and text[-1].lower() not in SECONDS_IN:
         raise ArgumentTypeError(f"give a unit, such as {text}d for days or {text}s for seconds")
     return amount
 
@@ -70,7 +70,7 @@ def moment(text: str) -> datetime | timedelta:
     try:
         return (
             timedelta(seconds=span(text))
-            if text[-1:].lower() in _SECONDS
+            if text[-1:].lower() in SECONDS_IN
             else datetime.fromisoformat(text).astimezone()
         )
     except (ArgumentTypeError, ValueError, OverflowError):
@@ -93,7 +93,7 @@ def address(text: str) -> tuple[str, int]:
 
 
 def _amount(text: str, units: dict[str, int], expected: str) -> float:
-    if units is _SECONDS and text.endswith("M"):
+    if units is SECONDS_IN and text.endswith("M"):
         raise ArgumentTypeError(f"{text!r} may mean months or minutes: write days, as in 180d, or minutes, as in 6m")
     unit = units.get(text[-1:].lower())
     try:

@@ -13,6 +13,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.dates import round_past
 from bucketlog.history.erasures import ERASED_KEY
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
@@ -21,6 +22,8 @@ from bucketlog.history.past import snapshot_for
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
+from bucketlog.protocol.dates import DATES_KEY
+from bucketlog.protocol.expiry import RULES_KEY
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.outlines import FIRST_KEYS
@@ -28,7 +31,7 @@ from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.records import SYSTEM, Changes, show_key
 
 _LISTED_IMPORTS = 10_000
-_SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY}  # which people change, so the log shows them
+_SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY, DATES_KEY}  # the log shows their commits that have a message
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 
@@ -100,7 +103,7 @@ class CommitLog(reading.Resumable[list[Commit]]):
         return is_filtered and query.since <= dropped.time
 
     async def _rounds_to_read(self, head: Head) -> tuple[int, int]:
-        query, index, through = self._query, head.index, head.position.round
+        query, index, through = self._query, head.index, round_past(head, self._query.until)
         after = index.history_round
         if query.after is not None:
             reading.require_made(head, query.after)
@@ -109,8 +112,6 @@ class CommitLog(reading.Resumable[list[Commit]]):
             after = max(after, reading.round_before(head, query.after + 1))
         for segment in takewhile(lambda segment: segment.last_time < query.since, index.segments):
             after = max(after, segment.last_round)
-        for segment in takewhile(lambda segment: segment.last_time > query.until, reversed(index.segments)):
-            through = segment.last_round
         if key := query.key:  # its version is the last commit that wrote it
             now, entry = await self._checkout.read(lambda view: (view.position, view.get(key)), None)
             if entry and now.lineage == head.position.lineage:
@@ -148,7 +149,8 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
-            is_for_users = max(own.keys, default=b"") < SYSTEM or _SETTINGS.issuperset(own.keys)
+            is_setting = note.message and (_SETTINGS.issuperset(own.keys) or RULES_KEY in own.keys)
+            is_for_users = max(own.keys, default=b"") < SYSTEM or is_setting
             if count or (not wanted.is_narrow and (query.system or is_for_users)):
                 about = number, lineage, frame.time, note.author, note.message
                 commits.append(Commit(*about, "commit", users, system, is_partial=outline is not None, count=count))

@@ -96,12 +96,8 @@ def find_definitions(
     functions: Mapping[str, JobFunction | JobDefinition] | None,
 ) -> dict[str, JobDefinition]:
     """Those of `config`, or of the workspace's file. A bare function keeps the file's settings for its name."""
-    path = workspace / CONFIG_NAME if config is None else Path(config).absolute()
-    definitions = {}
-    if config is not None or not functions or path.exists():
-        if config is None:
-            _require_no_nearer_file(workspace, opened_at)
-        definitions = read_config(path)
+    path = find_config(workspace, opened_at, config, is_needed=not functions)
+    definitions = read_config(path) if path else {}
     for label, given in (functions or {}).items():
         in_file = definitions.get(name := require_label(label, "job name"))
         if not isinstance(given, JobDefinition):
@@ -109,6 +105,17 @@ def find_definitions(
             given = msgspec.structs.replace(in_file, command=None, function=bare.function) if in_file else bare
         definitions[name] = given
     return definitions
+
+
+def find_config(
+    workspace: Path, opened_at: Path, config: str | os.PathLike[str] | None, *, is_needed: bool
+) -> Path | None:
+    if config is not None:
+        return Path(config).absolute()
+    if not (is_needed or (workspace / CONFIG_NAME).exists()):
+        return None
+    _require_no_nearer_file(workspace, opened_at)
+    return workspace / CONFIG_NAME
 
 
 def _require_no_nearer_file(workspace: Path, opened_at: Path) -> None:

@@ -1,7 +1,7 @@
 """What definitions may change in the store, which holds each name's schedule, limit and queue for the whole fleet.
 
-`apply` may change all three. A runner may be on any branch, so it only tightens a limit, and gives a queue to a name
-that has none.
+`apply` may change all three, and how long records are kept. A runner may be on any branch, so it only tightens a limit,
+and gives a queue to a name that has none.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, as_errand, naming_writes
-from bucketlog.errors import Error
+from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
 from bucketlog.jobs.ledger.holds import limit_of
@@ -21,11 +21,14 @@ from bucketlog.jobs.model import DEFAULT_QUEUE
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
+from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.maintenance.expiry.rules import needs_agreement, setting_rules, spell_keep
+from bucketlog.protocol.expiry import Rules, keep_of, rules_in
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
 Definitions = Mapping[str, JobDefinition]
-Setting = Literal["schedule", "limit", "queue"]
+Setting = Literal["schedule", "limit", "queue", "keep"]
 
 
 class Limit(Struct, frozen=True):
@@ -36,10 +39,10 @@ class Limit(Struct, frozen=True):
     priority: int = 0  # the definition's
 
 
-class SettingChange(Struct, frozen=True):
+class SettingChange(Struct, frozen=True, omit_defaults=True):
     """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
 
-    `before` and `after` are each a `Schedule`, a `Limit` or a queue's name, or None if there is none.
+    `before` and `after` are each a `Schedule`, a `Limit`, a queue's name or a prefix's `keep`, or None.
     """
 
     name: str
@@ -47,30 +50,63 @@ class SettingChange(Struct, frozen=True):
     action: Action
     before: Any
     after: Any
+    expiring: int | None = None  # for a new or shorter `keep`: how many records are past it now
 
 
 _Planned = tuple[SettingChange | None, Request | None]
 
 
-async def apply(checkout: Checkout, jobs: Definitions, prune: bool, dry_run: bool) -> list[SettingChange]:
+async def apply(
+    checkout: Checkout, jobs: Definitions, rules: Rules, prune: bool, dry_run: bool, allow_expiry: bool
+) -> list[SettingChange]:
     """All in one commit. Names with no limit, no schedule and the default queue are left out of the answer."""
     await submit.learn_time(checkout)
     changes: list[SettingChange] = []
+    await checkout.settle_abandoned_writes()
+    expiring = await _count_expiring(checkout, rules, prune)
 
     def plan(view: LocalView) -> Request | None:
         planned = [
             *_applying_schedules(Planner(checkout.clock, view), jobs, prune),
             *_applying_limits(view, jobs, prune),
             *_applying_queues(view, jobs, prune),
+            *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
         ]
         changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
-        request = ledger.in_one_commit([request for _, request in planned], "apply definitions")
+        if not (dry_run or allow_expiry) and (warning := expiry_warning(changes)):
+            raise InvalidInput(f"{warning} Nothing was changed: to agree, pass --yes, or allow_expiry=True.")
+        request = ledger.in_one_commit([request for _, request in planned], _message(changes))
         return None if dry_run else request
 
     with naming_writes():
         if await checkout.update(plan, ambient_fences(checkout)):
             await _hold_back_jobs(checkout, changes)
     return changes
+
+
+def expiry_warning(changes: list[SettingChange]) -> str:
+    """Empty unless they need agreement."""
+    return " ".join(
+        f"Records under {change.name!r} will be deleted for good once they are "
+        f"{f'{change.after} old' if change.after else 'past the keep of a shorter prefix'}, "
+        f"which is {change.expiring:,} of them now."
+        for change in changes
+        if change.expiring is not None
+    )
+
+
+def _message(changes: list[SettingChange]) -> str:
+    kept = [it for it in changes if it.setting == "keep" and it.before != it.after]
+    return ", ".join(["apply definitions", *(f"keep of {it.name[:100]!r}: {it.after or 'no rule'}" for it in kept[:3])])
+
+
+async def _count_expiring(checkout: Checkout, rules: Rules, prune: bool) -> dict[str, int]:
+    before, counts = await checkout.read(rules_in, 0) if rules or prune else {}, {}
+    after = rules if prune else before | rules
+    for prefix in before | after:
+        if needs_agreement(before, after, prefix) and (keep_s := keep_of(after, prefix)):
+            counts[prefix] = await (await Expired.by(checkout, await checkout.head(), after, prefix, keep_s)).count()
+    return counts
 
 
 async def _hold_back_jobs(checkout: Checkout, changes: list[SettingChange]) -> None:
@@ -146,9 +182,21 @@ def _applying_queues(view: LocalView, jobs: Definitions, prune: bool) -> Iterato
         yield _change(name, "queue", before, after, jobs) if is_notable else None, routes.setting(view, name, after)
 
 
-def _change(name: str, setting: Setting, before: object, after: object, jobs: Definitions) -> SettingChange:
+def _applying_rules(
+    view: LocalView, rules: Rules, prune: bool, expiring: dict[str, int], now: float
+) -> Iterator[_Planned]:
+    before = rules_in(view)
+    after = rules if prune else before | rules
+    for prefix in before | after:
+        change = _change(prefix, "keep", spell_keep(before, prefix), spell_keep(after, prefix), rules)
+        count = expiring.get(prefix, 0) if needs_agreement(before, after, prefix) else None
+        yield replace(change, expiring=count), None
+    yield None, setting_rules(view, after, now)
+
+
+def _change(name: str, setting: Setting, before: object, after: object, given: Collection[str]) -> SettingChange:
     if before == after:
-        return SettingChange(name, setting, "unchanged" if name in jobs else "kept", before, after)
+        return SettingChange(name, setting, "unchanged" if name in given else "kept", before, after)
     action: Action = "added" if before is None else "removed" if after is None else "changed"
     return SettingChange(name, setting, action, before, after)
 

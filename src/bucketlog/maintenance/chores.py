@@ -1,9 +1,12 @@
 """Which upkeep one version of `head` calls for."""
 
 import enum
+from contextlib import suppress
 
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
+from bucketlog.errors import Error
+from bucketlog.maintenance.expiry.due import due_prefixes
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
 from bucketlog.protocol.head import Head
@@ -44,7 +47,15 @@ def is_sealer(checkout: Checkout, head: Head) -> bool:
 def is_overdue(checkout: Checkout) -> bool:
     """Only for the process that made the newest round, so that a crowd that exits does not race. No request."""
     head = checkout.health.head
-    return bool(head and head.position.round == checkout.health.swapped_round and chores_for(checkout, head, True))
+    if not (head and head.position.round == checkout.health.swapped_round):
+        return False
+    return bool(chores_for(checkout, head, True) or prefixes_to_sweep(checkout, only_overdue=True))
+
+
+def prefixes_to_sweep(checkout: Checkout, only_overdue: bool) -> list[str]:
+    with suppress(Error):  # the next read or write meets it too
+        return due_prefixes(checkout.local.view(), checkout.clock.time(), only_overdue)
+    return []
 
 
 def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool = False) -> list[Chore]:

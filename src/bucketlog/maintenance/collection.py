@@ -25,12 +25,16 @@ from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.chores import is_base_old
+from bucketlog.maintenance.expiry.due import timed_rules
+from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
 from bucketlog.protocol import names
+from bucketlog.protocol.dates import DateTable
+from bucketlog.protocol.expiry import rules_in
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
 from bucketlog.protocol.position import Position
@@ -77,7 +81,7 @@ async def collect(
     aged_by = now if needs_base and not is_erasure else math.inf  # its own base is for next time, however long it takes
     planned_from = partial(_Collector, checkout, history_s, aged_by, remember, is_erasure, fences, done)
     if dry_run:
-        plan = await planned_from(before).rehearse()
+        plan = replace(await planned_from(before).rehearse(), expired=await count_expired(checkout))
         return replace(plan, oldest_commit=before.position.commit) if needs_base and is_erasure else plan
     with naming_writes():
         try:
@@ -88,7 +92,7 @@ async def collect(
                 before = await checkout.head()
             if is_erasure:
                 await _require_no_outdated(checkout, known)
-            return collection
+            return replace(collection, expired=await _expire(checkout, fences, done)) if is_asked_for else collection
         except Error as error:
             is_in_doubt = isinstance(error, OutcomeUnknown)  # whose id would settle only one step
             if not (done or is_in_doubt) or isinstance(error, Unfinished):
@@ -98,6 +102,19 @@ async def collect(
             before_it = f"{', '.join(done)}, and then " if done else ""
             ending = "stopped at a step that may or may not be saved" if is_in_doubt else "failed"
             raise Unfinished(f"The collection {before_it}{ending}{cause}. Run it again to finish.") from error
+
+
+async def _expire(checkout: Checkout, fences: Sequence[Fence], done: list[str]) -> int:
+    """After the collection, which may have been asked to drop a damaged segment that this would read."""
+    rules = timed_rules(await checkout.read_as_is(rules_in))
+    sweeps = [Sweep(checkout, prefix, fences, takes_turns=False) for prefix, _ in rules]
+    try:
+        for sweep in sweeps:
+            await sweep.run()
+    finally:
+        if deleted := sum(sweep.deleted for sweep in sweeps):
+            done.append(f"deleted {deleted:,} of the expired records")
+    return deleted
 
 
 async def _require_no_outdated(checkout: Checkout, known: Sequence[SnapshotRef]) -> None:
@@ -151,9 +168,9 @@ class _Collector:
         if len(lineages := self._before.index.lineages) > 1:  # the rounds that show them may be about to go
             await checkout.confirm(self._before)  # or a recovery that is overtaken would count as opened
             await state_opening(self._client, checkout.store_id, Opening(lineages))
-        place, trail = self._client.bucket, None
+        place, trail, dates = self._client.bucket, None, DateTable(checkout.clock.widest_bounds()[0])
         if self._drops_history:
-            trail = await _let_go(checkout, self._before, self._oldest.position)
+            trail = await _let_go(checkout, self._before, self._oldest.position, dates)
         unfinished, are_some_spared = (
             await unfinished_recoveries(self._client, self._before) if self._is_erasure else ([], False)
         )
@@ -163,7 +180,7 @@ class _Collector:
         if not self._changes_setting:
             await checkout.update(lambda view: setting.first_note(view, self._before.index), self._fences, None)
         try:
-            await self._change_history(is_asked_for)
+            await self._change_history(is_asked_for, dates)
         except Conflict:
             if self._floor.fits((await checkout.head()).index):
                 raise
@@ -210,7 +227,7 @@ class _Collector:
             await spare_unsealed(self._client, head)
         await self._client.delete(keys)
 
-    async def _change_history(self, is_asked_for: bool) -> None:
+    async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
@@ -220,10 +237,12 @@ class _Collector:
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
             notes.append(erasures.noting(last_round))
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]
-        if news:  # an edit takes no commit, so it would not show in the log
+        if self._drops_history:
+            notes += await self._checkout.read(partial(dates.noting, costs_a_commit=not news), None)
+        if news or notes:  # an edit takes no commit, so it would not show in the log
             writes = Writes([key for it in notes for key in it.keys], [value for it in notes for value in it.values])
-            await self._commit(Request(writes, message=f"gc: {', and '.join(news)}"))
-            self._done.append("was announced in the log")
+            await self._commit(Request(writes, message=f"gc: {', and '.join(news)}" if news else ""))
+            self._done += ["was announced in the log"] * bool(news)
         if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=float(self._history_s))))
             self._done.append(f"set the store to keep {span} of history")
@@ -325,7 +344,9 @@ async def _leftovers(client: BucketClient, head: Head, history_s: float, is_eras
     return found + [post for post in posts if now - post.modified > spared_s]
 
 
-async def _let_go(checkout: Checkout, head: Head, last: Position) -> tuple[Stretch, list[Receipt]] | None:
+async def _let_go(
+    checkout: Checkout, head: Head, last: Position, dates: DateTable
+) -> tuple[Stretch, list[Receipt]] | None:
     """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
     chains: list[bytes] = []
     receipts, room = list[Receipt](), MOST_RECEIPT_BYTES
@@ -335,6 +356,7 @@ async def _let_go(checkout: Checkout, head: Head, last: Position) -> tuple[Stret
         ) as frames:
             async for frame in frames:
                 chains[-1:] = frame.chain, frame.previous
+                dates.add(frame.commit, frame.made_by)
                 if room > 0:
                     receipts.append(Receipt.of(frame))
                     room -= receipts[-1].size

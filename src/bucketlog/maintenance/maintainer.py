@@ -7,17 +7,17 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 """
 
 import asyncio
-import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.environment import Environment
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
-from bucketlog.maintenance.chores import Chore, calls_for_base, chores_for, due_chores, is_sealer
+from bucketlog.maintenance.chores import Chore, calls_for_base, chores_for, due_chores, is_sealer, prefixes_to_sweep
+from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
+from bucketlog.maintenance.waiting import far_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import SHORTAGES, stop
@@ -26,8 +26,6 @@ from bucketlog.tuning import Tuning
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
 _LARGE_FLEET_POWER = 4
 _LOOK_AFTER_ROUNDS = 64
-_LONGEST_REST_S = 3600.0
-_LARGEST_CROWD = 10_000
 
 
 class Maintainer:
@@ -45,26 +43,27 @@ class Maintainer:
         self._waits_for_generation: int | None = None  # None while it waits only to look
         self._examined = 0  # the last generation whose heartbeat it read
         self._snapshot_due: tuple[str, float] | None = None  # the newest then, and when it first saw the next due
+        self._expirer = Expirer(checkout)
 
     async def run(self) -> None:
         retry = Retry(self._env)
-        while True:
-            await self._checkout.poller.rest(self._tuning.upkeep_check_s)
-            try:
-                if await self._step():
-                    retry.reset()
-            except (Error, *SHORTAGES) as error:
-                is_denied = self._checkout.client.was_denied  # as for a read-only checkout
-                log = logger.info if isinstance(error, Error) else logger.warning
-                (logger.debug if is_denied else log)("upkeep will be tried again later: %s", error)
-                first_s = self._tuning.upkeep_stagger_s * (64 if is_denied else 1)
-                await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)
+        try:
+            while True:
+                await self._checkout.poller.rest(self._tuning.upkeep_check_s)
+                try:
+                    if await self._step():
+                        retry.reset()
+                except (Error, *SHORTAGES) as error:
+                    await rest_after(error, self._checkout, retry)
+        finally:
+            await self._expirer.close()
 
     async def _step(self) -> bool:
         """Whether it did any chore."""
         health, now = self._checkout.health, self._env.now()
         if health.header is None or health.is_damaged or health.error:
             return False
+        self._expirer.look(health.header.position.commit)
         self._head = head = health.head or self._head
         if health.head or self._looked_at is None:
             self._looked_at = health.header
@@ -94,8 +93,7 @@ class Maintainer:
         newest, now = head.index.snapshots[-1].key, self._env.now()
         if self._snapshot_due is None or self._snapshot_due[0] != newest:
             self._snapshot_due = newest, now
-        wait_s = (self._checkout.client.distance_s - self._tuning.near_s) * self._tuning.far_wait_factor
-        return now - self._snapshot_due[1] < min(wait_s, _LONGEST_REST_S)
+        return now - self._snapshot_due[1] < far_wait_s(self._checkout)
 
     def _has_moved_far(self, before: HeadHeader, now: HeadHeader) -> bool:
         """Polls read only the end of `head`, which does not show what is due."""
@@ -202,12 +200,14 @@ async def _do(checkout: Checkout, head: Head, chore: Chore, only_overdue: bool, 
     return chore
 
 
-def staggered_s(env: Environment, longest_s: float) -> float:
-    """Short waits are exponentially rare, so in a crowd of any size the first is well ahead of most of the rest."""
-    return longest_s * max(0.0, 1 + math.log(1 - env.random.random(), _LARGEST_CROWD))
+async def keep_up_once(checkout: Checkout, only_overdue: bool, fences: Sequence[Fence] = ()) -> list[str]:
+    """With expiry, for a caller that has no `Maintainer`, or will not wait for it."""
+    chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences)
+    swept = [await sweep_if_due(checkout, prefix, fences) for prefix in prefixes_to_sweep(checkout, only_overdue)]
+    return [*map(str, chores), *["expire"] * any(swept)]
 
 
-async def keep_up_briefly(checkout: Checkout) -> list[Chore]:
+async def keep_up_briefly(checkout: Checkout) -> list[str]:
     """For a short-lived writer. Running out of time is noted, or every later command would start the same work."""
     tuning, note = checkout.env.tuning, checkout.folder / "upkeep-cut-short"
     with suppress(OSError, ValueError):
@@ -215,7 +215,7 @@ async def keep_up_briefly(checkout: Checkout) -> list[Chore]:
             return []
     try:
         async with asyncio.timeout(tuning.parting_upkeep_s):
-            return await keep_up(checkout, only_overdue=True)
+            return await keep_up_once(checkout, only_overdue=True)
     except TimeoutError:
         logger.warning("the store's upkeep is overdue: run `bucketlog snapshot`, or keep `bucketlog follow` running")
         with suppress(OSError):

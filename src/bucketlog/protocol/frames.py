@@ -5,6 +5,7 @@ follower stores a frame, a writer finds its answer in one, and a reader passes o
 """
 
 import enum
+import math
 import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -35,8 +36,8 @@ from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
 
 ID_BYTES: Final = 16
 _CHAIN_BYTES: Final = 16
-# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, unused, flags
-_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIH2xB")
+# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, doubt, flags
+_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIHBxB")
 _RESET: Final = 1
 _HAS_ATTACHMENTS: Final = 2
 _MARKED: Final = 4  # the body holds every change, and the frame ends with a `key_mark` for each
@@ -49,6 +50,7 @@ _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
 _TYPICAL_CHANGE_BYTES: Final = 64
+_DOUBTS_S: Final = [0.05 * 1.125**step for step in range(255)]  # up to thousands of years
 
 
 class Verdict(enum.IntEnum):
@@ -112,8 +114,14 @@ class Frame(Struct, frozen=True, gc=False):
     time: float
     change_count: int
     decision_count: int
+    doubt: int  # how much later than `time` it may have been built, counting `_DOUBTS_S` from 1; 0 if unknown
     flags: int
     data: bytes
+
+    @property
+    def made_by(self) -> float:
+        """It was built no later, unless its builder's clock and the bucket's were both behind."""
+        return self.time + _DOUBTS_S[self.doubt - 1] if self.doubt else math.inf
 
     @property
     def is_reset(self) -> bool:
@@ -334,7 +342,14 @@ class Draft(Struct):
         self.notes.append(note)
         self.commit += verdict is Verdict.COMMITTED
 
-    def frame(self, after: Position, time: float, waits_for_spare: bool = True, follows_spares: bool = False) -> Frame:
+    def frame(
+        self,
+        after: Position,
+        time: float,
+        waits_for_spare: bool = True,
+        follows_spares: bool = False,
+        made_by: float = math.inf,
+    ) -> Frame:
         carried = self.carried or Changes()
         body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
@@ -348,8 +363,9 @@ class Draft(Struct):
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)
         count = len(self.changes.keys) + len(carried.keys) + self.attached_changes
-        place = (after.round + 1, self.commit, after.log_bytes + size, max(time, after.time))
-        prefix = _PREFIX.pack(b"", size, after.chain, self.lineage, self.digest, *place, count, len(self.ids), flags)
+        place = (after.round + 1, self.commit, after.log_bytes + size, time := max(time, after.time))
+        counts = count, len(self.ids), (bisect_left(_DOUBTS_S, made_by - time) + 1) % 256
+        prefix = _PREFIX.pack(b"", size, after.chain, self.lineage, self.digest, *place, *counts, flags)
         covered = prefix[_CHAIN_BYTES:] + rest
         return decode_frame(sha256(covered).digest()[:_CHAIN_BYTES] + covered)
 

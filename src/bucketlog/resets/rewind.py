@@ -14,12 +14,14 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
 from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
+from bucketlog.protocol.expiry import rules_in
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
 from bucketlog.resets.replacement import Dependents, LayeredReplacement, Replacement
 from bucketlog.resets.reset import Reset, until_not_overtaken
+from bucketlog.resets.restored import RestoredVersions
 from bucketlog.resets.undoing import Undoing
 from bucketlog.snapshots.folding import current, in_thread
 from bucketlog.stored_log.rounds import read_rounds
@@ -33,11 +35,14 @@ async def rewind(
         now = await checkout.env.offload(partial(with_tail_as_run, checkout.local.scratch(), view))
         if dependents:
             await _note_undone(checkout, dependents, to, head)
+        restored = RestoredVersions(rules_in(view), now, view.position.commit, dependents)
         if (layer := await Undoing(checkout, head, now, view.position).layer_back_to(to)) is not None:
-            return LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=dependents), lenders
+            await restored.note_tables(checkout, layer)
+            return LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=restored), lenders
         users = [part for part in await parts_at(checkout, head, to) if part.ref.first < SYSTEM]
         system = await in_thread(checkout, partial(_system_parts, checkout, view))
-        return Replacement([*users, *system], view.position, went_back_to=to, dependents=dependents), lenders
+        await restored.note_tables(checkout, users)
+        return Replacement([*users, *system], view.position, went_back_to=to, dependents=restored), lenders
 
     async def attempt() -> Decision:
         head, view = await current(checkout)

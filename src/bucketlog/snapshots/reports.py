@@ -1,8 +1,10 @@
 """What upkeep commands return."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec import Struct
+
+SECONDS_IN: Final = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 
 
 class Snapshot(Struct, frozen=True):
@@ -27,6 +29,7 @@ class Collection(Struct, frozen=True):
     snapshots_dropped: int
     oldest_commit: int  # that can still be read or rewound to
     dry_run: bool
+    expired: int = 0  # records that were past their `keep`
 
 
 class Verification(Struct, frozen=True):
@@ -86,7 +89,7 @@ class Move(Struct, frozen=True):
 
 def spell_span(seconds: float) -> str:
     """Exactly, and as `--keep-history` takes it."""
-    for unit, length_s in ("d", 86400), ("h", 3600), ("m", 60):
+    for unit, length_s in SECONDS_IN.items():
         if seconds and not seconds % length_s:
             return f"{seconds / length_s:.0f}{unit}"
     return f"{seconds:.15g}s"

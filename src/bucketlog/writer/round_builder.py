@@ -125,7 +125,8 @@ class RoundBuilder:
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
-        frame = draft.frame(after, self._client.clock.fine_time(), index.waits_for_spares, follows_spares)
+        _, made_by = self._client.clock.widest_bounds()
+        frame = draft.frame(after, self._client.clock.fine_time(), index.waits_for_spares, follows_spares, made_by)
         is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
         self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}

@@ -57,7 +57,9 @@ GROUPS = {
         Command("job wait", "jobs.wait", "Wait until a job has ended; exit 0 only if it is done"),
         Command("job retry", "jobs.retry", "Make failed, lost or cancelled jobs pending again"),
         Command("job cancel", "jobs.cancel", "End pending or running jobs"),
-        Command("apply", "schedules.apply_all", "Give the store the schedules, limits and queues in bucketlog.toml"),
+        Command(
+            "apply", "schedules.apply_all", "Give the store the schedules, limits, queues and expiry in bucketlog.toml"
+        ),
         Command("job delete", "jobs.delete", "Remove an ended job, with its arguments and output"),
         Command("schedule list", "schedules.list_schedules", "List the store's schedules, with their next slots"),
         Command("schedule apply", "schedules.apply", "Give the store only the schedules in bucketlog.toml"),

@@ -2,25 +2,30 @@
 
 import time
 from collections.abc import Sequence
+from functools import partial
 
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.cli import text
-from bucketlog.cli.options import CONFIG, DRY_RUN, Option, takes
+from bucketlog.cli.options import CONFIG, DRY_RUN, YES, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
-from bucketlog.jobs.steering import Limit, SettingChange
+from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
 
 
-@takes(CONFIG, Option("--prune", "also remove the settings of jobs that the file does not define"), DRY_RUN)
+@takes(CONFIG, Option("--prune", "also remove the settings of jobs and prefixes that the file lacks"), DRY_RUN, YES)
 async def apply_all(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
-        changes = await db.apply(config=args.config, prune=args.prune, dry_run=args.dry_run)
+        run, is_agreed = partial(db.apply, config=args.config, prune=args.prune), args.yes
+        if session.would_ask and (warning := expiry_warning(await run(dry_run=True))):
+            session.require_consent("Apply", warning)
+            is_agreed = True
+        changes = await run(dry_run=args.dry_run, allow_expiry=is_agreed)
         _report(session, changes)
         if not changes:
-            session.console.note("No job has a schedule, a limit or a queue of its own.")
+            session.console.note("No job has a schedule, a limit or a queue of its own, and no prefix has a `keep`.")
 
 
 @takes()
@@ -75,7 +80,9 @@ def _report_one(session: Session, db: AsyncDatabase, change: ScheduleChange | No
 def _report(session: Session, changes: Sequence[ScheduleChange | SettingChange]) -> None:
     for change in changes:
         setting = f"{change.setting} " if isinstance(change, SettingChange) else ""
-        session.console.done(change, f"{change.name}: {setting}{_describe(change)}")
+        count = change.expiring if isinstance(change, SettingChange) else None
+        expiring = "" if count is None else f"; that removes {text.counted(count, 'record')} now"
+        session.console.done(change, f"{change.name}: {setting}{_describe(change)}{expiring}")
     if session.args.dry_run:
         session.console.note("This was a dry run, so nothing was changed.")
 
@@ -83,7 +90,8 @@ def _report(session: Session, changes: Sequence[ScheduleChange | SettingChange])
 def _describe(change: ScheduleChange | SettingChange) -> str:
     before, after = change.before, change.after
     if change.action == "kept":
-        return "kept, though the file does not define this job; pass --prune to remove it"
+        lacking = "have this rule" if getattr(change, "setting", "") == "keep" else "define this job"
+        return f"kept, though the file does not {lacking}; pass --prune to remove it"
     if after is None:
         return change.action
     terms = f" from {_terms(before)} to {_terms(after)}" if before and change.action == "changed" else ""

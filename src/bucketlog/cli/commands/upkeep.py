@@ -38,10 +38,12 @@ async def collect(session: Session) -> None:
         if args.keep_history is not None and not (args.yes or args.dry_run):
             await _ask_before_dropping(session, db)
         result = await db.gc(dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember)
+        verb = "Would delete" if args.dry_run else "Deleted"
         (session.console.result if args.dry_run else session.console.done)(
             result,
-            f"{'Would delete' if args.dry_run else 'Deleted'} {text.counted(result.objects, 'object')} "
+            f"{verb} {text.counted(result.objects, 'object')} "
             f"({text.size(result.bytes)}), leaving history from commit {result.oldest_commit}.",
+            *[f"{verb} {text.counted(result.expired, 'expired record')}."] * bool(result.expired),
         )
 
 

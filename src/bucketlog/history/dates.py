@@ -1,0 +1,54 @@
+"""Finds the commit that the store had reached at some time."""
+
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
+from itertools import takewhile
+from typing import Final
+
+from bucketlog.checkout import Checkout
+from bucketlog.errors import HistoryGone
+from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.reading import DroppedHistory
+from bucketlog.protocol.dates import dates_in
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head
+
+_MOST_DOUBTFUL_ROUNDS: Final = 4096  # or all of an older format's log would be read, though none of it can serve
+
+
+def round_past(head: Head, time: float) -> int:
+    """No later round was made by then."""
+    later = takewhile(lambda segment: segment.last_time > time, reversed(head.index.segments))
+    return min((segment.last_round for segment in later), default=head.position.round)
+
+
+async def commit_at(checkout: Checkout, time: float) -> int:
+    """The newest that the log dates no later than that."""
+    head = await checkout.head()
+    if time >= head.position.time:
+        return head.position.commit
+    async with _rounds_back_from(checkout, head, time) as frames:
+        async for frame in frames:
+            if frame.time <= time:
+                return frame.commit
+    if (dropped := DroppedHistory.of(head)) and time < dropped.time:
+        raise HistoryGone(str(dropped), advice="Give a later time.")
+    return head.index.snapshots[0].position.commit
+
+
+async def commit_surely_made_by(checkout: Checkout, head: Head, time: float) -> int:
+    """The newest that both the bucket's clock and its maker's date no later than that."""
+    doubtful = 0
+    with suppress(HistoryGone):  # collected under the reader, so the table has it now
+        async with _rounds_back_from(checkout, head, time) as frames:
+            async for frame in frames:
+                if frame.made_by <= time:
+                    return frame.commit
+                if (doubtful := doubtful + (frame.time <= time)) > _MOST_DOUBTFUL_ROUNDS:
+                    break
+    return max((commit for commit, made_by in await checkout.read(dates_in, None) if made_by <= time), default=0)
+
+
+def _rounds_back_from(checkout: Checkout, head: Head, time: float) -> aclosing[AsyncGenerator[Frame, None]]:
+    archive = Archive(checkout, head, keeps=False)
+    return aclosing(archive.rounds(head.index.history_round, round_past(head, time), Wanted(), backwards=True))

@@ -1,0 +1,1 @@
+"""Deletes the records that are past their prefix's `keep`."""

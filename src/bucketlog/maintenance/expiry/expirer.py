@@ -1,0 +1,88 @@
+"""Sweeps each prefix when it is due. That can take an hour, so it runs beside other upkeep, and not under its lease."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from bucketlog.bucket.client import Retry, logger
+from bucketlog.checkout import Checkout, Fence
+from bucketlog.errors import Error
+from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
+from bucketlog.maintenance.waiting import far_wait_s, rest_after, staggered_s
+from bucketlog.protocol.documents import key_range
+from bucketlog.protocol.expiry import rules_in
+from bucketlog.tasks import SHORTAGES, Children
+
+_LOOK_S: Final = 5.0  # for changes to the rules: half of the shortest `keep`
+
+
+async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] = ()) -> bool:
+    """It makes no request for an empty prefix, so a store that is idle stays so."""
+    from bucketlog.maintenance.expiry.sweep import Sweep
+
+    async def has_records() -> bool:  # off the loop, since it may have to pass millions of deletions
+        view = checkout.local.view()
+        return await checkout.env.offload(lambda: any(view.batches(*key_range(prefix))))
+
+    if not await checkout.repairing(has_records):
+        return False
+    await checkout.sync()
+    if prefix not in await checkout.read_as_is(lambda view: due_prefixes(view, checkout.clock.time())):
+        return False
+    await checkout.require_home()
+    if not checkout.health.swapped_round:
+        await checkout.require_write_access()
+    logger.debug("upkeep: expire under %r", prefix)
+    await Sweep(checkout, prefix, fences, takes_turns=True).run()
+    return True
+
+
+class Expirer:
+    """One process's part. It has a task for each rule, and none in a store without rules."""
+
+    def __init__(self, checkout: Checkout) -> None:
+        self._checkout, self._env = checkout, checkout.env
+        self._children = Children()
+        self._cancels: dict[tuple[str, float], Callable[[], object]] = {}
+        self._look_at, self._looked_at_commit = 0.0, -1
+
+    def look(self, commit: int) -> None:
+        """Call it often, with the newest commit that this process has heard of."""
+        if commit == self._looked_at_commit or self._env.now() < self._look_at:
+            return
+        self._look_at = self._env.now() + _LOOK_S
+        with self._checkout.noting_damage():
+            view = self._checkout.local.view()
+            rules, self._looked_at_commit = timed_rules(rules_in(view)), view.position.commit
+            for rule in [rule for rule in self._cancels if rule not in rules]:
+                self._cancels.pop(rule)()
+            for rule in rules:
+                if rule not in self._cancels:
+                    self._cancels[rule] = self._children.start(self._enforce(*rule)).cancel
+
+    async def close(self) -> None:
+        await self._children.close()
+
+    async def _enforce(self, prefix: str, keep_s: float) -> None:
+        checkout, retry = self._checkout, Retry(self._env)
+
+        async def left_s() -> float:  # `read` would wake a checkout that is idle
+            return await checkout.read_as_is(lambda at: seconds_until_due(at, prefix, keep_s, checkout.clock.time()))
+
+        while True:
+            try:
+                if await left_s() <= 0:
+                    await asyncio.sleep(self._wait_s(keep_s))
+                    if await left_s() <= 0 and not await sweep_if_due(checkout, prefix):
+                        await asyncio.sleep(interval_s(keep_s))
+                    retry.reset()
+                await checkout.poller.rest(max(await left_s(), self._env.tuning.upkeep_check_s / 2))
+            except (Error, *SHORTAGES) as error:
+                await rest_after(error, checkout, retry)
+
+    def _wait_s(self, keep_s: float) -> float:
+        """A whole fleet sees it fall due at once."""
+        tuning, half_s = self._env.tuning, longest_wait_s(keep_s) / 2
+        is_large_fleet = self._checkout.health.pace_s > tuning.quickest_poll_s
+        stagger_s = tuning.upkeep_stagger_s if is_large_fleet else min(tuning.upkeep_stagger_s, half_s)
+        return staggered_s(self._env, stagger_s) + min(far_wait_s(self._checkout), half_s)

@@ -1,0 +1,29 @@
+"""How long a process leaves upkeep to others."""
+
+import math
+
+from bucketlog.bucket.client import Retry, logger
+from bucketlog.checkout import Checkout
+from bucketlog.environment import Environment
+from bucketlog.errors import Error
+
+_LONGEST_REST_S = 3600.0
+_LARGEST_CROWD = 10_000
+
+
+def staggered_s(env: Environment, longest_s: float) -> float:
+    """Short waits are exponentially rare, so in a crowd of any size the first is well ahead of most of the rest."""
+    return longest_s * max(0.0, 1 + math.log(1 - env.random.random(), _LARGEST_CROWD))
+
+
+def far_wait_s(checkout: Checkout) -> float:
+    tuning = checkout.env.tuning
+    return min(max(0.0, checkout.client.distance_s - tuning.near_s) * tuning.far_wait_factor, _LONGEST_REST_S)
+
+
+async def rest_after(error: BaseException, checkout: Checkout, retry: Retry) -> None:
+    is_denied = checkout.client.was_denied  # as for a read-only checkout
+    log = logger.info if isinstance(error, Error) else logger.warning
+    (logger.debug if is_denied else log)("upkeep will be tried again later: %s", error)
+    first_s = checkout.env.tuning.upkeep_stagger_s * (64 if is_denied else 1)
+    await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)

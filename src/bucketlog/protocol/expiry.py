@@ -1,0 +1,48 @@
+"""The system records that say how long the records under each prefix are kept."""
+
+from typing import Final
+
+from msgspec import json
+
+from bucketlog.protocol.records import SYSTEM, State, prefix_end
+
+RULES_KEY: Final = SYSTEM + b"expiry/rules"  # one record, so that one precondition shows them all to be unchanged
+DUE: Final = SYSTEM + b"expiry/due/"  # + prefix: when its next sweep may begin
+RESTORED: Final = SYSTEM + b"expiry/restored/"  # + a commit: the versions that the rewind after it put back
+
+Rules = dict[str, float | None]  # seconds by prefix; None is for ever
+Restored = dict[str, tuple[int, int]]  # the lowest and highest version by prefix
+
+
+def rules_in(state: State) -> Rules:
+    return json.decode(entry[0], type=Rules) if (entry := state.get(RULES_KEY)) else {}
+
+
+def keep_of(rules: Rules, prefix: str) -> float | None:
+    """The rule with the longest prefix decides."""
+    covering = [other for other in rules if prefix.startswith(other)]
+    return rules[max(covering, key=len)] if covering else None
+
+
+def ranges_of(rules: Rules, prefix: str) -> list[tuple[bytes, bytes]]:
+    """The keys under the prefix, less those that a longer one has a rule for."""
+    ranges, start = [], prefix.encode()
+    for inner in sorted(other.encode() for other in rules if other != prefix and other.startswith(prefix)):
+        if inner >= start:
+            ranges.append((start, inner))
+            start = prefix_end(inner)
+    return [*ranges, (start, prefix_end(prefix.encode()))]
+
+
+def due_at(state: State, prefix: str) -> float:
+    return float(entry[0]) if (entry := state.get(DUE + prefix.encode())) else 0.0
+
+
+def restored_since(state: State, commit: int, prefix: str) -> list[tuple[int, int]]:
+    """The ranges of versions that later rewinds may have put back under the prefix."""
+    return [
+        versions
+        for _, value, rewind in state.scan(RESTORED, prefix_end(RESTORED))
+        for other, versions in json.decode(value, type=Restored).items()
+        if rewind > commit and (other.startswith(prefix) or prefix.startswith(other))
+    ]

@@ -1,0 +1,51 @@
+"""A rewind puts records back with their old versions. It notes which, so that their `keep` counts from the rewind."""
+
+import threading
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec import json
+
+from bucketlog.checkout import Checkout
+from bucketlog.local.merge import Stream
+from bucketlog.local.table import Table
+from bucketlog.local.view import Level, Tables
+from bucketlog.local.workers import until
+from bucketlog.protocol.expiry import RESTORED, Restored, Rules
+from bucketlog.protocol.records import Changes, State, Writes, prefix_end
+from bucketlog.resets.replacement import Dependents
+from bucketlog.snapshots.folding import in_thread
+
+
+class RestoredVersions:
+    """The `Dependents` of a rewind, beside `others`. It starts from the records `now`, which are those at `commit`."""
+
+    def __init__(self, rules: Rules, now: Tables, commit: int, others: Dependents | None) -> None:
+        self._prefixes = {prefix: (prefix.encode(), prefix_end(prefix.encode())) for prefix in rules}
+        self._now, self._commit, self._others = now, commit, others
+        self._restored: Restored = {}
+
+    async def note_tables(self, checkout: Checkout, put_back: Sequence[Table]) -> None:
+        for prefix, keys in self._prefixes.items():
+            await in_thread(checkout, partial(self._note_stream, prefix, Level(put_back).stream(*keys)))
+
+    def _note_stream(self, prefix: str, put_back: Stream, stop: threading.Event) -> None:
+        for batch in until(stop, put_back):
+            self._add(prefix, [at for value, at in zip(batch.values, batch.versions, strict=True) if value])
+
+    def note(self, undone: Changes) -> None:
+        if self._others:
+            self._others.note(undone)
+        for prefix, (start, end) in self._prefixes.items():
+            self._add(prefix, [old[1] for key in undone.keys if start <= key < end and (old := self._now.get(key))])
+
+    def endings(self, state: State) -> Writes:
+        writes = self._others.endings(state) if self._others else Writes()
+        if not self._restored:
+            return writes
+        return Writes([*writes.keys, RESTORED + b"%d" % self._commit], [*writes.values, json.encode(self._restored)])
+
+    def _add(self, prefix: str, versions: list[int]) -> None:
+        if versions:
+            versions += self._restored.get(prefix, ())
+            self._restored[prefix] = min(versions), max(versions)

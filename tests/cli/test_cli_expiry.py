@@ -1,0 +1,43 @@
+"""`apply` and `gc` with a `keep`. The clocks of the store and of the writer are set back to make records old."""
+
+import time
+
+import pytest
+
+import bucketlog
+from bucketlog.environment import Environment
+
+
+class MinutesAgo(Environment):
+    def wall_time(self):
+        return time.time() - 600
+
+
+@pytest.fixture
+def cli(shells, store, url):
+    shell = shells("mine")
+    store.set_clock_offset(-600)
+    bucketlog.init(url, shell.folder, environment=MinutesAgo())
+    with bucketlog.open(shell.folder, follow=False, environment=MinutesAgo()) as db:
+        db.commit(put={"t/a": 1, "t/b": 2, "u": 3})
+    store.set_clock_offset(0)
+    (shell.folder / "bucketlog.toml").write_text('[prefixes."t/"]\nkeep = "5m"\n')
+    return shell
+
+
+def test_a_rule_needs_agreement_and_then_its_records_go(cli):
+    assert "5m old, which is 2 of them now" in cli("apply", code=2).err
+    assert cli.json("apply", "--dry-run")["expiring"] == 2
+    assert cli.json("gc")["expired"] == 0
+    assert cli("apply", "--yes").out == "t/: keep added as '5m'; that removes 2 records now\n"
+    cli("gc")
+    assert (cli("scan", "--keys").out, cli("apply").out) == ("u\n", "t/: keep unchanged\n")
+
+
+def test_a_terminal_is_asked(cli):
+    for answer, action in ("n", "added"), ("y", "unchanged"):
+        terminal = cli.on_terminal("apply")
+        terminal.expect("[y/N]")
+        terminal.type(f"{answer}\n")
+        terminal.finish()
+        assert cli.json("apply", "--dry-run")["action"] == action

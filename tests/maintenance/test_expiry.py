@@ -1,0 +1,201 @@
+"""Records are deleted once they are past their prefix's `keep`, and never sooner."""
+
+import asyncio
+from random import Random
+
+import pytest
+from expiry_helpers import keys_of, set_keeps
+from msgspec import json
+from msgspec.structs import replace
+from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
+
+from bucketlog import InvalidInput
+from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.protocol.dates import DATES_KEY, DateTable
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+DAY_S = 86_400
+IN_TENS = replace(ON_REQUEST, expiry_records=10)
+
+
+async def expiries(db):
+    return [commit for commit in await db.log(oldest_first=True) if commit.message.startswith("expire")]
+
+
+@virtual
+async def test_gc_deletes_in_batches_what_was_last_written_too_long_ago():
+    with World(tuning=IN_TENS) as world:
+        db = (node := await world.start("a", follow=False)).db
+        await set_keeps(node, {"t/": "100s"})
+        written = await db.commit(put={f"t/{n:02}": n for n in range(25)} | {"t": 0, "u": 0})
+        await asyncio.sleep(95)
+        await db.put("t/07", "again")
+        assert (await db.gc()).expired == 0
+        await asyncio.sleep(10)
+        assert (await db.gc(dry_run=True)).expired == (await db.gc()).expired == 24
+        assert await keys_of(db) == ["t", "t/07", "u"]
+        assert [commit.count for commit in await expiries(db)] == [10, 10, 4]
+        feed = db.watch(after=written.commit, through=db.position.commit)
+        assert [change.deleted async for change in feed] == [False] + [True] * 24
+        assert (await db.revert((await expiries(db))[0].commit)).restored == 10
+        assert (await db.gc()).expired == 0
+
+
+@pytest.mark.parametrize("keep_s", [100, 3000])
+@virtual
+async def test_upkeep_is_late_by_under_a_tenth_and_then_leaves_the_store_idle(keep_s):
+    with World(tuning=UNASKED) as world:
+        a, *_ = [await world.start(name) for name in "abc"]
+        await set_keeps(a, {"t/": f"{keep_s}s"})
+        began_at = true_time()
+        await a.db.put("t/a", 1)
+        assert (await anext(a.db.watch())).deleted
+        assert keep_s <= true_time() - began_at <= keep_s * 1.1
+        await asyncio.sleep(60)
+        commit = head_of(world).position.commit
+        await asyncio.sleep(keep_s / 4)
+        assert head_of(world).position.commit == commit
+
+
+@virtual
+async def test_a_store_that_only_short_writers_use_is_swept_by_them():
+    with World(tuning=ON_REQUEST) as world:
+        db = (node := await world.start("a", follow=False)).db
+        await set_keeps(node, {"t/": "10s"})
+        await db.put("t/old", 1)
+        await asyncio.sleep(15)
+        await db.put("t/new", 1)
+        assert await db.keep_up(only_if_overdue=True) == ["expire"]
+        assert await keys_of(db) == ["t/new"]
+
+
+@virtual
+async def test_only_a_rule_that_deletes_sooner_needs_agreement():
+    with World(tuning=ON_REQUEST) as world:
+        node = await world.start("a", follow=False)
+        await node.db.commit(put={"t/a": 1, "t/b": 1, "t/kept/a": 1})
+        await asyncio.sleep(7200)
+        await node.db.put("t/new", 1)
+
+        async def plan(keeps, **options):
+            changes = await set_keeps(node, keeps, allow_expiry=False, **options)
+            return [(it.name, it.action, it.after, it.expiring) for it in changes]
+
+        assert await plan({"t/": "1h"}, dry_run=True) == [("t/", "added", "1h", 3)]
+        with pytest.raises(InvalidInput, match="1h old, which is 3 of them now"):
+            await plan({"t/": "1h"})
+        await set_keeps(node, {"t/": "1h", "t/kept/": "forever"})
+        assert (await node.db.log(limit=1))[0].message.startswith("apply definitions, keep of 't/': 1h")
+        assert await plan({"t/": "90m"}) == [("t/", "changed", "90m", None), ("t/kept/", "kept", "forever", None)]
+        for keeps, prune, count in ({"t/": "80m"}, False, 2), ({"t/": "90m"}, True, 1):
+            with pytest.raises(InvalidInput, match=f"is {count} of them"):
+                await plan(keeps, prune=prune)
+        await node.db.gc()
+        assert await keys_of(node.db) == ["t/kept/a", "t/new"]
+        assert [action for _, action, _, _ in await plan({}, prune=True)] == ["removed"] * 2
+        await asyncio.sleep(7200)
+        assert (await node.db.gc()).expired == 0
+
+
+@pytest.mark.parametrize("keep", ["9s", "30", 30, "6M", "-1d", "", "1e9d", True, "0d"])
+@virtual
+async def test_a_doubtful_keep_is_refused(keep):
+    with World(tuning=ON_REQUEST) as world, pytest.raises(InvalidInput, match="`keep` must be"):
+        await set_keeps(await world.start("a"), {"t/": keep})
+
+
+@virtual
+async def test_a_first_rule_knows_the_ages_of_records_from_before_the_history():
+    with World(tuning=ON_REQUEST) as world:
+        for n in range(6):
+            async with (await world.start("a", follow=False)).db as db:
+                await bulk_import(db, {f"t/{n}": 1})
+                await db.snapshot()
+                await db.gc(keep_history=0)
+            await asyncio.sleep(600)
+        node = await world.start("a", follow=False)
+        await set_keeps(node, {"t/": "35m"})
+        await node.db.gc()
+        assert await keys_of(node.db) == ["t/3", "t/4", "t/5"]
+
+
+@virtual
+async def test_what_a_rewind_puts_back_is_kept_afresh_and_the_rest_is_not():
+    with World(tuning=ON_REQUEST) as world:
+        db = (node := await world.start("a", follow=False)).db
+        await set_keeps(node, {"t/": "100s"})
+        await db.put("t/restored", 1)
+        await asyncio.sleep(50)
+        before = await db.put("t/untouched", 1)
+        await asyncio.sleep(55)
+        assert (await db.gc()).expired == 1
+        await db.rewind(before.commit)
+        for left in ["t/restored"], []:
+            await asyncio.sleep(55)
+            await db.gc()
+            assert await keys_of(db) == left
+
+
+@pytest.mark.parametrize("meanwhile", ["put", "longer keep", "longer prefix", "rewind"])
+@virtual
+async def test_a_paused_sweep_deletes_nothing_that_has_since_been_given_longer(meanwhile, monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        await set_keeps(a, {"t/": "100s"})
+        written = await a.db.put("t/a", 1)
+        await asyncio.sleep(110)
+        find = Expired.batch_from
+
+        async def find_and_pause(self, start):
+            monkeypatch.undo()
+            batch = await find(self, start)
+            if meanwhile == "put":
+                await b.db.put("t/a", 2)
+            elif meanwhile == "rewind":
+                await b.db.delete("t/a")
+                await b.db.rewind(written.commit)
+            else:
+                await set_keeps(b, {"t/" if meanwhile == "longer keep" else "t/a": "1d"})
+            assert batch[0]
+            return batch
+
+        monkeypatch.setattr(Expired, "batch_from", find_and_pause)
+        assert (await a.db.gc()).expired == 0
+        assert await keys_of(b.db) == ["t/a"]
+
+
+@pytest.mark.parametrize("wrong", ["machine", "bucket"])
+@pytest.mark.parametrize(("as_written_s", "as_swept_s"), [(-30 * DAY_S, 0), (0, 30 * DAY_S), (-2.5, 0), (0, 2.5)])
+@virtual
+async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, as_written_s, as_swept_s):
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(await world.start("first", follow=False), {"t/": "2h"})
+        await asyncio.sleep(7300)
+        clock = (world.bucket, "clock_error_s") if wrong == "bucket" else (world.machine("a").clock, "wall_error_s")
+        setattr(*clock, as_written_s)
+        db = (await world.start("a", follow=False)).db
+        due_at = true_time() + 7200
+        await db.put("t/a", 1)
+        setattr(*clock, as_swept_s)
+        for left_s in 7000, 3000, 0.4:
+            await asyncio.sleep(due_at - left_s - true_time())
+            await db.keep_up()
+            assert await keys_of(db) == ["t/a"]
+        await asyncio.sleep(240)
+        assert (await db.gc()).expired == 1
+
+
+def test_the_table_of_dates_stays_small_and_errs_only_towards_youth():
+    state, times, random = {}, [0.0], Random(1)
+    for _ in range(600):
+        table = DateTable(now := times[-1] + 16 * DAY_S)
+        for _ in range(50):
+            times.append(times[-1] + random.uniform(0, 7200))
+            table.add(len(times) - 1, times[-1])
+        state[DATES_KEY] = table.noting(state, costs_a_commit=False)[0].values[0], 1
+    dates = json.decode(state[DATES_KEY][0])
+    assert len(state[DATES_KEY][0]) < 8000
+    for commit in range(1, len(times), 7):
+        made_by = min(time for last, time in dates if last >= commit)
+        assert 0 <= made_by - times[commit] <= (now - times[commit]) / 40
