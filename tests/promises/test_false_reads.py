@@ -33,6 +33,7 @@ async def test_recover_gives_up_no_commit_for_a_sound_segment_that_it_cannot_rea
     with World(tuning=ON_REQUEST) as world:
         ahead, old = await behind(world)
         expected, key = await records(ahead.db), head_of(world).index.segments[1].key
+        await asyncio.sleep(1)  # for the last write's spare
         damage(world, "head")
         stored, fault = dict(world.bucket.objects), world.bucket.inject(kind, "GET", key)
         with pytest.raises(Unavailable, match=key):

@@ -58,8 +58,12 @@ async def test_a_read_on_a_full_link_waits_for_one_poll_and_not_two():
         far.spawn(anext(far.db.watch("never")))
         writing = writer.spawn(write(writer.db, 1.3 * LINK_BYTES_PER_S, 40))
         await asyncio.sleep(15)
-        await (checkout := checkout_of(far.db)).changed.wait()
-        await asyncio.sleep(0.1)
+        checkout, is_fresh = checkout_of(far.db), True
+        while is_fresh:  # until a poll has just ended that is too old for a read
+            await checkout.changed.wait()
+            await asyncio.sleep(0.1)
+            is_fresh = checkout.fresh_view(5) is not None
+            assert not writing.done()
         existed, advances = position(world).commit, []
         reading = far.spawn(far.db.get("k1"))
         while not reading.done():

@@ -3,8 +3,10 @@
 A checkout notes them when it joins, so its writes spend no request on them.
 """
 
+import asyncio
 import re
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -16,6 +18,7 @@ from bucketlog.bucket.checksums import checked_json, with_checksum
 from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Listed, Stored, Unknown
 from bucketlog.bucket.listing import look_up
 from bucketlog.errors import InvalidInput, JoinRefused
+from bucketlog.tasks import stop
 
 TRAITS: Final = "traits"  # the object's key, and the name of a checkout's note
 KMS: Final = "aws:kms"
@@ -59,6 +62,7 @@ class TraitSource:
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
         self._note: Path | None = None
+        self._reading_ahead: asyncio.Task[None] | None = None
 
     def choose(self, traits: Traits) -> None:
         """For a new store. With no key, or with an alias, KMS would pick one from the account of whoever writes."""
@@ -88,7 +92,44 @@ class TraitSource:
         """A PUT was denied. The bucket may have a new policy, and the store new traits to meet it."""
         self._is_doubted = not self._is_chosen
 
+    @asynccontextmanager
+    async def reading_ahead(self, timeout_s: float) -> AsyncIterator[None]:
+        """For a join, which tries once to read them while it looks for the store. It must then be `confirming`."""
+        if self.known is not None:
+            yield
+            return
+
+        async def read() -> None:
+            if not isinstance(found := await self._read(timeout_s, listing), Unknown):
+                self.known = found or Traits()
+
+        listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
+        self._reading_ahead = asyncio.create_task(read())
+        try:
+            yield
+        finally:
+            reading, self._reading_ahead = self._reading_ahead, None
+            await stop(reading, listing)
+
+    @asynccontextmanager
+    async def confirming(self, timeout_s: float) -> AsyncIterator[None]:
+        """Once the store has been found: it may be newer than their absence. In doubt, the next write reads them."""
+
+        async def may_be_stored() -> bool:
+            found = await self._bucket.get(TRAITS, timeout_s=timeout_s)
+            return not (isinstance(found, Unknown) and found.may_be_missing)
+
+        look = asyncio.create_task(may_be_stored()) if self._reading_ahead else None
+        try:
+            yield
+            if look and await look and self.known == Traits():
+                self.known = None
+        finally:
+            await stop(look)
+
     async def get(self, timeout_s: float) -> Traits | Unknown:
+        if self._reading_ahead:
+            await asyncio.wait([self._reading_ahead])
         if self.known is not None and not self._is_doubted:
             return self.known
         found = await self.refresh(timeout_s)
@@ -125,13 +166,15 @@ class TraitSource:
         body, replaces = with_checksum(msgspec.json.encode(wanted)), CREATE if stored is None else WHATEVER
         return await self._bucket.put(TRAITS, body, replaces=replaces, timeout_s=timeout_s)
 
-    async def _read(self, timeout_s: float) -> Traits | Unknown | None:
+    async def _read(
+        self, timeout_s: float, listing: Awaitable[Listed | Unknown | None] | None = None
+    ) -> Traits | Unknown | None:
         """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first
-            entry = await look_up(self._bucket, TRAITS, timeout_s)
+            entry = await (listing or look_up(self._bucket, TRAITS, timeout_s))
             return first if isinstance(entry, Listed) else entry
         body = first.body if isinstance(first, Fetched) else b""
         if not checked_json(body) and (second := await self._bucket.get(TRAITS, timeout_s=timeout_s)) != first:

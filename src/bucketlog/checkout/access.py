@@ -1,15 +1,17 @@
 """Whether a checkout's credentials may write, and whether the server that it reaches enforces their conditions."""
 
+import asyncio
 import os
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from bucketlog.bucket.client import Action, BucketClient, Deadline
-from bucketlog.bucket.interface import CREATE, Hint, Stored
+from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.errors import JoinRefused, Unavailable
 from bucketlog.local.disk import disk_errors
 from bucketlog.protocol import names
+from bucketlog.tasks import run_all
 
 _NO_ETAG = f'"{"0" * 32}"'
 _BRIEF_S = 2.0
@@ -57,8 +59,11 @@ class WriteAccess:
     async def require(self, patience_s: float | None = None) -> None:
         """Tests with an object that nothing depends on. Raises `Unavailable` unless the server passes or fails."""
         is_refused = partial(self._is_refused, patience_s=patience_s or self._client.patience_s)
-        refuses_create = await is_refused(CREATE) or await is_refused(CREATE)  # the first may land fairly
-        if not (refuses_create and await is_refused(_NO_ETAG)):
+        first_tries = [asyncio.create_task(is_refused(each, may_be_absent=True)) for each in (CREATE, _NO_ETAG)]
+        await run_all(first_tries)
+        # While the object is absent, one lands fairly and the other proves nothing.
+        refuses_create = first_tries[0].result() or await is_refused(CREATE)
+        if not (refuses_create and (first_tries[1].result() or await is_refused(_NO_ETAG))):
             with suppress(OSError):
                 self._note.touch()
             raise JoinRefused(
@@ -68,16 +73,19 @@ class WriteAccess:
         with suppress(OSError):
             self._note.unlink()
 
-    async def _is_refused(self, replaces: str, patience_s: float) -> bool:
+    async def _is_refused(self, replaces: str, patience_s: float, may_be_absent: bool = False) -> bool:
+        def is_answer(failure: Unknown) -> bool:
+            return failure.status == 412 or (may_be_absent and replaces != CREATE and failure.hint is Hint.MISSING)
+
         client = self._client
         reply = await client.ask(
             Action.PROBE,
             lambda wait_s: client.bucket.put(names.SPOT_CHECK, b"probe", replaces=replaces, timeout_s=wait_s),
             Deadline(client.env, patience_s),
-            accept=lambda failure: failure.status == 412,
+            accept=is_answer,
             what="test conditional writes",
         )
-        if isinstance(reply, Stored) or reply.status == 412:
-            return not isinstance(reply, Stored)
+        if isinstance(reply, Stored) or is_answer(reply):
+            return not isinstance(reply, Stored) and reply.status == 412
         error = client.nothing_written(f"write to {client.bucket.url}")
         raise _Denied(error.problem, advice=error.advice) if reply.hint is Hint.DENIED else error

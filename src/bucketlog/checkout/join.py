@@ -1,13 +1,16 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
+import asyncio
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Missing
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient
+from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
+from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
@@ -15,18 +18,16 @@ from bucketlog.local.disk import LacksFile
 from bucketlog.local.folder import (
     Membership,
     keep_private,
-    make_folder,
     read_membership,
     require_owner,
     set_folder_aside,
     write_membership,
 )
-from bucketlog.places.moves import find_moved
+from bucketlog.places.finding import FoundStore, find_store, look_for_store
 from bucketlog.places.residence import has_remains, new_home
 from bucketlog.places.whereabouts import note_whereabouts
 from bucketlog.protocol import divergence, names
-from bucketlog.protocol.head import HeadBytes, first_head
-from bucketlog.protocol.places import FORWARD_BYTES, Closed
+from bucketlog.protocol.head import first_head
 from bucketlog.protocol.position import Position, genesis
 from bucketlog.tasks import Progress
 
@@ -49,8 +50,8 @@ async def create_store(client: BucketClient, folder: Path) -> None:
         reply = await client.bucket.put(names.HEAD, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
         may_have_landed |= isinstance(reply, Unknown) and reply.hint is not Hint.UNSENT
         if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
-            found = await _try_position(client)
-            if isinstance(found, Position):
+            found = await look_for_store(client)
+            if isinstance(found, FoundStore):
                 if found.store_id != start.store_id:
                     raise _store_exists(url)
                 return Stored("")  # an earlier try of ours
@@ -79,43 +80,42 @@ async def join_store(
     """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused."""
     require_owner(folder)
     keep_private(folder)
-    store_id = (await _bucket_position(client)).store_id
-    try:
-        return await _join(client, folder, store_id, progress, limit_bytes_per_s)
-    except Diverged as error:
-        if not set_aside:
-            raise JoinRefused(str(error)) from error
-    aside = set_folder_aside(folder)
-    try:
-        return await _join(client, folder, store_id, progress, limit_bytes_per_s)
-    except Unavailable as error:
-        raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
+    async with client.bucket.traits.reading_ahead(client.request_timeout_s):
+        join = partial(_join, client, folder, await find_store(client), progress, limit_bytes_per_s)
+        try:
+            return await join()
+        except Diverged as error:
+            if not set_aside:
+                raise JoinRefused(str(error)) from error
+        aside = set_folder_aside(folder)
+        try:
+            return await join()
+        except Unavailable as error:
+            raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
 
 
 async def _join(
     client: BucketClient,
     folder: Path,
-    store_id: bytes,
+    found: FoundStore,
     progress: Progress | None,
     limit_bytes_per_s: float | None,
 ) -> Position:
     env = client.env
-    joined = Membership(client.bucket.url, store_id.hex(), is_joining=False)
-    checkout = Checkout(folder, store_id, client)
+    joined = Membership(client.bucket.url, found.store_id.hex(), is_joining=False)
+    checkout = Checkout(folder, found.store_id, client)
     checkout._replica.catch_up.progress = progress
     checkout._replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
     try:
-        is_member = await env.offload(lambda: _holds_a_position(checkout))
-        if is_member:  # one that is refused writes nothing
-            position = await checkout.sync()
-        if not await (checkout._access.is_granted_soon() if is_member else checkout._access.is_granted()):
-            make_folder(folder)
-            checkout._access.doubt()
-        if not is_member:
-            write_membership(folder, Membership(joined.url, joined.store_id, True), env.random.randbytes(4).hex())
-            checkout._local.owed.restart()
-            checkout._replica.is_joining = True
-            position = await checkout.sync()
+        if await env.offload(lambda: _holds_a_position(checkout)):
+            position = await checkout.sync()  # first, since one that is refused writes nothing
+            async with client.bucket.traits.confirming(client.request_timeout_s):
+                is_granted = await checkout._access.is_granted_soon()
+            if not is_granted:
+                checkout._access.doubt()
+        else:
+            write_membership(folder, replace(joined, is_joining=True), env.random.randbytes(4).hex())
+            position = await _restore_while_testing(checkout, found)
         if read_membership(folder) != (joined := replace(joined, url=client.bucket.url)):
             write_membership(folder, joined, env.random.randbytes(4).hex())
         client.bucket.traits.note_in(folder)
@@ -123,6 +123,20 @@ async def _join(
         return position
     finally:
         await checkout.close()
+
+
+async def _restore_while_testing(checkout: Checkout, found: FoundStore) -> Position:
+    """The copy gets its position only once the server has passed the test, or has denied it."""
+    client, replica, is_tested = checkout.client, checkout._replica, asyncio.Event()
+    checkout._local.owed.restart()
+    replica.is_joining, replica.found_store, replica.catch_up.before_switching = True, found, is_tested.wait
+    restoring = checkout.mark_now()
+    tester = BucketClient(client.bucket, client.env, client.patience_s)  # a denial counts only among denials
+    async with client.bucket.traits.confirming(client.request_timeout_s):
+        if not await WriteAccess(checkout.folder, tester).is_granted():
+            checkout._access.doubt()
+    is_tested.set()
+    return await restoring.position()
 
 
 def _holds_a_position(checkout: Checkout) -> bool:
@@ -148,38 +162,6 @@ def _holds_a_position(checkout: Checkout) -> bool:
     if checkout._local.has_files():
         raise divergence.diverged(f"{checkout.folder} holds records with no position in any log")
     return False
-
-
-async def _bucket_position(client: BucketClient) -> Position:
-    misses = 0
-
-    async def attempt() -> Position | Unknown:
-        nonlocal misses
-        found = await _try_position(client, follows=True)
-        misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
-        if misses >= 5:
-            raise Missing(
-                f"Could not find a store at {client.bucket.url}. Check the URL; `bucketlog init` creates a store, "
-                "and `bucketlog recover` restarts one that has lost its head."
-            )
-        return found
-
-    return await client.until_answered(Action.READ, f"read {client.bucket.url}", attempt)
-
-
-async def _try_position(client: BucketClient, follows: bool = False) -> Position | Unknown:
-    reply = await client.bucket.get(names.HEAD, length=FORWARD_BYTES, timeout_s=client.request_timeout_s)
-    if isinstance(reply, Unknown):
-        return reply
-    try:
-        return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").header.position
-    except Corrupt as error:
-        if follows and isinstance(error, Closed):
-            if isinstance(moved := await find_moved(client.bucket, error, client.env), Unknown):
-                return moved
-            await client.move_to(moved)
-            return await _try_position(client)
-        return Unknown(Hint.FAILED, f"head: {error}")
 
 
 def _store_exists(url: str) -> JoinRefused:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from itertools import count
@@ -42,6 +43,7 @@ class CatchUp:
         self.left_uncompacted = False  # it made runs, and did not merge them
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
+        self.before_switching: Callable[[], Awaitable[object]] | None = None  # to the files of a restore
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
         if confirmation and not any(frame.has_attachments for frame in frames):
@@ -104,6 +106,7 @@ class CatchUp:
             self._has_asked_again = True  # once, since the offer may be of a history that the bucket has lost
             raise Missing("Another checkout on this machine has seen a newer head")
         run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
+        run = partial(run, before_switching=self.before_switching)
         try:
             await run(plan=await planner.plan(held, only_resets=repair), repair=repair, limit_bytes_per_s=limit)
         except (Missing, DamagedObject):

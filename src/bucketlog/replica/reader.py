@@ -3,9 +3,11 @@
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, NotModified, Stored, Unknown
+from bucketlog.environment import Moment
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
 from bucketlog.protocol.head_read import Finding, HeadRead
@@ -89,6 +91,10 @@ class HeadRequests:
         if isinstance(reply, NotModified) and not etag:
             return sent, Unknown(Hint.FAILED, "a 304 that was not asked for")
         return sent, reply
+
+    def adopt(self, asked: Moment, reply: Fetched) -> tuple[Sent, Fetched | NotModified | Unknown]:
+        """As if `get` had sent that request."""
+        return replace(self._next(), at=asked.uptime, wall=asked.wall), reply
 
     def _next(self) -> Sent:
         self.count += 1

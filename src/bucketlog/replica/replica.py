@@ -16,6 +16,7 @@ from bucketlog.local.disk import unusable
 from bucketlog.local.folder import read_membership, write_membership
 from bucketlog.local.owed import Owed
 from bucketlog.places.departures import note_departure
+from bucketlog.places.finding import FoundStore
 from bucketlog.places.moves import find_moved
 from bucketlog.places.residence import Residence
 from bucketlog.places.whereabouts import is_own_server
@@ -71,6 +72,7 @@ class Replica:
         self.announced, self.announced_round = Signal(), -1  # a round named an upload that is about to be proposed
         self.known = Known()
         self.is_joining = False  # there may be no copy yet, and it is to be restored
+        self.found_store: FoundStore | None = None  # a join's read of `head`, which can serve as the first
         self.is_damaged = False  # it is to be restored, and answers no read until then
         self.last_whole: tuple[int, Head] | None = None  # with the number of its request
         self.applying = 0  # replies that are being taken in, which may mean downloading attachments or a snapshot
@@ -269,7 +271,11 @@ class Replica:
 
     async def _read_whole(self) -> Answer | Unknown:
         (read, held), in_hand = self._begin_read(await self._remains()), self.known.head
-        sent, reply = await self.requests.get(etag := self._etag_of(held) if in_hand else None)
+        etag, first, self.found_store = self._etag_of(held) if in_hand else None, self.found_store, None
+        if first and held is None:  # a copy that another process has made since may be ahead of it
+            sent, reply = self.requests.adopt(first.asked, first.head)
+        else:
+            sent, reply = await self.requests.get(etag)
         if isinstance(reply, Unknown):
             return reply
         try:

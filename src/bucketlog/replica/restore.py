@@ -1,7 +1,7 @@
 """Builds a copy of the records from a snapshot and the rounds after it."""
 
 import asyncio
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from functools import partial
 from typing import Final, NamedTuple
@@ -41,6 +41,7 @@ async def restore(
     repair: bool = False,
     progress: Progress | None = None,
     limit_bytes_per_s: float | None = None,
+    before_switching: Callable[[], Awaitable[object]] | None = None,
 ) -> None:
     """Bring the copy to `head.position` in one step, unless it has passed that meanwhile.
 
@@ -51,6 +52,8 @@ async def restore(
     offload = client.env.offload
     stage, overlays = plan or Plan(await stage_of(client, local, head.index.snapshots[-1]))
     await _advance(client, stage, head, None, overlays, progress, limit_bytes_per_s)
+    if before_switching:
+        await before_switching()
     if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
         if repair:
             raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
