@@ -265,8 +265,9 @@ async def test_only_a_directory_bucket_that_answers_can_be_set():
             with pytest.raises(InvalidInput):
                 await db.set_mirror(url, copies=copies)
         world.bucket.inject("no_bucket", prefix=EXPRESS)
-        with pytest.raises(Unavailable):
+        with pytest.raises(Unavailable, match="s3express:CreateSession") as raised:
             await db.set_mirror(EXPRESS_URL)
+        assert "doctor" not in str(raised.value)  # which refuses a directory bucket's URL
         assert ((status := await db.status()).commit, status.mirror) == (0, None)
 
 

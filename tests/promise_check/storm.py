@@ -56,7 +56,7 @@ class Member:
         self.storm, self.number = storm, number
         self.role, self.site = storm.cast(number)
         self.path = storm.folder / ("small" if number == 5 else "") / f"member-{number}"
-        self.staleness = 0 if self.role == "upkeep" else storm.random.choice([0, 0, 1, None])
+        self.staleness = 0 if self.role == "upkeep" else storm.random.choice(storm.stalenesses)
         self.is_harmed, self.wakes_at, self.backup = False, None, None
         self.start()
 
@@ -115,6 +115,7 @@ def damage(file, draw):
 
 class Storm:
     client_module = "promise_check.client"
+    stalenesses = 0, 0, 1, None
 
     def __init__(self, world, seed):
         self.world, self.folder, self.random = world, world.folder, random.Random(seed)
@@ -138,6 +139,9 @@ class Storm:
             self.done[f"fault {fault.kind}"] += count
         self.faults = faults
         self.world.store.set_faults(faults)
+
+    def _draw_faults(self):
+        return [self._draw_fault() for _ in range(self.random.randrange(4))]
 
     def _draw_fault(self):
         draw = self.random
@@ -177,16 +181,23 @@ class Storm:
                 fill(self.folder / "small")
                 self.done["disk filled"] += 1
 
-    def run(self, members, seconds):
+    def create(self):
         bucketlog.init(self.world.url, self.folder / "first")
+
+    def is_finished(self):
+        """Once its time is up."""
+        return True
+
+    def run(self, members, seconds):
+        self.create()
         with small_disk(self.folder / "small", 64) as has_small_disk:
             self.members = [Member(self, number) for number in range(members)]
             end, next_faults = time.monotonic() + seconds, time.monotonic() + 2
-            while (now := time.monotonic()) < end:
+            while (now := time.monotonic()) < end or not self.is_finished():
                 time.sleep(self.random.uniform(0.3, 1) * min(1, 16 / members))
                 self._strike(has_small_disk)
                 if self.world.store and now > next_faults:
-                    self._set_faults([self._draw_fault() for _ in range(self.random.randrange(4))])
+                    self._set_faults(self._draw_faults())
                     next_faults = now + self.random.uniform(1, 5)
                 for member in self.members:
                     if member.wakes_at and member.wakes_at < now:

@@ -10,6 +10,7 @@ from threading import Event
 import pytest
 from promise_check.audit import Audit
 from promise_check.crowd import STRIKES, Crowd
+from promise_check.mirrored import MirroredStorm
 from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, World
 
@@ -89,6 +90,13 @@ def test_promises_hold_while_the_store_and_checkouts_fail(tmp_path, monkeypatch)
 @pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
 def test_promises_hold_on_minio_while_checkouts_fail(tmp_path, monkeypatch, minio):
     weather(World(tmp_path, minio.url("storm"), minio.environ()), monkeypatch, SECONDS / 2)
+
+
+@pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
+def test_promises_hold_while_the_mirror_fails_too(tmp_path, monkeypatch):
+    with LocalStore(tmp_path / "bucket", profile="s3", workers=2) as store:
+        world = World(tmp_path, store.url("storm"), store.environ(), store)
+        weather(world, monkeypatch, SECONDS / 2, MirroredStorm, members=12)
 
 
 def sees_a_sealed_post(store, url, ended):

@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from promise_check.mirrored import MirroredCrowd
 from promise_check.strains import Heft, Lag, Line
 from promise_check.test_promise_storm import SECONDS, weather
 from promise_check.world import IS_LARGE, World
@@ -30,6 +31,11 @@ def test_promises_hold_for_writes_that_wait_in_line(world, monkeypatch):
     calls, _ = weather(world, monkeypatch, SECONDS, Line, members=125)
     print("largest crowd:", largest := max(call["writers"] for call in calls if call["op"] == "crowd"))
     assert largest >= 100
+
+
+def test_promises_hold_in_a_crowd_whose_mirror_keeps_failing(world, monkeypatch):
+    calls, _ = weather(world, monkeypatch, SECONDS, MirroredCrowd, members=72)
+    assert any(call["op"] == "strike" for call in calls)
 
 
 def test_promises_hold_beside_large_values(world, monkeypatch):

@@ -239,8 +239,8 @@ class _Probe:
         answer: T | Unknown = await self._client.ask(action, attempt, self._deadline)
         if isinstance(answer, Unknown):
             raise Unavailable(
-                f"Could not check that {self._bucket.url} enforces conditional writes: {answer.detail}. "
-                f"Check the AWS settings and permissions, or run `bucketlog doctor {self._bucket.url}`."
+                f"Could not check that {self._bucket.url} enforces conditional writes: {answer.detail}",
+                advice=f"Check the AWS settings and permissions, or run `bucketlog doctor {self._bucket.url}`.",
             )
         return answer
 

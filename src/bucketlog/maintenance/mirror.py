@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Sequence
-from contextlib import aclosing, nullcontext, suppress
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Final, cast
 
@@ -30,6 +30,10 @@ _PROBES: Final = 3
 _COPYING_S: Final = 1.0
 _POSTING_S: Final = 2.0  # writers stop posting to a mirror this soon after its copies are deleted
 _IF_GONE: Final = "If its bucket is gone for good, run `bucketlog mirror remove --force`."
+_IF_UNUSABLE: Final = (
+    "Check that the bucket exists in the store's region, and that s3express:CreateSession is allowed on it in mode "
+    "ReadWrite. A private subnet needs the s3express gateway endpoint."
+)
 
 
 async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence[Fence]) -> Decision:
@@ -55,9 +59,14 @@ async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence
 async def _require_conditions(mirror: BucketClient) -> None:
     """A mirror may be wiped at any time, and to one probe that looks like a condition that was ignored."""
     for tries_left in reversed(range(_PROBES)):
-        with suppress(JoinRefused) if tries_left else nullcontext():
+        try:
             await require_conditional_writes(mirror.bucket, mirror.env, mirror.patience_s, keep=False)
             return
+        except JoinRefused:
+            if not tries_left:
+                raise
+        except Unavailable as error:
+            raise Unavailable(error.problem, advice=_IF_UNUSABLE) from error
 
 
 async def remove_mirror(checkout: Checkout, force: bool, fences: Sequence[Fence]) -> Decision:

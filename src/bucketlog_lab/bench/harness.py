@@ -95,7 +95,7 @@ class BenchHarness(Harness):
         if self.hosts.leads and self.store.read(key) is None:
             self.store.write(key, msgspec.json.encode(self._fill()))
         if self.hosts.leads:
-            self._set_or_remove_mirror()
+            self.set_or_remove_mirror()
         self.hosts.exchange()
         self.record.seed = msgspec.json.decode(self.store.read(key) or b"", type=Seed)
         if self.record.seed.large_records != self.args.large_records:
@@ -142,14 +142,6 @@ class BenchHarness(Harness):
             return HeadBytes(self.store.read(f"{self.url}/head") or b"").header.pace_ms
         return 0
 
-    def _set_or_remove_mirror(self) -> None:
-        """An earlier run may have left one."""
-        note, url = f"{self.url}-lab/mirror", self.store.express_url("bench") if self.args.mirror else ""
-        if (self.store.read(note) or b"").decode() != url:
-            with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
-                self.call(_set_mirror, (self.url, f"{scratch}/checkout", url))
-            self.store.write(note, url.encode())
-
     def _fill(self) -> Seed:
         records, large = self.args.records, self.args.large_records
         self.say(f"seeding {records:,} records")
@@ -171,13 +163,6 @@ async def _find_product(_link: Link, _argument: None) -> tuple[str, str]:
 
 async def _is_installed(_: Link, package: str) -> bool:
     return importlib.util.find_spec(package) is not None
-
-
-async def _set_mirror(_: Link, task: tuple[str, str, str]) -> None:
-    url, checkout, mirror = task
-    await aio.join(url, checkout)
-    async with aio.open(checkout, follow=False) as db:
-        await (db.set_mirror(mirror) if mirror else db.remove_mirror())
 
 
 async def _import(_: Link, task: tuple[str, str, str]) -> int:

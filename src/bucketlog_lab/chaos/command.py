@@ -41,8 +41,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             scenario.add_argument(flag, type=count, metavar="N", help=f"{_SIZE_HELP[size]} ({small:,} or {full:,})")
         harness.add_arguments(scenario, "s3://bucketlog/chaos", many_hosts=name == "load")
         scenario.add_argument("--out", help="keep the events here, for `chaos report` (kept only after a failure)")
-        scenario.set_defaults(seed=0, patience=180, verify_seconds=1e9)
+        scenario.set_defaults(seed=0, patience=180, verify_seconds=1e9, mirror=name == "mirror")
         if name == "load":
+            scenario.add_argument("--mirror", action="store_true", help="give the store a mirror")
             _add_host_arguments(scenario)
     report = commands.add_parser("report", help="merge and check the --out folders of a run, and show its timeline")
     report.add_argument("folders", nargs="+", type=Path, metavar="DIR")

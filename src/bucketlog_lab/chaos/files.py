@@ -70,8 +70,8 @@ class Life(msgspec.Struct, kw_only=True):
     def name(self) -> str:
         return f"h{self.host}.{self.id}"
 
-    def count(self, what: str) -> None:
-        self.tallies[what] = self.tallies.get(what, 0) + 1
+    def count(self, what: str, times: int = 1) -> None:
+        self.tallies[what] = self.tallies.get(what, 0) + times
 
     def save(self, out: Path) -> None:
         draft = out / f"{self.run}.{self.name}.draft"

@@ -47,6 +47,7 @@ class Host(Harness):
         super().__init__(args)
         self.slots: dict[int, Slot] = {}
         self.tuning: dict[str, Any] = {}
+        self.machines = 1  # that the members are dealt among, each with a cache of its own
         self._numbers = itertools.count()
 
     def come_to_life(self, out: Path) -> None:
@@ -97,6 +98,8 @@ class Host(Harness):
     def create_store(self) -> None:
         if self.hosts.leads and self.hosts.patiently(lambda: self.store.read(f"{self.url}/head")) is None:
             self.call(audit.create, (self.url, str(self.scratch / "founder")))
+        if self.hosts.leads:
+            self.set_or_remove_mirror()
 
     def begin(self, scripts: dict[int, Activity], joined: Iterable[int] | None = None) -> None:
         """Start the members, of which `joined` (all) first get current checkouts. A host that is back skips that."""
@@ -119,7 +122,8 @@ class Host(Harness):
 
     def spawn(self, slot: Slot) -> None:
         role = self._role(slot.index, self._checkout_name(slot), self.checkout(slot.index), name_of(slot.script))
-        slot.process = self.fleet.spawn(member.live, role, self.environ(client_of(slot.index)), [role.script])
+        cache = self.folder / f"cache-{machine}" if (machine := slot.index % self.machines) else None
+        slot.process = self.fleet.spawn(member.live, role, self.environ(client_of(slot.index), cache), [role.script])
         slot.process_name = role.process
 
     def kill(self, slot: Slot) -> None:

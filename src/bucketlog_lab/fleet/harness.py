@@ -134,6 +134,14 @@ class Harness:
         """Run one function in a member."""
         return self.fleet.map(function, [(argument, self.environ("harness", cache))], 1, SET_UP_TIMEOUT_S)[0]
 
+    def set_or_remove_mirror(self) -> None:
+        """As `--mirror` says, since an earlier run may have left one."""
+        note, url = f"{self.url}-lab/mirror", self.store.express_url("lab") if self.args.mirror else ""
+        if (self.store.read(note) or b"").decode() != url:
+            with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+                self.call(_set_mirror, (self.url, f"{scratch}/checkout", url))
+            self.store.write(note, url.encode())
+
     def join(self, members: Iterable[int]) -> int:
         """Bring these checkouts up to date, joining those that are new. Returns the newest commit."""
         launches = [((self.url, str(self.checkout(member))), self.environ(client_of(member))) for member in members]
@@ -141,6 +149,13 @@ class Harness:
         # The first goes alone, to fill this host's cache.
         commits = self.fleet.map(_join, launches[:1], 1, SET_UP_TIMEOUT_S)
         return int(max(commits + self.fleet.map(_join, launches[1:], 2 * CORES, SET_UP_TIMEOUT_S), default=0))
+
+
+async def _set_mirror(_: Link, task: tuple[str, str, str]) -> None:
+    url, checkout, mirror = task
+    await aio.join(url, checkout)
+    async with aio.open(checkout, follow=False) as db:
+        await (db.set_mirror(mirror) if mirror else db.remove_mirror())
 
 
 async def _join(_: Link, task: tuple[str, str]) -> int:

@@ -39,6 +39,13 @@ def test_mixed(runs):
     assert "8 verified thoroughly, 0 needed repair" in text
 
 
+def test_mirror(tmp_path):
+    status, text = chaos("mirror", "--out", tmp_path)
+    assert status == 0, text
+    for harm in "lost", "unreachable", "wiped", "damaged", "rolled back":
+        assert counted(f"fault: mirror {harm}", text), text
+
+
 def test_commands(runs):
     status, text = runs["commands"].result()
     assert status == 0, text

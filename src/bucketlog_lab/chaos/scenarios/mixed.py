@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from typing import Any
 
 from bucketlog_lab.chaos import holding
 from bucketlog_lab.chaos.client import Activity, Client
@@ -39,9 +40,13 @@ _TUNING = {
 _KEPT_HISTORY_S, _MOST_UNRECORDED_S = 4.0, 2.0
 
 
+def tuning(options: dict[str, Any]) -> dict[str, Any]:
+    return _TUNING | {"max_ttl_s": max(8.0, options["ttl"])}
+
+
 def play(host: Host) -> None:
     options = host.options
-    host.tuning = _TUNING | {"max_ttl_s": max(8.0, options["ttl"])}
+    host.tuning = tuning(options)
     checkouts = options["checkouts"]
     indexes = [*range(checkouts), *range(checkouts + 1, 2 * checkouts, 3)]  # a third have two processes
     host.begin({index: act if index else keep_house for index in indexes}, joined=range(checkouts))
