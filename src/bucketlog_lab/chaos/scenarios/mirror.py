@@ -1,5 +1,6 @@
 """The work of `mixed` on many machines, whose mirror is harmed in one way after another."""
 
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -11,26 +12,28 @@ from bucketlog_lab.fleet.harness import client_of
 from bucketlog_lab.simulation import records
 from bucketlog_lab.store.mirror_faults import FAILURES, MirrorFaults
 
-SIZES = {"checkouts": (8, 100), "seconds": (20, 120), "jobs_per_s": (2, 10), "ttl": (3, 5)}
+SIZES = {"checkouts": (8, 100), "seconds": (30, 180), "jobs_per_s": (2, 10), "ttl": (3, 5)}
 _SESSION_S = 4
-_FAILING_S = 1.0, 5.0  # on both sides of the time for which a mirror is trusted
+_CHECK_S = 4.0  # as in a large fleet, where a machine must rely on others' vouches
+_FAILING_S = 1.5, 4.0  # on both sides of the time for which a mirror is trusted
 
 
 def play(host: Host) -> None:
     options = host.options
-    host.tuning, host.machines = mixed.tuning(options), options["checkouts"] * 2 // 3
+    host.tuning = mixed.tuning(options) | {"mirror_check_s": _CHECK_S}
+    host.machines = options["checkouts"] * 2 // 3
     scripts = {index: read if index % 4 == 3 else mixed.act for index in range(options["checkouts"])}
     host.store.set_session_lifetime(_SESSION_S)
     host.begin(scripts | {0: mixed.keep_house})
     host.store.set_profile("s3")
-    _MirrorFaultPhase(host, [slot for slot in host.slots.values() if slot.index]).run(options["seconds"], gap_s=1.2)
+    _MirrorFaultPhase(host, [slot for slot in host.slots.values() if slot.index]).run(options["seconds"], gap_s=1)
     for kind, status, what in ("GET", 206, "polls of the mirror with news"), ("LIST", 200, "listings of its inbox"):
         host.life.count(what, host.store.stats().express().requests(kind, status))
 
 
 async def read(client: Client) -> None:
     """A writer often reads `head`, so only a reader would go stale by trusting the mirror too far."""
-    await client.open(client.rng.choice((0.5, 3.0)))
+    await client.open(0.5 if client.member % 8 < 4 else 3.0)
     await client.repeat({records.get: 3, records.scan: 1}, 0.1)
 
 
@@ -48,7 +51,11 @@ class _MirrorFaultPhase(FaultPhase):
         }
 
     def _fail(self, name: str, client: str | None = None) -> bool:
-        return self._inject(self._mirror.failure(name, client), self._rng.uniform(*_FAILING_S))
+        """One at a time, so that the next may find the mirror in use."""
+        self._store.set_faults([self._mirror.failure(name, client)])
+        time.sleep(self._rng.uniform(*_FAILING_S))
+        self._store.clear_faults()
+        return True
 
     def _tamper(self, action: Callable[[], None], within_s: float = 0.0) -> bool:
         self._later(self._rng.uniform(0, within_s), action)
