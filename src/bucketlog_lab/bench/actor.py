@@ -18,6 +18,8 @@ import msgspec
 
 import bucketlog
 from bucketlog import Position, aio
+from bucketlog.environment import Environment
+from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import dataset
 from bucketlog_lab.bench.records import Changes, Outcome, Read, Trace, Write
 from bucketlog_lab.fleet import Link
@@ -92,7 +94,8 @@ class Actor:
 
     async def open(self, *, follow: bool) -> None:
         """A checkout that follows is awake: it notes when each commit shows, and samples reads."""
-        self.db = await self._exit.enter_async_context(aio.open(self.checkout))
+        environment = Environment(Tuning(**sizes)) if (sizes := self.options.get("tuning")) else None
+        self.db = await self._exit.enter_async_context(aio.open(self.checkout, environment=environment))
         self._is_open = True
         await self.db.sync()
         if follow:

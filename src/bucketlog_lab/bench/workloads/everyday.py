@@ -6,6 +6,7 @@ from bisect import bisect_left
 from functools import partial
 from typing import Any, NamedTuple
 
+from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import combiner_faults, everyday_jobs, upkeep
 from bucketlog_lab.bench.actor import Actor, TimedStep
 from bucketlog_lab.bench.dataset import random_moments, zipf_rank
@@ -27,6 +28,7 @@ LEAST_COMMITS = 1000  # so that a p99 means something
 IDLE_AFTER_S = 60.0  # the product slows an unread checkout's polls after this long
 CENSUS_S = 90.0  # until machines have left markers, corrected them and been counted again
 UNCOUNTED_CHECKOUTS = 1000  # a smaller fleet polls at about its budget without that
+MODELS_CENSUS_SPEED = 3  # a scale model need not wait as long to be counted
 FINISH_S = 60.0  # for the last commits
 JOBS_END_AFTER_S = 3.0  # so that cutting the jobs short delays none of them
 USUAL_AGE_S, GUESSES = 0.35, 5  # of a commit when it shows, and how many a follower looks for
@@ -54,6 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--lose-zone", choices=REFUSALS, metavar="FAULT", help="with --mirror: it fails so for 10 s from each peak"
     )
+    parser.add_argument("--stands-for", type=count, metavar="N", help="poll at the pace of a fleet of N checkouts")
     combiner_faults.add_arguments(parser)
     parser.add_argument("--fault-every-s", type=count, default=15, help="(%(default)s)")
 
@@ -165,6 +168,13 @@ def during(harness: BenchHarness, members: Members) -> None:
     harness.mark("billed", harness.record.start + harness.options["seconds"])
 
 
+def scaled_tuning(share: float) -> dict[str, float]:
+    """That share of a fleet has that share of the bounds on its polls."""
+    usual, bounds = Tuning(), ("least_polls_per_s", "most_polls_per_s", "most_mirror_polls_per_s")
+    sizes = {name: share * getattr(usual, name) for name in bounds}
+    return sizes | {"census_period_s": usual.census_period_s / MODELS_CENSUS_SPEED}
+
+
 def measure(harness: BenchHarness) -> None:
     args, options = harness.args, harness.options
     if args.fault and args.runners:
@@ -173,13 +183,16 @@ def measure(harness: BenchHarness) -> None:
         raise FleetError("--lose-zone needs --mirror, and no --fault.")
     options["seconds"] = args.seconds or seconds_for_enough_commits(options)
     some_sleep = len(awake(options)) < args.checkouts
+    census_s = CENSUS_S * (some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS)
+    if args.stands_for:
+        options["tuning"], census_s = scaled_tuning(args.checkouts / args.stands_for), CENSUS_S / MODELS_CENSUS_SPEED
     scenario = Scenario(
         layout=Layout.reference(args.checkouts),
         prepare=prepare,
         act=act,
         during=during,
         faults=usual_faults(args),
-        warm_up_s=5 + IDLE_AFTER_S * some_sleep + CENSUS_S * (some_sleep or args.checkouts > UNCOUNTED_CHECKOUTS),
+        warm_up_s=5 + IDLE_AFTER_S * some_sleep + census_s,
         give_up_s=options["seconds"] + FINISH_S,
     )
     harness.forget_earlier_fleets()
@@ -219,6 +232,8 @@ def report(results: Results) -> Report:
         f"{options['failing']:.0%} of requests failing ({options['failing_with']})"
     )
     report = Report(results, title, ["saved_p50_s", "saved_p99_s", "monthly_dollars", "visible_p50_s", "visible_p99_s"])
+    if size := options.get("stands_for"):
+        report.add("a scale model", f"each machine polls as in a fleet of {size:,}; the bill is only the model's own")
     report.add_outcomes()
     report.add_visibility(results.writes)
     if losses := [results.lead.start + moment for moment in zone_losses(options)]:

@@ -1,4 +1,4 @@
-"""`bucketlog follow` in a process of its own, while another checkout commits at the everyday pace.
+"""`bucketlog follow` in a process of its own, while another machine commits at the everyday pace.
 
 It is awake at first. Once nobody has read the checkout for a minute it is idle, and polls seldom.
 """
@@ -50,7 +50,7 @@ def measure(harness: BenchHarness) -> None:
                 time.sleep(max(0.0, started + begins_s - time.monotonic()))
                 began, cpu_s, traffic = time.monotonic(), process_cpu_s(follower.pid), harness.store.stats("follower")
                 task = (str(harness.checkout(0)), harness.run, written.count, harness.args.seconds, seed.large_records)
-                written.merge(Checksum(*harness.call(commit_steadily, task)))
+                written.merge(Checksum(*harness.call(commit_steadily, task, harness.folder / "writers-cache")))
                 elapsed_s, memory = time.monotonic() - began, f"/proc/{follower.pid}/smaps_rollup"
                 harness.record.notes[phase] = {
                     "private_mb": kilobytes(memory, "Private_Clean", "Private_Dirty") * 1.024e-3,

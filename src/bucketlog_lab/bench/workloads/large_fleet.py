@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 from bucketlog import aio
+from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.large_fleet import members, practice
@@ -49,6 +50,9 @@ def measure(harness: BenchHarness) -> None:
     if harness.args.no_sharing or harness.args.real_links or harness.args.link_share != 1:
         raise FleetError("The model sets its own machines and links. Leave out the option for them.")
     harness.options["link_share"] = harness.args.share
+    if harness.args.mirror:  # the model sets a budget, so its mirror would otherwise get less than by default
+        usual = Tuning()
+        harness.options["tuning"] = {"mirror_budget_factor": usual.most_mirror_polls_per_s / usual.most_polls_per_s}
     plan = Plan(harness.options)
 
     def set_budget(polls_per_s: float | None) -> None:
