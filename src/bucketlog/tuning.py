@@ -61,6 +61,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     fold_min_tails: int = 12  # and hold this many tails' worth of changes
     worker_records: int = 500_000  # a fold of more records than this uses worker processes
     worker_changes: int = 20_000  # and so does sorting this many, in a process that is making rounds
+    shared_pass_records: int = 600_000  # a question about more records than this uses worker processes too
     cache_bytes: int = 2 << 30  # of cached parts that no checkout on the machine uses
 
     # Imports

@@ -81,6 +81,13 @@ def test_the_worked_pipeline(url):
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
+def test_the_questions(url):
+    bucketlog.init(url)
+    runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
+    for language, text in blocks_of("docs/questions.md"):
+        runners[language](text)
+
+
 def test_the_python_reference(url):
     run_python("".join(text for _, text in blocks_of("docs/python.md")).replace(REAL_URL, url))
 

@@ -66,8 +66,9 @@ def test_every_public_name_is_in_the_reference():
 def test_every_member_of_a_public_type_is_in_its_row(name):
     (row,) = re.findall(rf"^\| `{name}` \|.*", REFERENCE, re.MULTILINE)
     members = [member for member in public(EXPORTS[name]) if member != "of"]  # the product's own constructor
-    if issubclass(EXPORTS[name], float):
-        members = [member for member in members if not hasattr(float, member)]  # Python's own manual has those
+    for builtin in float, list:
+        if issubclass(EXPORTS[name], builtin):
+            members = [member for member in members if not hasattr(builtin, member)]  # Python's own manual has those
     assert [member for member in members if not re.search(rf"`{member}[`(]", row)] == []
 
 

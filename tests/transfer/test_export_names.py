@@ -17,7 +17,7 @@ def world():
         yield world
 
 
-@pytest.mark.parametrize("name", ["f.csv", "F.TSV", "f.csv.gz", "f.parquet", "f.xlsx", "f.jsonl.zst", "f.tar.gz"])
+@pytest.mark.parametrize("name", ["f.arrow", "F.TSV", "f.tsv.gz", "f.parquet.gz", "f.xlsx", "f.jsonl.zst", "f.tar.gz"])
 @virtual
 async def test_the_name_of_another_format_is_refused_before_anything_is_touched(world, tmp_path, name):
     db = (await world.start("a")).db

@@ -52,7 +52,9 @@ class TransactionRuns:
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
-        transaction = Transaction(View(view, self._checkout.note_damage), self._checkout)
+        transaction = Transaction(
+            View(view, self._checkout.note_damage, self._checkout.env, self._checkout.folder), self._checkout
+        )
         async with self._place.kept_for(2 * self._run_s) if self._place else nullcontext():
             began_at = self._checkout.env.work_time()
             if inspect.isawaitable(value := function(transaction)):

@@ -15,13 +15,14 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, ov
 from bucketlog.api.database import AsyncDatabase, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, Held, LeaseBlock
-from bucketlog.api.results import Position, Record, Transacted
+from bucketlog.api.results import Names, Position, Record, Transacted
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
+from bucketlog.api.scans import Scan
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncStream, AsyncWatch
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
-from bucketlog.api.views import PendingRead, Scan, View, read_record
+from bucketlog.api.views import PendingRead, View, read_record
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
@@ -184,6 +185,7 @@ class Database(Writes):
         _opened_by[self] = os.getpid()
 
     scan = _blocking(AsyncDatabase.scan)
+    ls = _blocking(AsyncDatabase.ls)
     follow = _blocking(AsyncDatabase.follow)
     log = _blocking(AsyncDatabase.log)
     sync = _blocking(AsyncDatabase.sync)
@@ -328,6 +330,9 @@ class _PastView(View):
 
     def scan(self, prefix: str = "", **options: Any) -> Scan:
         return self._database.scan(prefix, at=self.commit, **options)
+
+    def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
+        return self._database.ls(prefix, limit=limit, at=self.commit)
 
 
 async def _close_and_stop(database: AsyncDatabase) -> None:

@@ -8,10 +8,11 @@ import os
 import re
 import threading
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from datetime import datetime
 from functools import partial
+from itertools import chain, islice
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
@@ -24,6 +25,7 @@ from bucketlog.api.results import (
     Exported,
     Imported,
     LeaseInfo,
+    Names,
     Position,
     Record,
     Status,
@@ -33,7 +35,7 @@ from bucketlog.api.results import (
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
-from bucketlog.api.views import PendingRead, PendingScan, View, read_past_record, read_record
+from bucketlog.api.views import PendingRead, PendingScan, View, Where, read_past_record, read_record
 from bucketlog.checkout import Checkout, as_errand, naming_writes
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
@@ -69,6 +71,7 @@ _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _LINEAGE = re.compile("[0-9a-fA-F]{16}")
 
 _UNPIN_EVERY_S = 15.0
+_NAMES_AT_ONCE = 4096
 
 
 class AsyncDatabase(AsyncAdministration):
@@ -130,15 +133,36 @@ class AsyncDatabase(AsyncAdministration):
         reverse: bool = False,
         limit: int | None = None,
         at: int | None = None,
+        where: Where | None = None,
+        fields: Iterable[str] | None = None,
     ) -> PendingScan:
         """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit.
 
+        `where` keeps those that meet each (field, operator, value), and `fields` gives only those of each value.
         `at` names an earlier commit, for which it fetches only what the scan needs.
         """
         require_limit(limit)
-        scan = partial(View.scan, prefix=prefix, start=start, end=end, reverse=reverse, limit=limit)
-        reach = *key_range(prefix, start, end), reverse, limit
-        return PendingScan(lambda view: scan(self._view_of(view)), at, partial(self._read_at, reach))
+        where = list(where) if isinstance(where, Iterator) else where  # since a read may be tried again
+        fields = list(fields) if isinstance(fields, Iterator) else fields
+        scan = partial(
+            View.scan, prefix=prefix, start=start, end=end, reverse=reverse, limit=limit, where=where, fields=fields
+        )
+        reach = *key_range(prefix, start, end), reverse, None if where else limit
+        return PendingScan(lambda view: scan(self._view_of(view, at)), at, partial(self._read_at, reach))
+
+    async def ls(self, prefix: str = "", *, limit: int | None = None, at: int | None = None) -> Names:
+        """The next level of names under the prefix: each key, or its start up to and including the next slash."""
+        batches = [names async for names in self._names(prefix, limit, at)]
+        return Names(chain.from_iterable(batches), batches[0].commit, batches[0].lineage)
+
+    async def _names(self, prefix: str, limit: int | None, at: int | None) -> AsyncIterator[Names]:
+        """In batches, of which there is at least one."""
+        view = await self._read_at((*key_range(prefix), False, None), self._view_of, at)
+        names, is_full = chain.from_iterable(view._names(prefix, limit)), True
+        while is_full:
+            some = islice(names, _NAMES_AT_ONCE)
+            yield (batch := await self._checkout.env.offload(partial(Names, some, view.commit, view.lineage)))
+            is_full = len(batch) == _NAMES_AT_ONCE
 
     def view(self, at: int | None = None) -> PendingRead[View]:
         """One commit, however long you read: the current one, or the earlier one that `at` names.
@@ -146,10 +170,12 @@ class AsyncDatabase(AsyncAdministration):
         A blocking view of the past fetches what each read needs. An async one fetches all at once, so that its reads
         never wait: for a few records, `get_at` and `scan` cost less.
         """
-        return PendingRead(self._view_of, at, partial(self._read_at, (*key_range(), False, None)))
+        return PendingRead(partial(self._view_of, at=at), at, partial(self._read_at, (*key_range(), False, None)))
 
-    def _view_of(self, view: LocalView) -> View:
-        return View(view, self._checkout.note_damage)
+    def _view_of(self, view: LocalView, at: int | None = None) -> View:
+        """The past has no indexes, since its tables are not kept for long enough to repay them."""
+        checkout = self._checkout
+        return View(view, checkout.note_damage, checkout.env, checkout.folder if at is None else None)
 
     async def _read_at(
         self, reach: tuple[bytes, bytes, bool, int | None], read: Callable[[LocalView], T], at: int | None
@@ -535,32 +561,46 @@ class AsyncDatabase(AsyncAdministration):
         return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
 
     async def export(
-        self, file: str | os.PathLike[str] | IO[bytes], prefix: str = "", *, at: int | None = None
+        self,
+        file: str | os.PathLike[str] | IO[bytes],
+        prefix: str = "",
+        *,
+        at: int | None = None,
+        where: Where | None = None,
+        fields: Iterable[str] | None = None,
+        format: str | None = None,
     ) -> Exported:
-        """Write the current records, or those `at` an earlier commit, as JSON Lines in key order.
+        """Write the current records, or those `at` an earlier commit, in key order, as `scan` would give them.
 
+        `format` is "jsonl", "csv" or "parquet". By default a path's name tells it, and otherwise it is JSON Lines.
         A path is replaced only once they all are written.
         """
         from bucketlog.snapshots.folding import in_thread
-        from bucketlog.transfer.exporting import replacing, require_json_lines_name, write_lines
+        from bucketlog.transfer.exporting import export_format, replacing, write_lines
         from bucketlog.transfer.source import require_binary
 
-        if isinstance(file, str | os.PathLike):
-            require_json_lines_name(Path(file))
+        format = export_format(file, format)
         checkout = self._checkout
         if at is None and self._max_staleness is None:
-            scan = View(await checkout.view_to_rescue(), checkout.note_damage).scan(prefix)
+            scan = self._view_of(await checkout.view_to_rescue()).scan(prefix, where=where, fields=fields)
         else:
             if at is None and self._max_staleness:
                 await checkout.sync()
-            scan = await self.scan(prefix, at=at)
+            scan = await self.scan(prefix, at=at, where=where, fields=fields)
+
+        def write_to(stream: IO[bytes], stop: threading.Event) -> int:
+            if format == "jsonl":  # a filter's empty batches let it see `stop`
+                return write_lines(scan._source.batches() if where else scan.raw_batches(), stream, stop)
+            from bucketlog.transfer.table_exports import write_csv, write_parquet
+
+            return (write_csv if format == "csv" else write_parquet)(scan._source, stream, stop)
 
         def write(stop: threading.Event) -> int:
             if isinstance(file, str | os.PathLike):
                 with replacing(Path(file), checkout.env) as stream:
-                    return write_lines(scan.raw_batches(), stream, stop)
+                    return write_to(stream, stop)
             require_binary(file, "write")
-            return write_lines(scan.raw_batches(), file, stop)
+            return write_to(file, stop)
 
         return Exported(scan.commit, scan.lineage, await in_thread(checkout, write, file))
 

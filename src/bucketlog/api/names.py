@@ -4,8 +4,10 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 from bucketlog.api.results import Exported as Exported
+from bucketlog.api.results import Group as Group
 from bucketlog.api.results import Imported as Imported
 from bucketlog.api.results import LeaseInfo as LeaseInfo
+from bucketlog.api.results import Names as Names
 from bucketlog.api.results import Outcome as Outcome
 from bucketlog.api.results import Position as Position
 from bucketlog.api.results import Record as Record
@@ -13,8 +15,8 @@ from bucketlog.api.results import Saved as Saved
 from bucketlog.api.results import Status as Status
 from bucketlog.api.results import Transacted as Transacted
 from bucketlog.api.results import Upgrade as Upgrade
+from bucketlog.api.scans import Scan as Scan
 from bucketlog.api.transactions import Transaction as Transaction
-from bucketlog.api.views import Scan as Scan
 from bucketlog.api.views import View as View
 from bucketlog.checkout import write_ids as write_ids
 from bucketlog.errors import Conflict as Conflict

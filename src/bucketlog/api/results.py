@@ -1,6 +1,6 @@
 """What reads and writes return."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from datetime import datetime
 from typing import Any, Literal, Self
 
@@ -44,6 +44,25 @@ class Record(Struct, frozen=True, gc=False):
         """Reads from a view or a transaction never wait, so async code may `await` them or not."""
         yield from ()
         return self
+
+
+class Group(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The totals of the records that have the same values in some fields."""
+
+    group: dict[str, Any] = {}  # those values, by field
+    count: int
+    sum: dict[str, Any] = {}
+    commit: int
+    lineage: str
+
+
+class Names(list[str]):
+    """The names that `ls` found, with the commit that it read."""
+
+    def __init__(self, names: Iterable[str], commit: int, lineage: str) -> None:
+        super().__init__(names)
+        self.commit = commit
+        self.lineage = lineage
 
 
 class Saved(Struct, frozen=True, omit_defaults=True):

@@ -3,21 +3,25 @@
 import heapq
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from copy import copy
 from decimal import Decimal
 from itertools import chain, islice, starmap
+from operator import itemgetter
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.results import Record
-from bucketlog.api.views import Scan, View
+from bucketlog.api.scans import Scan
+from bucketlog.api.views import View, Where
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
+from bucketlog.local.tail import with_changes
 from bucketlog.local.view import Columns
 from bucketlog.protocol import documents
 from bucketlog.protocol.documents import decode_value, encode_key, encode_value
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers
 from bucketlog.protocol.proposals import RangeCheck, Request
-from bucketlog.protocol.records import Row, Writes
+from bucketlog.protocol.records import Changes, Row, Writes
 
 if TYPE_CHECKING:
     from bucketlog.jobs.ledger.submit import NewJobs
@@ -44,6 +48,7 @@ class Transaction:
         self._jobs: NewJobs = {}
         self._expect: dict[bytes, int] = {}
         self._ranges: dict[tuple[bytes, bool], RangeCheck] = {}  # the furthest scan from each key, in each direction
+        self._uncounted: dict[tuple[bytes, bytes, bool], Scan] = {}  # filters' ranges, counted only for a commit
         self._writes: dict[bytes, bytes | None] = {}
         self._puts: list[bytes] = []  # sorted, and up to date but for
         self._unsorted: set[bytes] = set()  # the keys that were written since the last scan
@@ -68,16 +73,18 @@ class Transaction:
         end: str | None = None,
         reverse: bool = False,
         limit: int | None = None,
+        where: Where | None = None,
+        fields: Iterable[str] | None = None,
     ) -> Scan:
         """The transaction conflicts with any change in the range, up to the last record that `limit` lets in."""
         low, high = documents.key_range(prefix, start, end)
         documents.require_limit(limit)
+        if where is not None or fields is not None:
+            return self._search(low, high, reverse, limit, where, fields)
         if low >= high or limit == 0:
             return Scan(iter(()), self.commit, self.lineage)
         unread, hidden, check = self._survey(low, high, reverse, limit)
-        anchor = high if reverse else low, reverse
-        if (known := self._ranges.get(anchor)) is None or check.start < known.start or check.end > known.end:
-            self._ranges[anchor] = check
+        self._depend_on(check, reverse)
         stored = (row for row in self._rows(*unread, reverse) if row[0] not in hidden)
         rows = islice(heapq.merge(stored, self._own_rows(check, reverse, limit), reverse=reverse), limit)
         return Scan(_in_batches(rows), self.commit, self.lineage)
@@ -126,6 +133,30 @@ class Transaction:
         self._writes[key] = value
         self._unsorted.add(key)
 
+    def _depend_on(self, check: RangeCheck, reverse: bool) -> None:
+        anchor = check.end if reverse else check.start, reverse
+        if (known := self._ranges.get(anchor)) is None or check.start < known.start or check.end > known.end:
+            self._ranges[anchor] = check
+
+    def _search(self, low: bytes, high: bytes, reverse: bool, limit: int | None, where: object, fields: object) -> Scan:
+        """It depends on the records that do not match too, since a change could make one match."""
+        view = self._with_own_writes(low, high)
+        scan = view._scan_of(view._search((low, high), reverse, limit, where, fields))
+        if low >= high or limit == 0:
+            return scan
+        if limit and len(keys := list(chain.from_iterable(scan._source.map(itemgetter(0))))) == limit:
+            low, high = (keys[-1], high) if reverse else (low, keys[-1] + b"\0")
+        stored = self._view._scan_of(self._view._search((low, high), False, None, None, None))
+        self._uncounted[low, high, reverse] = stored
+        return scan
+
+    def _with_own_writes(self, low: bytes, high: bytes) -> View:
+        view, keys = copy(self._view), [key for key in self._writes if low <= key < high]
+        view._view = copy(view._view)
+        own = Changes(keys, [self._writes[key] for key in keys], [-1] * len(keys))
+        view._view.layers = with_changes(view._view.layers, own)
+        return view
+
     def _rows(self, low: bytes, high: bytes, reverse: bool) -> Iterator[Row]:
         return chain.from_iterable(starmap(zip, self._view._batches(low, high, reverse, None)))
 
@@ -167,6 +198,9 @@ class Transaction:
         writes = Writes(list(self._writes), list(self._writes.values()))
         documents.require_commit_size(len(writes.keys) + len(self._expect), writes.size())
         message = documents.require_message(message)
+        for (low, high, reverse), stored in self._uncounted.items() if writes.keys or self._jobs else ():
+            [total] = await stored._group_by_aside((), ())
+            self._depend_on(RangeCheck(low, high, total.count, self.commit), reverse)
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
         request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
         if not self._jobs:

@@ -1,22 +1,24 @@
 """The records at one commit."""
 
-import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, repeat
+from itertools import chain
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
-from bucketlog.api.results import Record
-from bucketlog.errors import Corrupt, Error
+from bucketlog.api.results import Group, Names, Record
+from bucketlog.api.scans import Scan
+from bucketlog.environment import Environment
+from bucketlog.errors import Corrupt
 from bucketlog.local.view import Columns, LocalView
-from bucketlog.protocol.documents import decode_value, encode_key, key_range, require_limit
+from bucketlog.protocol.documents import decode_value, encode_key, encode_text, key_range, require_limit
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
+    from bucketlog.questions.search import Search
 
 T = TypeVar("T")
-
-_RECORDS_BETWEEN_PAUSES = 1024
+Where = Iterable[Sequence[Any]]  # each a field, an operator and a value
 
 
 def read_record(view: LocalView, key: str, encoded_key: bytes) -> Record:
@@ -31,91 +33,23 @@ async def read_past_record(past: "Past", key: str) -> Record:
     return Record(key, decode_value(value), version, past.commit, past.lineage.hex())
 
 
-class Scan:
-    """Records in key order, all from one commit. Read it once, with `for` or `async for`."""
-
-    def __init__(self, batches: Iterator[Columns], commit: int, lineage: str) -> None:
-        self.commit = commit
-        self.lineage = lineage
-        first = next(batches, None)  # so that damage in a short range is met here, where the read can be retried
-        self._is_empty = not (first and first[0])
-        self._batches = _all_of([batch] for batch in chain([first] if first else [], batches))
-        self._records = _all_of(map(partial(_records_of, commit, lineage), self._batches))
-        self._until_pause = _RECORDS_BETWEEN_PAUSES
-        self._reader: object = None
-
-    def _read_by(self, reader: Iterator[T]) -> Iterator[T]:
-        """Any other would get only what this one has left."""
-        if self._reader is not None and self._reader is not reader:
-            raise Error("This scan has already been read, or was interrupted. Scan again.")
-        self._reader = reader
-        return reader
-
-    def __bool__(self) -> bool:
-        """Whether it found any record, however many have been read."""
-        return not self._is_empty
-
-    def __iter__(self) -> Iterator[Record]:
-        return self._read_by(self._records)
-
-    def __next__(self) -> Record:
-        return next(iter(self))
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> Record:
-        if not self._until_pause:
-            self._until_pause = _RECORDS_BETWEEN_PAUSES
-            await asyncio.sleep(0)  # a long scan must not hold up renewals
-        self._until_pause -= 1
-        for record in self:
-            return record
-        raise StopAsyncIteration
-
-    def keys(self) -> Iterator[str]:
-        """The keys alone."""
-        return self._read_by(_all_of(map(bytes.decode, keys) for keys, _, _ in self._batches))
-
-    def count(self) -> int:
-        """How many records there are, without decoding them."""
-        return sum(self._read_by(len(keys) for keys, _, _ in self._batches))
-
-    def raw_batches(self) -> Iterator[Columns]:
-        """Columns of UTF-8 keys, compact JSON values and versions: the fastest way through many records."""
-        return self._read_by(self._batches)
-
-
-def _records_of(commit: int, lineage: str, batch: Columns) -> Iterator[Record]:
-    keys, values, versions = batch
-    decoded = decode_value(b"[" + b",".join(values) + b"]")
-    return map(Record, map(bytes.decode, keys), decoded, versions, repeat(commit), repeat(lineage))
-
-
-def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
-    """Flattens. An exception, such as Ctrl-C, ends a generator for good, which must not pass for the last record."""
-    has_ended = False
-
-    def each() -> Iterator[Iterable[T]]:
-        nonlocal has_ended
-        yield from groups
-        has_ended = True
-
-    def require_end() -> None:
-        if not has_ended:
-            raise Error("This scan was interrupted, and cannot go on. Scan again, starting after its last key.")
-
-    return chain(chain.from_iterable(each()), iter(require_end, None))
-
-
 class View:
     """Shows one commit, however long it is read. Its reads are local and never wait."""
 
-    def __init__(self, view: LocalView, note_damage: Callable[[Corrupt], None]) -> None:
+    def __init__(
+        self,
+        view: LocalView,
+        note_damage: Callable[[Corrupt], None],
+        env: Environment | None = None,
+        folder: Path | None = None,
+    ) -> None:
+        """It uses indexes only if it is given its checkout's `folder`."""
         self.commit = view.position.commit
         self.lineage = view.position.lineage.hex()
         self._view = view
         self._note_damage = note_damage
+        self._env = env or Environment()
+        self._folder = folder
 
     def get(self, key: str) -> Record:
         """The key's record. An absent key has version 0."""
@@ -132,10 +66,43 @@ class View:
         end: str | None = None,
         reverse: bool = False,
         limit: int | None = None,
+        where: Where | None = None,
+        fields: Iterable[str] | None = None,
     ) -> Scan:
-        """The records whose keys have the prefix, from `start` up to but not including `end`."""
+        """The records whose keys have the prefix, from `start` up to but not including `end`.
+
+        `where` keeps those that meet each (field, operator, value), and `fields` gives only those of each value.
+        """
         require_limit(limit)
-        return Scan(self._batches(*key_range(prefix, start, end), reverse, limit), self.commit, self.lineage)
+        keys = key_range(prefix, start, end)
+        search = partial(self._search, keys, reverse, limit, where, fields)
+        if where is None and fields is None:
+            return Scan(self._batches(*keys, reverse, limit), self.commit, self.lineage, search)
+        return self._scan_of(search())
+
+    def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
+        """The next level of names under the prefix: each key, or its start up to and including the next slash."""
+        return Names(chain.from_iterable(self._names(prefix, limit)), self.commit, self.lineage)
+
+    def _names(self, prefix: str, limit: int | None) -> Iterator[list[str]]:
+        from bucketlog.questions.names import names_under
+
+        require_limit(limit)
+        try:
+            yield from names_under(self._view, encode_text(prefix, "prefix"), limit)
+        except Corrupt as error:
+            raise self._damaged(error) from error
+
+    def _search(
+        self, keys: tuple[bytes, bytes], reverse: bool, limit: int | None, where: object, fields: object
+    ) -> "Search":
+        from bucketlog.questions.search import Question, Search
+
+        question = Question.of(keys, reverse, limit, where, fields)
+        return Search(self._view, question, self._env, self._folder, self._damaged)
+
+    def _scan_of(self, search: "Search") -> Scan:
+        return Scan(search.batches(), self.commit, self.lineage, lambda: search, may_be_slow=True)
 
     def _batches(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> Iterator[Columns]:
         if start >= end:
@@ -193,6 +160,18 @@ class PendingScan(PendingRead[Scan]):
 
     def __aiter__(self) -> AsyncIterator[Record]:
         return _ScanOnceRead(self)
+
+    async def count(self) -> int:
+        """`Scan.count`, without holding up the event loop."""
+        return (await self.group_by())[0].count
+
+    async def sum(self, field: str) -> Any:
+        """`Scan.sum`, without holding up the event loop."""
+        return (await self.group_by(sum=[field]))[0].sum[field]
+
+    async def group_by(self, *fields: str, sum: str | Iterable[str] = ()) -> list[Group]:
+        """`Scan.group_by`, without holding up the event loop."""
+        return await (await self)._group_by_aside(fields, sum)
 
 
 class _ScanOnceRead(AsyncIterator[Record]):

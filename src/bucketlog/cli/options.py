@@ -2,12 +2,13 @@
 
 import math
 from argparse import ArgumentTypeError
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from datetime import datetime, timedelta
 from typing import Any, NamedTuple
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli.session import Session
+from bucketlog.errors import InvalidInput
 from bucketlog.snapshots.reports import SECONDS_IN
 
 Run = Callable[[Session], Awaitable[int | None]]  # it may return an exit code
@@ -92,6 +93,21 @@ def address(text: str) -> tuple[str, int]:
     return host.strip("[]") or "127.0.0.1", int(port)
 
 
+def condition(text: str) -> Sequence[Any]:
+    from bucketlog.questions.conditions import parse_condition
+
+    try:
+        return parse_condition(text)
+    except InvalidInput as error:
+        raise ArgumentTypeError(error.problem) from None
+
+
+def field_names(text: str) -> list[str]:
+    if not all(names := [name.strip() for name in text.split(",")]):
+        raise ArgumentTypeError(f"expected the names of fields, such as test,ms, not {text!r}")
+    return names
+
+
 def _amount(text: str, units: dict[str, int], expected: str) -> float:
     if units is SECONDS_IN and text.endswith("M"):
         raise ArgumentTypeError(f"{text!r} may mean months or minutes: write days, as in 180d, or minutes, as in 6m")
@@ -120,6 +136,10 @@ CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
 MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
 OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
 AT = Option("--at COMMIT", "as of this earlier commit", type=whole_number, excludes="time")
+WHERE = Option("--where CONDITION", "such as owner=ann or 'ms>=100'; may be repeated", type=condition, action="append")
+FIELDS = Option(
+    "--fields FIELDS", "only these fields of each value, such as test,ms", type=field_names, action="extend"
+)
 TTL = Option("--ttl SECONDS", "how long the lease outlives a holder that vanishes; 30", type=seconds, default=30.0)
 YES = Option("-y --yes", "do not ask first")
 DRY_RUN = Option("--dry-run", "say what would be done, and change nothing")

@@ -16,7 +16,6 @@ _OTHER_NAMES = {
     "delete": "del",
     "rm": "del",
     "set": "put",
-    "ls": "scan",
     "list": "scan",
     "clone": "join",
     "jobs": "job",

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import MAX_VALUE_BYTES, encode_text, require_value_limits
 from bucketlog.protocol.json_text import encode_decoded
+from bucketlog.transfer.formulas import unescape_formula
 from bucketlog.transfer.json_lines import Pairs
 from bucketlog.transfer.options import Options, convert_cell
 from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
@@ -80,7 +81,7 @@ def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]
                     raw_lines = raw_lines or chunk.data.split(b"\n")
                     if not raw_lines[line - chunk.first_line].startswith(b'"'):
                         raise BadLine(line, _LATE_MARK)
-                yield line, next_line, cells
+                yield line, next_line, list(map(unescape_formula, cells)) if dialect.quoting == "export" else cells
             line = next_line
     except UnicodeDecodeError:
         text_of(chunk.data, chunk.first_line)

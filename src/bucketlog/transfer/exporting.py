@@ -1,4 +1,4 @@
-"""Writes records as JSON Lines of {"key", "value"}."""
+"""Writes records as JSON Lines of {"key", "value"}, as CSV or as Parquet."""
 
 import gzip
 import os
@@ -28,13 +28,20 @@ _OTHER_FORMAT: Final = re.compile(
 )
 
 
-def require_json_lines_name(path: Path) -> None:
-    """Other programs, and `import`, would go by the name."""
-    if other := _OTHER_FORMAT.search(path.name):
-        raise InvalidInput(
-            f"An export is JSON Lines, plain or gzipped, and not {other[0]}, so nothing was written. "
-            "Give a name that ends in .jsonl or .jsonl.gz."
-        )
+def export_format(file: object, format: str | None) -> str:
+    """Unless it is given, the name tells it, as it will tell other programs and `import`."""
+    if format is not None:
+        if format not in ("jsonl", "csv", "parquet"):
+            raise InvalidInput(f"There is no format {format!r}. Choose jsonl, csv or parquet.")
+        return format
+    if not (other := isinstance(file, str | os.PathLike) and _OTHER_FORMAT.search(Path(file).name)):
+        return "jsonl"
+    if other[0].lower() in (".csv", ".csv.gz", ".parquet"):
+        return other[1].lower()
+    raise InvalidInput(
+        f"An export is JSON Lines, CSV or Parquet, and not {other[0]}, so nothing was written. "
+        "Give a name that ends in .jsonl, .jsonl.gz, .csv, .csv.gz or .parquet."
+    )
 
 
 def write_lines(batches: Iterable[Columns], stream: IO[bytes], stop: threading.Event) -> int:

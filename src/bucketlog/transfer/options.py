@@ -33,7 +33,7 @@ class Options(Struct, frozen=True):
 
     def __post_init__(self) -> None:
         _require_choice("format", self.format, None, "jsonl", "csv", "tsv")
-        _require_choice("quoting", self.quoting, None, "double", "none")
+        _require_choice("quoting", self.quoting, None, "double", "none", "export")
         _require_choice("way with duplicates", self.duplicates, "refuse", "last")
         encode_text(self.prefix, "prefix")
         if not isinstance(self.types, Mapping):

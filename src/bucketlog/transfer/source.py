@@ -27,6 +27,7 @@ MAX_LINE_BYTES: Final = 8 * MAX_VALUE_BYTES  # room for the largest value with e
 _BLOCK_BYTES: Final = 1 << 20
 _FIRST_ROWS_END: Final = re.compile(rb'(?:(?:\A|[,;\t|] ?)"(?:[^"]++|"")*+"|[^\r\n])*+(\r{0,2}\n|\r)')
 _GZIP_MAGIC: Final = b"\x1f\x8b"
+_PARQUET_START: Final = b"PAR1\x15"
 _NAME_THE_ENCODING: Final = (
     "Name the file's encoding with --encoding, such as cp1252 for Excel's CSV or utf-16 for its Unicode text"
 )
@@ -122,6 +123,7 @@ class Source(io.RawIOBase):
             buffered = io.BufferedReader(self)
             reader = gzip.GzipFile(fileobj=buffered) if self._ahead == _GZIP_MAGIC else buffered
             blocks: Iterator[bytes] = iter(partial(reader.read, _BLOCK_BYTES), b"")
+            blocks = chain([_require_no_parquet(next(blocks, b""))], blocks)
             if self._encoding:
                 blocks = _recoded(blocks, self._encoding)
             first = next(blocks, b"").removeprefix(BOM_UTF8)
@@ -130,6 +132,12 @@ class Source(io.RawIOBase):
             raise InvalidInput(f"The gzip data is damaged or cut short ({error}). Nothing was imported.") from error
         except OSError as error:
             raise InvalidInput(f"Could not read the input: {error.strerror or error}. Nothing was imported.") from error
+
+
+def _require_no_parquet(start: bytes) -> bytes:
+    if start.startswith(_PARQUET_START):
+        raise InvalidInput("`import` cannot read Parquet, so nothing was imported. Export as JSON Lines or CSV.")
+    return start
 
 
 def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:

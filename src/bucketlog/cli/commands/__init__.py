@@ -31,7 +31,8 @@ GROUPS = {
     ],
     "Records": [
         Command("get", "reads.get", "Print a record's value; exit 3 if it is absent"),
-        Command("scan", "reads.scan", "Print records in key order"),
+        Command("scan", "reads.scan", "Print records in key order, or filter, count and group them"),
+        Command("ls", "reads.ls", "List the next level of names under a prefix, up to a slash"),
         Command("put", "writes.put", "Write a record"),
         Command("patch", "writes.patch", "Change some fields of a record"),
         Command("add", "writes.add", "Add to a number, and print the total"),

@@ -8,7 +8,7 @@ from typing import IO, cast
 
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN, STDOUT, Console
-from bucketlog.cli.options import AT, MESSAGE, OFFLINE, PREFIX, Option, takes
+from bucketlog.cli.options import AT, FIELDS, MESSAGE, OFFLINE, PREFIX, WHERE, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 from bucketlog.transfer.exporting import is_descriptor
@@ -21,7 +21,11 @@ from bucketlog.transfer.exporting import is_descriptor
     Option("--no-header", "the first row is a record too; the columns are column_1, column_2 and so on"),
     Option("--prefix PREFIX", "put this before every key", default=""),
     Option("--encoding NAME", "the file's encoding if it is not UTF-8, such as cp1252 or utf-16"),
-    Option("--quoting STYLE", "none if quotes are just text, double if they enclose cells", choices=["none", "double"]),
+    Option(
+        "--quoting STYLE",
+        "none if quotes are just text, double if they enclose cells, export if `export` wrote it",
+        choices=["none", "double", "export"],
+    ),
     Option(
         "--duplicates WAY",
         "refuse a repeated key (the default), or keep the last",
@@ -69,6 +73,9 @@ async def import_file(session: Session) -> None:
 @takes(
     PREFIX,
     Option("-o --output FILE", "write this file instead, whole or not at all; gzipped if it ends in .gz"),
+    Option("--format FORMAT", "jsonl, csv or parquet, if the name does not tell", choices=["jsonl", "csv", "parquet"]),
+    WHERE,
+    FIELDS,
     OFFLINE,
     AT,
 )
@@ -76,7 +83,14 @@ async def export(session: Session) -> None:
     args, console = session.args, session.console
     path = None if _is_standard_output(args.output) else args.output
     async with session.open() as db:
-        done = await db.export(path or cast(IO[bytes], _Output(console)), args.prefix, at=args.at)
+        done = await db.export(
+            path or cast(IO[bytes], _Output(console)),
+            args.prefix,
+            at=args.at,
+            where=args.where,
+            fields=args.fields,
+            format=args.format,
+        )
         if path:
             console.done(done, f"Exported {text.counted(done.records, 'record')} at {session.place(done.commit)}.")
         else:

@@ -1,14 +1,19 @@
-"""`get` and `scan`."""
+"""`get`, `scan` and `ls`."""
 
+import re
 from collections.abc import Callable
 from functools import partial
 
-from bucketlog.api.views import Scan
+from bucketlog.api.results import Group
+from bucketlog.api.scans import Scan
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.options import AT, KEY, OFFLINE, PREFIX, Option, takes, whole_number
+from bucketlog.cli.options import AT, FIELDS, KEY, OFFLINE, PREFIX, WHERE, Option, field_names, takes, whole_number
 from bucketlog.cli.session import Session
+from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
+
+_LIKE_JSON = re.compile(r"(?s)|null|true|false|-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?|[\[{].*")
 
 
 @takes(
@@ -42,28 +47,71 @@ async def get(session: Session) -> int:
     Option("--reverse", "last key first"),
     Option("--keys", "print only the keys", excludes="shape"),
     Option("--count", "print only how many there are", excludes="shape"),
+    WHERE,
+    FIELDS,
+    Option("--group-by FIELDS", "print a count for each value of these fields", type=field_names, action="extend"),
+    Option("--sum FIELDS", "print the sum of each of these fields", type=field_names, action="extend"),
     OFFLINE,
     AT,
 )
 async def scan(session: Session) -> None:
     args, console = session.args, session.console
+    is_totalled = args.count or args.group_by or args.sum
+    if bool(is_totalled) + args.keys + bool(args.fields) > 1:
+        raise InvalidInput("Ask for only one of --keys, --fields, and totals (--count, --group-by and --sum).")
     async with session.open() as db:
         found = await db.scan(
-            args.prefix, start=args.start, end=args.end, reverse=args.reverse, limit=args.limit, at=args.at
+            args.prefix,
+            start=args.start,
+            end=args.end,
+            reverse=args.reverse,
+            limit=args.limit,
+            at=args.at,
+            where=args.where,
+            fields=args.fields,
         )
-        if args.count:
-            count = found.count()
-            console.result({"count": count, "commit": found.commit, "lineage": found.lineage}, str(count))
-            console.note(f"at {session.place(found.commit)}")
+        if is_totalled:
+            groups = await found._group_by_aside(args.group_by or (), args.sum or ())
+            if console.is_json:
+                console.documents(groups)
+            else:
+                console.write(b"".join(_group_line(group, bool(args.count or args.group_by)) for group in groups))
+            if args.group_by:
+                session.note_count(len(groups), "group", found.commit, found.lineage)
+            else:
+                console.note(f"at {session.place(found.commit)}")
             return
         render: Callable[[Columns], bytes] = (
             partial(_json_lines, found, args.keys) if console.is_json else partial(_plain_lines, args.keys)
         )
         count = 0
-        for batch in found.raw_batches():
+        async for batch in found._raw_batches_aside():
             count += len(batch[0])
             console.write(text.safe_json(render(batch)))
         session.note_count(count, "record", found.commit, found.lineage)
+
+
+@takes(PREFIX, Option("-n --limit N", "at most this many", type=whole_number), OFFLINE, AT)
+async def ls(session: Session) -> None:
+    args, console, count = session.args, session.console, 0
+    async with session.open() as db:
+        async for names in db._names(args.prefix, args.limit, args.at):
+            count += len(names)
+            if console.is_json:
+                console.documents({"name": name, "commit": names.commit, "lineage": names.lineage} for name in names)
+            else:
+                console.lines(map(text.show_key, names))
+        session.note_count(count, "name", names.commit, names.lineage)
+
+
+def _group_line(group: Group, has_count: bool) -> bytes:
+    values = [text.show_key(it).encode() if _is_plain_text(it) else text.to_json(it) for it in group.group.values()]
+    return b"\t".join([*values, *map(text.to_json, [*[group.count] * has_count, *group.sum.values()])]) + b"\n"
+
+
+def _is_plain_text(value: object) -> bool:
+    """Whether it needs no quotes to be told from a value of another type."""
+    return isinstance(value, str) and not _LIKE_JSON.fullmatch(value)
 
 
 def _plain_lines(only_keys: bool, batch: Columns) -> bytes:

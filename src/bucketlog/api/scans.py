@@ -1,0 +1,222 @@
+"""The result of a scan, and the ways to read it. What only a question needs is imported on first use."""
+
+from __future__ import annotations
+
+import asyncio
+import threading
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from functools import cached_property, partial
+from itertools import chain, islice, repeat
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+from bucketlog.api.results import Group, Record
+from bucketlog.errors import Error
+from bucketlog.local.view import Columns
+from bucketlog.protocol.documents import decode_value
+
+if TYPE_CHECKING:
+    from bucketlog.questions.search import Source
+    from bucketlog.questions.totals import Tally
+
+T = TypeVar("T")
+
+_RECORDS_BETWEEN_PAUSES = 1024
+_STEPS_IN_A_TURN = 16  # a thread cannot be cancelled, so it is given only so much at once
+
+
+class _Lookahead:
+    """Passes over empty batches. What a thread finds waits here, so a cancelled wait for it loses nothing."""
+
+    def __init__(self, batches: Iterator[Columns]) -> None:
+        self.found: list[Columns] = []  # the next batch, once it is known
+        self.has_ended = False
+        self.was_taken_from = False
+        self.records: Iterator[Record] = iter(())  # what is left of the last batch
+        # A batch is kept inside the generator, so an interruption that would lose one also ends the scan.
+        self._steps = _all_of([None] for _ in map(self.found.extend, ([it] if it[0] else [] for it in batches)))
+        self._lock = threading.RLock()
+
+    @property
+    def is_ready(self) -> bool:
+        return bool(self.found) or self.has_ended
+
+    def advance(self) -> None:
+        with self._lock:
+            for _ in range(_STEPS_IN_A_TURN):
+                if self.is_ready:
+                    return
+                self.has_ended = not _take_steps(self._steps, 1)
+
+    def has_more(self) -> bool:
+        while not self.is_ready:
+            self.advance()
+        return bool(self.found)
+
+    def batches(self) -> Iterator[list[Columns]]:
+        while self.has_more():
+            self.was_taken_from = True
+            yield [self.found.pop()]
+
+    def records_of(self, commit: int, lineage: str, batch: Columns) -> Iterator[Record]:
+        keys, values, versions = batch
+        decoded = decode_value(b"[" + b",".join(values) + b"]")
+        self.records = map(Record, map(bytes.decode, keys), decoded, versions, repeat(commit), repeat(lineage))
+        return self.records
+
+
+class Scan:
+    """Records in key order, all from one commit. Read it once, with `for` or `async for`."""
+
+    def __init__(
+        self,
+        batches: Iterator[Columns],
+        commit: int,
+        lineage: str,
+        search: Callable[[], Source] | None = None,
+        *,
+        may_be_slow: bool = False,
+    ) -> None:
+        """`search` finds the same records anew. If a batch `may_be_slow`, none is read here, or on an event loop."""
+        self.commit = commit
+        self.lineage = lineage
+        self._search = search
+        self._may_be_slow = may_be_slow
+        self._ahead = _Lookahead(batches)
+        if not may_be_slow:
+            self._ahead.has_more()  # so that damage in a short range is met here, where the read can be retried
+        self._batches = _all_of(self._ahead.batches())
+        self._records = _all_of(map(partial(self._ahead.records_of, commit, lineage), self._batches))
+        self._until_pause = _RECORDS_BETWEEN_PAUSES
+        self._reader: object = None
+
+    @cached_property
+    def _source(self) -> Source:
+        from bucketlog.questions.search import Listed
+
+        return self._search() if self._search else Listed(self._batches)
+
+    def _read_by(self, reader: T) -> T:
+        """Any other would get only what this one has left."""
+        if self._reader is not None and self._reader is not reader:
+            raise Error("This scan has already been read, or was interrupted. Scan again.")
+        self._reader = reader
+        return reader
+
+    def __bool__(self) -> bool:
+        """Whether it found any record, however many have been read."""
+        return self._ahead.was_taken_from or self._ahead.has_more()
+
+    def __iter__(self) -> Iterator[Record]:
+        return self._read_by(self._records)
+
+    def __next__(self) -> Record:
+        return next(iter(self))
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Record:
+        records = iter(self)
+        if not self._until_pause:
+            self._until_pause = _RECORDS_BETWEEN_PAUSES
+            await asyncio.sleep(0)  # a long scan must not hold up renewals
+        self._until_pause -= 1
+        for record in self._ahead.records:
+            return record
+        await self._find_next_batch()
+        for record in records:
+            return record
+        raise StopAsyncIteration
+
+    @property
+    def warnings(self) -> list[str]:
+        """Once it has been read: each condition that nothing could meet, for lack of its field or of its type."""
+        return self._source.warnings
+
+    def keys(self) -> Iterator[str]:
+        """The keys alone."""
+        return self._read_by(_all_of(map(bytes.decode, keys) for keys, _, _ in self._batches))
+
+    def count(self) -> int:
+        """How many records there are."""
+        return self.group_by()[0].count
+
+    def sum(self, field: str) -> Any:
+        """The exact sum of the numbers in a field."""
+        return self.group_by(sum=[field])[0].sum[field]
+
+    def group_by(self, *fields: str, sum: str | Iterable[str] = ()) -> list[Group]:
+        """A count for each value of the fields, in their order, with the sum of each field in `sum`."""
+        tally = self._tally(fields, sum)
+        while _take_steps(tally.steps):
+            pass
+        return self._groups(tally)
+
+    def raw_batches(self) -> Iterator[Columns]:
+        """Columns of UTF-8 keys, compact JSON values and versions: the fastest way through many records."""
+        return self._read_by(self._batches)
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """The records as a table, for DuckDB, Polars and pyarrow. Each call gives them all, as DuckDB asks twice."""
+        from bucketlog.questions.arrow import arrow_reader
+
+        return arrow_reader(self._repeatable_source).__arrow_c_stream__(requested_schema)
+
+    @cached_property
+    def _repeatable_source(self) -> Source:
+        from bucketlog.questions.search import Listed
+
+        return self._source if self._search else Listed(list(self._read_by(chain(self._batches))))
+
+    async def _find_next_batch(self) -> None:
+        while self._may_be_slow and not self._ahead.is_ready:
+            await self._source.env.offload(self._ahead.advance)
+
+    async def _raw_batches_aside(self) -> AsyncIterator[Columns]:
+        batches = self.raw_batches()
+        await self._find_next_batch()
+        for batch in batches:
+            yield batch
+            await self._find_next_batch()
+
+    async def _group_by_aside(self, fields: Iterable[str], sum: str | Iterable[str]) -> list[Group]:
+        tally, offload = self._tally(fields, sum), self._source.env.offload
+
+        def take_turn() -> list[Group] | None:
+            return None if _take_steps(tally.steps) else self._groups(tally)
+
+        while (groups := await offload(take_turn)) is None:
+            pass
+        return groups
+
+    def _tally(self, fields: Iterable[str], sum: str | Iterable[str]) -> Tally:
+        from bucketlog.questions.totals import Tally
+
+        return self._read_by(Tally(self._source, fields, [sum] if isinstance(sum, str) else sum))
+
+    def _groups(self, tally: Tally) -> list[Group]:
+        return [
+            Group(group=values, count=count, sum=sums, commit=self.commit, lineage=self.lineage)
+            for values, count, sums in tally.groups()
+        ]
+
+
+def _take_steps(steps: Iterator[object], count: int = _STEPS_IN_A_TURN) -> bool:
+    """False once they have run out."""
+    return len(list(islice(steps, count))) == count
+
+
+def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
+    """Flattens. An exception, such as Ctrl-C, ends a generator for good, which must not pass for the last record."""
+    has_ended = False
+
+    def each() -> Iterator[Iterable[T]]:
+        nonlocal has_ended
+        yield from groups
+        has_ended = True
+
+    def require_end() -> None:
+        if not has_ended:
+            raise Error("This scan was interrupted, and cannot go on. Scan again, starting after its last key.")
+
+    return chain(chain.from_iterable(each()), iter(require_end, None))

@@ -1,0 +1,61 @@
+"""Picks the records that meet every condition, and explains a filter that can find none."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import compress
+
+from bucketlog.local.view import Columns
+from bucketlog.questions.conditions import Condition
+from bucketlog.questions.fields import ABSENT, read_columns, type_names
+
+
+class Filter:
+    """It notes the types that it meets in each field, until one is a type that the condition could match."""
+
+    def __init__(self, conditions: Sequence[Condition]) -> None:
+        self.conditions = conditions
+        self.met: dict[str, set[str]] = {each.field: set() for each in conditions}
+
+    def matches(self, batch: Columns) -> Columns:
+        """The first condition usually leaves few records, so only those have their other fields read."""
+        conditions = self.conditions
+        if any(each.types.isdisjoint(self.met[each.field]) for each in conditions):
+            return self._meeting(conditions, batch)
+        return self._meeting(conditions[1:], self._meeting(conditions[:1], batch))
+
+    def _meeting(self, conditions: Sequence[Condition], batch: Columns) -> Columns:
+        keys, values, versions = batch
+        if not (conditions and keys):
+            return batch
+        places: Sequence[int] = range(len(keys))
+        for condition, column in zip(conditions, read_columns([it.field for it in conditions], values), strict=True):
+            if condition.types.isdisjoint(met := self.met[condition.field]):
+                met |= type_names(column)
+            if len(places) < len(column):
+                column = [column[place] for place in places]
+            places = list(compress(places, condition.test(column, type_names(column))))
+        if len(places) == len(keys):
+            return batch
+        return [keys[at] for at in places], [values[at] for at in places], [versions[at] for at in places]
+
+    def note(self, met: Mapping[str, Iterable[str]]) -> None:
+        """What a worker or an index has met."""
+        for field, types in self.met.items():
+            types.update(met.get(field, ()))
+
+    def warnings(self, records: str) -> list[str]:
+        """One for each condition whose field never had its type. `records` says which were looked at."""
+        problems = (mismatch(each.field, self.met[each.field], each.types, records) for each in self.conditions)
+        return [f"Nothing matched: {problem}" for problem in problems if problem]
+
+
+def mismatch(field: str, met: set[str], wanted: set[str], records: str) -> str | None:
+    """What to say if the field was met with none of the types that were wanted."""
+    if met == {ABSENT}:
+        return f"none of {records} has the field {field!r}."
+    if not (met and wanted and wanted.isdisjoint(met)):
+        return None
+    found, sought = (" or ".join(sorted(types - {ABSENT})) for types in (met, wanted))
+    problem = f"in {records}, the field {field!r} is always {found}, and never {sought}."
+    if "text" in met and wanted & {"a number", "true or false"}:
+        problem += """ A CSV import stores text unless --type says otherwise. In the shell, 'id="7"' asks for text."""
+    return problem

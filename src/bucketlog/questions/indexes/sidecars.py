@@ -1,0 +1,128 @@
+"""A sidecar holds one index's entries for one table. It is itself a table, with its own reference at its end.
+
+It lies in its table's folder, so it goes when that does, and erasure needs to know nothing of it. The machine's cache
+links it as it links parts. Its name is a hash of all that it depends on, and its checksums cover its name.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import compress
+from pathlib import Path
+from typing import Final, cast
+from weakref import WeakKeyDictionary
+
+from msgspec import Struct
+from xxhash import xxh3_128_hexdigest
+
+from bucketlog.environment import Environment
+from bucketlog.errors import Error
+from bucketlog.local.disk import Descriptor, disk_errors, link
+from bucketlog.local.machine_cache import machine_cache
+from bucketlog.local.table import Kept, Table
+from bucketlog.local.table_set import TableSet
+from bucketlog.local.table_writer import write_run
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.records import Changes, prefix_end
+from bucketlog.questions.indexes.definitions import Index
+from bucketlog.questions.indexes.entries import Entries
+from bucketlog.questions.slices import KeyRange, TableFile
+
+_LAYOUT: Final = 1  # raise it with any change to the entries
+_PLACE: Final = struct.Struct(">IHH")  # the numbers of a page, of a block in that, and of a record in that
+_TRAILER_SIZE: Final = struct.Struct(">I")
+_BATCH_ENTRIES: Final = 4096
+
+Place = tuple[int, int, int]
+
+
+class _Trailer(Struct, array_like=True):
+    ref: PartRef | None  # None if there are no entries
+    types: dict[str, list[str]]  # that each field has in the table
+
+
+class Sidecar:
+    """Raises `Error` or `OSError` if the file is missing, damaged or another's."""
+
+    def __init__(self, path: Path) -> None:
+        file = Descriptor(path)
+        end = max(0, os.fstat(file.number).st_size - _TRAILER_SIZE.size)
+        size = min(end, int.from_bytes(os.pread(file.number, _TRAILER_SIZE.size, end)))
+        data = os.pread(file.number, size, end - size)
+        trailer = unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(path.stem), data), _Trailer)
+        self.types = trailer.types
+        self._entries = TableFile(path, trailer.ref).open() if trailer.ref else None
+
+    def places(self, entries: KeyRange) -> Iterator[Place]:
+        for batch in self._entries.stream(*entries) if self._entries else ():
+            yield from _PLACE.iter_unpack(b"".join(entry[-_PLACE.size :] for entry in batch.keys))
+
+
+_opened: WeakKeyDictionary[Table, dict[Index, Sidecar]] = WeakKeyDictionary()
+
+
+def find_sidecar(table: Table, index: Index, env: Environment) -> Sidecar | None:
+    """This checkout's, or else its machine's. None if it must be built."""
+    opened = _opened.setdefault(table, {})
+    if index not in opened:
+        path = _path_of(table, index)
+        try:
+            if not path.exists() and (cache := machine_cache(env, path.parent)):
+                with suppress(FileExistsError):
+                    link(cache.folder / path.name, path)
+            opened[index] = Sidecar(path)
+        except Error:
+            discard_sidecar(table, index, env)
+        except OSError:
+            return None
+    return opened.get(index)
+
+
+def discard_sidecar(table: Table, index: Index, env: Environment) -> None:
+    _opened.get(table, {}).pop(index, None)
+    path = _path_of(table, index)
+    cache = machine_cache(env, path.parent)
+    for each in [path, cache.folder / path.name] if cache else [path]:
+        with suppress(OSError):
+            each.unlink()
+
+
+def build_sidecar(table: Table, index: Index, env: Environment) -> None:
+    """It is not synced, since whatever a power cut leaves of it fails a checksum."""
+    path, gathered = _path_of(table, index), _gather(table, index)
+    entries = sorted(gathered.entries)
+    batches = (entries[at : at + _BATCH_ENTRIES] for at in range(0, len(entries), _BATCH_ENTRIES))
+    scratch = TableSet.create(path.parents[2], env)
+    run = write_run(scratch, (Changes(keys, [None] * len(keys), [0] * len(keys)) for keys in batches))
+    trailer = _Trailer(run.ref if run else None, {field: sorted(types) for field, types in gathered.types.items()})
+    data = wrap(Kind.LOCAL_STATE, bytes.fromhex(path.stem), NO_LINEAGE, pack(trailer))
+    with disk_errors(path):
+        with (draft := run.path if run else scratch.path / path.name).open("ab") as file:
+            file.write(data + _TRAILER_SIZE.pack(len(data)))
+        draft.replace(path)
+    if cache := machine_cache(env, path.parent):
+        with suppress(OSError):
+            os.link(path, cache.folder / path.name)
+
+
+def _path_of(table: Table, index: Index) -> Path:
+    return table.path.with_name(xxh3_128_hexdigest(pack([_LAYOUT, table.ref.checksum, index])) + ".index")
+
+
+def _gather(table: Table, index: Index) -> Entries:
+    start, entries = index.prefix.encode(), Entries(index.fields)
+    end, kept = prefix_end(start), Kept()
+    for page_number in range(len(table.root.last_keys)):
+        page, values, places = kept.page(table, page_number), list[bytes](), list[bytes]()
+        for block_number, last in enumerate(page.last_keys):
+            if last >= start:
+                block = cast(Changes, table.block_for(last, kept))
+                wanted = [value and start <= key < end for key, value in zip(block.keys, block.values, strict=True)]
+                values += compress(cast(list[bytes], block.values), wanted)
+                places += [_PLACE.pack(page_number, block_number, at) for at in compress(range(len(wanted)), wanted)]
+        entries.add(values, places)
+        if page.last_keys[-1] >= end:
+            break
+    return entries

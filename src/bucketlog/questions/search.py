@@ -1,0 +1,146 @@
+"""Answers one question about a view: by an index if one helps, and otherwise by a pass over the range."""
+
+import logging
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from bucketlog.config_file import CONFIG_NAME
+from bucketlog.environment import Environment
+from bucketlog.errors import Corrupt
+from bucketlog.local.view import Columns, LocalView
+from bucketlog.questions.conditions import Condition, require_conditions
+from bucketlog.questions.fields import only_fields, require_fields
+from bucketlog.questions.filters import Filter
+from bucketlog.questions.indexes.definitions import indexes_in
+from bucketlog.questions.passes import Step, is_whole, pass_over
+from bucketlog.questions.slices import KeyRange
+
+T = TypeVar("T")
+
+logger = logging.getLogger("bucketlog")
+
+
+class Question(Struct, frozen=True):
+    keys: KeyRange
+    reverse: bool
+    limit: int | None  # of matches
+    conditions: Sequence[Condition] = ()
+    fields: Sequence[str] | None = None
+
+    @classmethod
+    def of(cls, keys: KeyRange, reverse: bool, limit: int | None, where: object, fields: object) -> "Question":
+        conditions = () if where is None else require_conditions(where)
+        return cls(keys, reverse, limit, conditions, None if fields is None else require_fields(fields, "fields"))
+
+
+class Source:
+    """The records of a scan. Each call of `map` goes through them all anew."""
+
+    fields: Sequence[str] | None = None  # that the scan asked for. `map` gives whole values all the same
+
+    def __init__(self, env: Environment) -> None:
+        self.env = env
+        self.warnings: list[str] = []
+
+    def map(self, step: Step[T]) -> Iterator[T]:
+        """`step` of each batch, in order. Some are empty, so that no wait for the next is long."""
+        raise NotImplementedError
+
+    def batches(self) -> Iterator[Columns]:
+        return self.map(_unchanged if self.fields is None else partial(only_fields, self.fields))
+
+    def warn(self, warning: str) -> None:
+        if warning not in self.warnings:
+            self.warnings.append(warning)
+        _log_once(warning)
+
+
+class Listed(Source):
+    """Batches that something else has found. An iterator of them serves only once."""
+
+    def __init__(self, batches: Iterable[Columns]) -> None:
+        super().__init__(Environment())
+        self._batches = batches
+
+    def map(self, step: Step[T]) -> Iterator[T]:
+        return map(step, self._batches)
+
+
+class Search(Source):
+    """With its checkout's `folder`, it may use indexes. `damaged` reports damage, and gives the error to raise."""
+
+    def __init__(
+        self,
+        view: LocalView,
+        question: Question,
+        env: Environment,
+        folder: Path | None,
+        damaged: Callable[[Corrupt], Corrupt],
+    ) -> None:
+        super().__init__(env)
+        self.fields = question.fields
+        self._view = view
+        self._question = question
+        self._folder = folder
+        self._damaged = damaged
+
+    def map(self, step: Step[T]) -> Iterator[T]:
+        try:
+            yield from self._map_to_limit(step)
+        except Corrupt as error:
+            raise self._damaged(error) from error
+
+    def _map_to_limit(self, step: Step[T]) -> Iterator[T]:
+        keys, left = self._question.keys, self._question.limit
+        if keys[0] >= keys[1] or left == 0:
+            return
+        if left is None:
+            yield from self._map_all(step)
+            return
+        with closing(self._map_all(_unchanged)) as batches:
+            while left and (batch := next(batches, None)):
+                batch = batch[0][:left], batch[1][:left], batch[2][:left]
+                if not (left := left - len(batch[0])):
+                    batches.close()  # now, since the caller may never ask again
+                yield step(batch)
+
+    def _map_all(self, step: Step[T]) -> Generator[T, None, None]:
+        question, filter = self._question, Filter(self._question.conditions)
+        candidates = None
+        if (
+            question.conditions
+            and self._folder
+            and is_whole(self._view)
+            and (indexes := indexes_in(self._folder.parent / CONFIG_NAME))
+        ):
+            from bucketlog.questions.indexes.lookup import Lookup
+
+            if lookup := Lookup.best(indexes, self._view, question.keys, filter, self.env):
+                for _ in lookup.prepare():
+                    yield step(([], [], []))
+                candidates = lookup.candidates(question.reverse)
+        if candidates is None:
+            yield from pass_over(
+                self._view, question.keys, question.reverse, filter, step, self.env.tuning, question.limit is not None
+            )
+        else:
+            yield from map(step, map(filter.matches, candidates))
+        for warning in filter.warnings(
+            "the records scanned" if candidates is None else "the records found in the index"
+        ):
+            self.warn(warning)
+
+
+def _unchanged(batch: Columns) -> Columns:
+    return batch
+
+
+@lru_cache(256)
+def _log_once(warning: str) -> None:
+    """A program may ask the same question every second."""
+    logger.warning("%s", warning)

@@ -1,0 +1,97 @@
+"""Records as rows: a column for the key, and one for each field. CSV, Arrow and Parquet all have this shape."""
+
+from collections.abc import Callable, Iterable, Sequence
+from decimal import Decimal
+from functools import partial
+from itertools import chain
+from typing import Any, Final, Literal, NamedTuple
+
+from msgspec import UNSET
+
+from bucketlog.errors import InvalidInput
+from bucketlog.local.view import Columns
+from bucketlog.questions.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
+from bucketlog.questions.search import Source
+
+ColumnType = Literal["text", "bool", "int", "float", "json"]
+_Field = str | None  # None stands for a value that is not an object
+
+_MOST_COLUMNS: Final = 2000
+_SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "a longer one", "a fraction"
+_HOLDS: Final[dict[ColumnType, set[str]]] = {
+    "text": {"text"},
+    "bool": {"true or false"},
+    "int": {_SHORT, _LONG},
+    "float": {_SHORT, _FRACTION},
+}
+
+
+class Shape(NamedTuple):
+    chosen: Sequence[str] | None  # the scan's `fields`, which may be paths
+    fields: list[_Field]
+    names: list[str]  # of the columns, with the key's first
+    types: list[ColumnType]
+
+    @classmethod
+    def of(cls, source: Source, between_batches: Callable[[], object] = bool) -> "Shape":
+        """It takes a pass of its own: from a sample, a late field or type would be lost."""
+        met: dict[_Field, set[str]] = {field: set() for field in source.fields or ()}
+        for more in source.map(partial(_kinds_by_field, source.fields)):
+            between_batches()
+            for field, kinds in more.items():
+                met.setdefault(field, set()).update(kinds)
+            _require_few(len(met))
+        names = [_unused("key", met), *(_unused("value", met) if field is None else field for field in met)]
+        return cls(source.fields, list(met), names, ["text", *map(_type_for, met.values())])
+
+    def columns(self, batch: Columns) -> list[list[Any]]:
+        """With `UNSET` where a record lacks the field."""
+        keys, found = batch[0], _by_field(self.chosen, batch[1])
+        return [list(map(bytes.decode, keys)), *(found.get(field) or [UNSET] * len(keys) for field in self.fields)]
+
+
+def _by_field(chosen: Sequence[str] | None, values: list[bytes]) -> dict[_Field, list[Any]]:
+    if chosen is not None:
+        return dict(zip(chosen, read_columns(chosen, values), strict=True))
+    documents = decode_decimally(b"[%b]" % b",".join(values))
+    objects = [each for each in documents if type(each) is dict]
+    _require_few(len(names := dict.fromkeys(chain.from_iterable(objects))))
+    found: dict[_Field, list[Any]] = {name: field_of_each(documents, name) for name in names}
+    if len(objects) < len(documents):
+        found[None] = [UNSET if type(each) is dict else each for each in documents]
+    return found
+
+
+def _kinds_by_field(chosen: Sequence[str] | None, batch: Columns) -> dict[_Field, set[str]]:
+    return {field: _kinds(column) for field, column in _by_field(chosen, batch[1]).items()}
+
+
+def _kinds(column: list[Any]) -> set[str]:
+    if "a number" not in (kinds := type_names(column)):
+        return kinds
+    if integers := [each for each in column if type(each) is int]:
+        bits = max(max(integers), ~min(integers)).bit_length()
+        kinds.add(_SHORT if bits <= 53 else _LONG if bits <= 63 else _HUGE)
+    if len(integers) < len(column) and Decimal in map(type, column):
+        kinds.add(_FRACTION)
+    return kinds - {"a number"}
+
+
+def _type_for(kinds: set[str]) -> ColumnType:
+    return next((type for type, held in _HOLDS.items() if kinds - {ABSENT, "null"} <= held), "json")
+
+
+def _unused(name: str, fields: Iterable[_Field]) -> str:
+    """Many readers ignore the case of a column's name."""
+    taken = {field.strip().casefold() for field in fields if field}
+    while name in taken:
+        name = f"_{name}"
+    return name
+
+
+def _require_few(fields: int) -> None:
+    if fields > _MOST_COLUMNS:
+        raise InvalidInput(
+            f"These records have over {_MOST_COLUMNS:,} different fields, which is too many for a table. "
+            "Choose some with --fields, or fields=."
+        )

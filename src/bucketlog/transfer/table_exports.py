@@ -1,0 +1,78 @@
+"""Writes records as a table, in CSV or Parquet. Each function gives the number that it wrote."""
+
+import io
+import threading
+from functools import partial
+from importlib import import_module
+from itertools import chain
+from typing import IO, Any, Final
+
+from msgspec import UNSET
+
+from bucketlog.local.view import Columns
+from bucketlog.local.workers import raise_if_stopped
+from bucketlog.questions.fields import encode_decimally
+from bucketlog.questions.search import Source
+from bucketlog.questions.tabular import Shape
+from bucketlog.transfer.formulas import escape_formula
+from bucketlog.transfer.streams import write_until_stopped
+
+_ROW_GROUP_BYTES: Final = 32 << 20
+
+
+def write_csv(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
+    shape, count = Shape.of(source, partial(raise_if_stopped, stop)), 0
+    write_until_stopped(stream, stop, f"{','.join(map(_cell, shape.names))}\n".encode())
+    for rows, lines in source.map(partial(_csv_lines, shape)):
+        raise_if_stopped(stop)
+        write_until_stopped(stream, stop, lines)
+        count += rows
+    stream.flush()
+    return count
+
+
+def _csv_lines(shape: Shape, batch: Columns) -> tuple[int, bytes]:
+    rows = zip(*(map(_cell, column) for column in shape.columns(batch)), strict=True)
+    return len(batch[0]), "\n".join([*map(",".join, rows), ""]).encode()
+
+
+def _cell(value: Any) -> str:
+    """Text is always quoted, or a spreadsheet that splits at semicolons could find a formula inside it."""
+    if type(value) is str:
+        return _quoted(escape_formula(value))
+    if type(value) is int:
+        return str(value)
+    if value is None or value is UNSET:
+        return ""
+    text = encode_decimally(value).decode()
+    return _quoted(text) if text[0] in "[{" else text
+
+
+def _quoted(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'
+
+
+def write_parquet(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
+    from bucketlog.questions.arrow import arrow_reader, pyarrow
+
+    reader, count, size = arrow_reader(source, partial(raise_if_stopped, stop)), 0, 0
+    group: list[Any] = []
+    # A writer adds its footer even after a failure, which would make a short file seem whole. So it gets a buffer.
+    buffer = io.BytesIO()
+
+    def drain() -> None:
+        write_until_stopped(stream, stop, buffer.getvalue())
+        buffer.truncate(buffer.seek(0))
+
+    with import_module("pyarrow.parquet").ParquetWriter(buffer, reader.schema, compression="zstd") as writer:
+        for batch in chain(reader, [None]):
+            if batch is not None:
+                group.append(batch)
+                count, size = count + batch.num_rows, size + batch.nbytes
+            if group and (batch is None or size >= _ROW_GROUP_BYTES):
+                writer.write_table(pyarrow.Table.from_batches(group))
+                group, size = [], 0
+                drain()
+    drain()
+    stream.flush()
+    return count
