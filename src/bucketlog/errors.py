@@ -55,6 +55,10 @@ class Unavailable(Error):
     exit_code = 7
 
 
+class NotFetched(Unavailable):
+    """A checkout on demand lacks what a read needs, and may not wait for it there. The records may well exist."""
+
+
 class OutcomeUnknown(Error):
     """The write may or may not be saved. `outcome(id)` settles it."""
 

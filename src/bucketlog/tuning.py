@@ -63,6 +63,8 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     worker_changes: int = 20_000  # and so does sorting this many, in a process that is making rounds
     shared_pass_records: int = 600_000  # a question about more records than this uses worker processes too
     cache_bytes: int = 2 << 30  # of cached parts that no checkout on the machine uses
+    fetched_bytes: int = 1 << 30  # of what the machine's checkouts on demand have fetched, and do not keep
+    fetch_ahead_bytes: int = 32 << 10  # so many cost less than a round trip that they may save
 
     # Imports
     import_commit_bytes: int = 1 << 20  # records up to this size are an ordinary commit, not a new snapshot,

@@ -4,6 +4,7 @@ import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from typing import Any
 
 from bucketlog.api.results import Saved, Transacted
@@ -11,7 +12,8 @@ from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.contention import PlaceInQueue, contended_key
-from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown
+from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown, Unavailable
+from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
 
@@ -52,17 +54,11 @@ class TransactionRuns:
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
         view = await self._checkout.read(lambda view: view, max_staleness)
-        transaction = Transaction(
-            View(view, self._checkout.note_damage, self._checkout.env, self._checkout.folder), self._checkout
-        )
         async with self._place.kept_for(2 * self._run_s) if self._place else nullcontext():
-            began_at = self._checkout.env.work_time()
-            if inspect.isawaitable(value := function(transaction)):
-                value = await value
-            self._run_s = self._checkout.env.work_time() - began_at
+            transaction, value = await self._run_fetching(function, view)
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        request, place = await transaction._request(self._message), self._place
+        request, place = await self._checkout.fetching.run(partial(transaction._request, self._message)), self._place
         if not request.writes.keys:
             await self._leave_queue()
             return Transacted(None, transaction.lineage, value, transaction.commit)
@@ -89,6 +85,25 @@ class TransactionRuns:
                 with self._queueing():
                     await place.claim_right_of_way(request, seconds)
         return None
+
+    async def _run_fetching(self, function: Callable[[Transaction], Any], view: LocalView) -> tuple[Transaction, Any]:
+        """On the loop of a checkout on demand, the function runs again after each read that misses."""
+        checkout, views = self._checkout, [view]
+        left_s = checkout.env.patience(checkout.timeout_s)
+
+        async def run() -> tuple[Transaction, Any]:
+            if not (views or left_s()):
+                problem = "The transaction was still missing records at its timeout, so nothing was written"
+                raise Unavailable(problem, advice="Read them with `get_many`, or join with --keep and their prefix.")
+            with (views.pop() if views else await checkout.read(lambda it: it, None)).requiring_all_reads() as view:
+                transaction = Transaction(View(view, checkout.note_damage, checkout.env, checkout.folder), checkout)
+                began_at = checkout.env.work_time()
+                if inspect.isawaitable(value := function(transaction)):
+                    value = await value
+                self._run_s = checkout.env.work_time() - began_at
+            return transaction, value
+
+        return await checkout.fetching.run(run)
 
     async def _queue_for(self, key: bytes) -> None:
         self._place = PlaceInQueue(self._checkout, key, self._left_s)

@@ -30,6 +30,7 @@ from bucketlog.errors import JoinRefused as JoinRefused
 from bucketlog.errors import LeaseHeld as LeaseHeld
 from bucketlog.errors import LeaseLost as LeaseLost
 from bucketlog.errors import NeedsUpgrade as NeedsUpgrade
+from bucketlog.errors import NotFetched as NotFetched
 from bucketlog.errors import NotLive as NotLive
 from bucketlog.errors import NotRestored as NotRestored
 from bucketlog.errors import OutcomeUnknown as OutcomeUnknown

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Awaitable, Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from contextlib import aclosing, closing, nullcontext
 from functools import wraps
 from pathlib import Path
@@ -23,7 +23,8 @@ from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.holders_above import announce
 from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
-from bucketlog.protocol.documents import is_number, require_message
+from bucketlog.local.holding import Keep
+from bucketlog.protocol.documents import encode_text, is_number, require_message
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.standard_streams import fill_closed_streams
 from bucketlog.tasks import Progress
@@ -65,6 +66,8 @@ async def join_async(
     url: str,
     path: Location | None = None,
     *,
+    on_demand: bool = False,
+    keep: Iterable[str] = (),
     set_aside: bool = False,
     progress: Progress | None = None,
     limit_download: float | None = None,
@@ -74,6 +77,8 @@ async def join_async(
 ) -> Position:
     """Make `path` a current checkout of the store. Run again, it resumes.
 
+    With `on_demand` it holds only the prefixes in `keep`, and fetches other records when they are needed. Joining
+    again changes those prefixes, or without `on_demand` fetches the rest.
     `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
     with the bytes restored so far, and in all. `limit_download` is in bytes a second.
     """
@@ -82,9 +87,23 @@ async def join_async(
     shadow_outer_checkout(folder := _folder(path))
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
+    kept = _kept_prefixes(on_demand, keep)
     async with aclosing(_client(url, timeout, environment, bucket)) as client:
-        joining = join_store(client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download)
+        joining = join_store(
+            client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download, keep=kept
+        )
         return Position.of(await joining)
+
+
+def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:
+    from bucketlog.protocol.judge import Prefixes
+
+    if isinstance(keep, str | bytes) or not isinstance(keep, Iterable):
+        raise InvalidInput(f"`keep` must be a list of prefixes, not {keep!r}.")
+    prefixes = [encode_text(prefix, "prefix") for prefix in keep]
+    if prefixes and not on_demand:
+        raise InvalidInput("A full checkout keeps every prefix. Add --on-demand, or on_demand=True.")
+    return tuple(Prefixes(prefixes).outermost) if on_demand else None
 
 
 class Opening:

@@ -14,11 +14,13 @@ from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.faces import LocalData, PollControl, Rebuilder
+from bucketlog.checkout.fetching import Fetching
 from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.disk import is_absent, unusable
+from bucketlog.local.holding import not_whole
 from bucketlog.local.state import CopyStatus
 from bucketlog.places.aliases import ProbeDenied
 from bucketlog.places.residence import require_format
@@ -32,6 +34,7 @@ from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
 from bucketlog.replica.bulletin import Bulletin
+from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
@@ -85,13 +88,14 @@ class Health(NamedTuple):
 class Checkout:
     """All that the layers above may do with the log: `read`, `commit`, `update`, `sync` and `rounds`.
 
-    The rest is in five faces, so that code which needs only one can take that in place of the whole checkout:
+    The rest is in six faces, so that code which needs only one can take that in place of the whole checkout:
 
     - `local`: what this machine holds.
     - `poller`: when it asks for news.
     - `clock`: the bucket's time.
     - `client`: the bucket's objects, other than `head` and the inbox.
     - `rebuilder`: for a recovery.
+    - `fetching`: for reads of a copy on demand, outside `read`, `update` and `repairing`.
 
     Call it on its loop, unless a method says otherwise.
     """
@@ -121,6 +125,7 @@ class Checkout:
         self.poller: PollControl = log.poller
         self.clock = client.clock
         self.rebuilder = Rebuilder(client, local, log.replica)
+        self.fetching = Fetching(local, log, self.while_progressing)
         self.changed, self.residence = log.replica.changed, log.replica.residence
 
     @cached_property
@@ -200,7 +205,21 @@ class Checkout:
         if not self._is_tended:
             self._is_tended = True
             self.in_background(keep_compact(self._local, self._replica, self.client, self.note_damage))
-            self.in_background(fetch_announced(self._replica, self.client))
+            if self.is_whole:
+                self.in_background(fetch_announced(self._replica, self.client))
+            else:
+                self.in_background(self.fetching.keep_moving_on())
+
+    @property
+    def is_whole(self) -> bool:
+        """False if it fetches records on demand."""
+        return self._local.keep_prefixes is None
+
+    def require_whole(self, what: str) -> None:
+        with suppress(Corrupt):
+            self._local.status()  # it may have been joined again
+        if not self.is_whole:
+            raise not_whole(what)
 
     def in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work` until it ends or the checkout is closed."""
@@ -340,6 +359,7 @@ class Checkout:
 
     async def view_to_rescue(self) -> LocalView:
         """Like an offline read, but a diverged copy gives its records too, unless it lacks a write that it saved."""
+        self.require_whole("An offline export")
         with suppress(Diverged):
             if not await self.read_as_is(lambda view: view.status.is_diverged):
                 return await self.read(lambda view: view, None)
@@ -351,13 +371,16 @@ class Checkout:
         return view
 
     async def repairing(self, work: Callable[[], Awaitable[T]]) -> T:
-        """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more."""
+        """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more.
+
+        It also fetches what the work misses, and runs it again.
+        """
         try:
-            return await work()
+            return await fetching(work, self.fetching.fetch)
         except Corrupt as error:
             self.note_damage(error)
         await self.sync()
-        return await work()
+        return await self.fetching.run(work)
 
     @contextmanager
     def noting_damage(self) -> Iterator[None]:
@@ -537,8 +560,10 @@ class Checkout:
             with suppress(Error):
                 if self._replica.is_damaged:
                     await self.sync()
-                elif self._replica.known.confirmed_by and self._local.needs_compacting():
-                    await self.env.offload(lambda: self._local.compact(quick=True))
+                elif self._replica.known.confirmed_by:
+                    await self.fetching.move_on_if_due()
+                    if self._local.needs_compacting():
+                        await self.env.offload(lambda: self._local.compact(quick=True))
         finally:
             self._is_closed = True
             self._replica.wake_all()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
 from bucketlog.checkout.access import WriteAccess
@@ -23,6 +23,7 @@ from bucketlog.local.folder import (
     set_folder_aside,
     write_membership,
 )
+from bucketlog.local.holding import Keep
 from bucketlog.places.finding import FoundStore, find_store, look_for_store
 from bucketlog.places.residence import has_remains, new_home
 from bucketlog.places.whereabouts import note_whereabouts
@@ -76,12 +77,16 @@ async def join_store(
     set_aside: bool = False,
     progress: Progress | None = None,
     limit_bytes_per_s: float | None = None,
+    keep: Keep | None = None,
 ) -> Position:
-    """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused."""
+    """Make `folder` a current checkout. With `set_aside`, what it holds that the log lacks is moved, not refused.
+
+    With `keep` it holds only those prefixes, and fetches the rest on demand.
+    """
     require_owner(folder)
     keep_private(folder)
     async with client.bucket.traits.reading_ahead(client.request_timeout_s):
-        join = partial(_join, client, folder, await find_store(client), progress, limit_bytes_per_s)
+        join = partial(_join, client, folder, await find_store(client), progress, limit_bytes_per_s, keep)
         try:
             return await join()
         except Diverged as error:
@@ -100,15 +105,24 @@ async def _join(
     found: FoundStore,
     progress: Progress | None,
     limit_bytes_per_s: float | None,
+    keep: Keep | None,
 ) -> Position:
     env = client.env
-    joined = Membership(client.bucket.url, found.store_id.hex(), is_joining=False)
+    joined = Membership(
+        client.bucket.url, found.store_id.hex(), False, None if keep is None else tuple(map(bytes.decode, keep))
+    )
     checkout = Checkout(folder, found.store_id, client)
     checkout._replica.catch_up.progress = progress
     checkout._replica.catch_up.limit_bytes_per_s = limit_bytes_per_s
     try:
         if await env.offload(lambda: _holds_a_position(checkout)):
             position = await checkout.sync()  # first, since one that is refused writes nothing
+            if not checkout.is_whole:
+                await checkout.while_progressing(checkout._log.fetcher.hold(keep))
+                position = checkout.position
+            if checkout.is_whole and keep is not None:
+                logger.warning("This checkout holds every record, and goes on doing so. Use an empty folder.")
+                joined = replace(joined, keep=None)
             async with client.bucket.traits.confirming(client.request_timeout_s):
                 is_granted = await checkout._access.is_granted_soon()
             if not is_granted:

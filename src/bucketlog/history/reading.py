@@ -9,11 +9,10 @@ from typing import Generic, NamedTuple, TypeVar
 from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone, InvalidInput
-from bucketlog.protocol.encoding import compress, pack
-from bucketlog.protocol.frames import Frame, Note, Verdict, attachment_payload
+from bucketlog.protocol.frames import NO_WRITES, Frame, Note, Verdict, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
-from bucketlog.protocol.records import Changes, Writes
+from bucketlog.protocol.records import Changes
 from bucketlog.tasks import retrieve_failure, stop
 
 T = TypeVar("T")
@@ -21,7 +20,6 @@ T = TypeVar("T")
 _REPLANS = 8
 _UNATTENDED_S = 10.0
 _ROUNDS_PER_TURN = 256
-_NO_WRITES = compress(pack(Writes()))
 
 
 class Resumable(Generic[T]):
@@ -166,7 +164,7 @@ async def changes_in(checkout: Checkout, frame: Frame, is_read: Callable[[int, N
         await asyncio.sleep(0)
     if not frame.has_attachments:
         return frame.changes({})
-    payloads = dict.fromkeys(frame.attachment_keys(), _NO_WRITES)
+    payloads = dict.fromkeys(frame.attachment_keys(), NO_WRITES)
     keys = [
         note.attachment for at, note in frame.commit_notes() if note.attachment and (not is_read or is_read(at, note))
     ]

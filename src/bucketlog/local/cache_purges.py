@@ -35,6 +35,7 @@ class CachePurges:
         for pool in machine_cache(self._files.env, self._files.folder), self._files.shared.pool:
             if pool:
                 pool.trim(0)
+        self._files.piece_cache(self._files.state()).erase_before(round)
         self._done_round = round
         add_flag(self._folder, self._flag(round))
         with suppress(OSError, ValueError):

@@ -84,18 +84,14 @@ class Compactor:
         self._look_at = self._purge_overdue_at = self._fold_overdue_at = math.inf
 
     def _tail_fullness(self, state: CopyState) -> float:
-        tuning = self._tuning
-        return max(
-            state.tail_changes / tuning.tail_changes,
-            state.tail_bytes / tuning.tail_bytes,
-            (state.position.round - state.base.round) / tuning.tail_rounds,
-        ) / jitter(state.runs)
+        """A copy on demand never sorts its tail, but moves to a newer snapshot."""
+        return tail_fullness(state, self._tuning) if state.keep is None else 0
 
     def is_due(self, state: CopyState) -> bool:
         now = self._files.env.now()
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
-        can_purge = state.purged_round < state.history_round and now >= self._purge_at
+        can_purge = state.purged_round < state.history_round and now >= self._purge_at and not state.rests_on_erased
         can_purge = can_purge or self._cache.is_due(state.purged_round)
         if self._look_at == math.inf or (now >= self._look_at and not self._shared.has_other_parts(state)):
             self._look_at = now + _LOOK_AGAIN_S
@@ -114,7 +110,7 @@ class Compactor:
             must_purge = self._is_purge_overdue(state := files.state())
             if lock or must_purge or self._tail_fullness(state) >= _OVERDUE:
                 self._shared.exchange()
-                if turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD):
+                if state.keep is None and (turn := self._turn_to_flush(_OVERDUE if is_indexed else _OVERDUE_UNREAD)):
                     with closing(turn):
                         may_merge = bool(lock) and not quick
                         if files.state().tail_changes >= aside_from:
@@ -152,7 +148,7 @@ class Compactor:
         state = files.state()
         if self._cache.is_due(state.purged_round):
             self._cache.purge(state.purged_round)
-        if state.purged_round >= (history_round := state.history_round):
+        if state.purged_round >= (history_round := state.history_round) or state.rests_on_erased:
             return
         self._purge_at = files.env.now() + _SWEEP_AGAIN_S
         if state.folded_round < history_round:
@@ -176,7 +172,7 @@ class Compactor:
     def finish_purge(self) -> None:
         """For a process that will not come back to it. It waits as long as a neighbour's fold should take."""
         files = self._files
-        if (state := files.state()).folded_round >= state.history_round:
+        if (state := files.state()).folded_round >= state.history_round or state.keep is not None:
             return
         patience_s = _SLOW_FOLD_S + files.consistently(files.tables).size / _SLOW_FOLD_BYTES_PER_S
         with suppress(Stopped):
@@ -309,6 +305,14 @@ class Compactor:
                 if files.database.swap(now, replace(now, parts=parts, runs=name, folded_round=folded_round)):
                     self._shared.exchange()
                     return
+
+
+def tail_fullness(state: CopyState, tuning: Tuning) -> float:
+    return max(
+        state.tail_changes / tuning.tail_changes,
+        state.tail_bytes / tuning.tail_bytes,
+        (state.position.round - state.base.round) / tuning.tail_rounds,
+    ) / jitter(state.runs)
 
 
 def is_one_runful(change_count: int, expanded_bytes: int, tuning: Tuning) -> bool:

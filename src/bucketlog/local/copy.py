@@ -6,18 +6,19 @@ import threading
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
 from weakref import WeakSet
 
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, release_free_memory
-from bucketlog.errors import Corrupt, DiskError, Diverged
-from bucketlog.local.compaction import Compactor
-from bucketlog.local.disk import damaged, entries
+from bucketlog.errors import Corrupt, DiskError, Diverged, Unavailable
+from bucketlog.local.compaction import Compactor, tail_fullness
+from bucketlog.local.disk import LacksFile, damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold, recounted_digest, with_tail_as_run
 from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read_membership
+from bucketlog.local.holding import Keep, Need, Remote, kept_ranges, not_whole
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate
 from bucketlog.local.owed import OwedRound
@@ -115,9 +116,9 @@ class LocalCopy:
         tables = newest[1].tables if newest and newest[0].table_sets == state.table_sets else self.files.tables(state)
         layers, at = (held[1], held[0].position) if held else ([], state.base)
         if appended and appended[0] == at and appended[1] == state.position:
-            layers = with_rounds(layers, appended[2])
+            layers = _extended(layers, appended[2], state, tables)
         elif at != state.position:
-            layers = with_rounds(layers, Rounds.joined(self.files.tail(at, state.position)))
+            layers = _extended(layers, Rounds.joined(self.files.tail(at, state.position)), state, tables)
         view = LocalView(self._status_of(state), tables, layers)
         self._newest, self._layers, self._appended = (state, view), (state, layers), None
         return view
@@ -164,6 +165,8 @@ class LocalCopy:
         held, rounds = state.position, Rounds()
         if fresh := [frame for frame in frames if frame.round > held.round]:
             rounds = self._next_rounds(held, fresh, attachments)
+            if not rounds.suffice_for(state.keep):
+                raise Unavailable(f"{self.folder} was joined again meanwhile, to hold more", advice="Try again.")
             state = _with_rounds(state, rounds)
         elif frames:
             self._require_in_history(state, frames[-1].position(held.store_id))
@@ -254,7 +257,7 @@ class LocalCopy:
         for frame in frames:
             if not found.keys() >= (keys := set(frame.attachment_keys())):
                 found |= Rounds.joined(self._database.rounds(frame.round - 1, frame.round)).attachments
-                if not found.keys() >= keys:
+                if not all(map(found.get, keys)):
                     return None
         return found
 
@@ -265,6 +268,21 @@ class LocalCopy:
         """Judged by the state as this process last saw it."""
         state = self._database.last_state or self._state()
         return state is not None and self._compactor.is_due(state)
+
+    @property
+    def keep_prefixes(self) -> Keep | None:
+        """None for a full copy. Judged by the state as this process last saw it, or if there is none by the join."""
+        if state := self._database.last_state:
+            return state.keep
+        note = read_membership(self.folder)
+        return tuple(map(str.encode, note.keep)) if note and note.keep is not None else None
+
+    def needs_newer_snapshot(self) -> bool:
+        """That is how a copy on demand shortens its tail, and erases."""
+        state = self._database.last_state
+        if state is None or state.keep is None:
+            return False
+        return state.rests_on_erased or tail_fullness(state, self.env.tuning) >= 1
 
     def compact(self, quick: bool = False, *, aside_from: float = math.inf) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue.
@@ -315,7 +333,7 @@ class LocalCopy:
 
     def check_digests(self) -> None:
         """The part of `check` that opens no table. It is enough before judging, since every read checks its block."""
-        self.files.consistently(lambda state: require_digest(self.files.tables(state).digest, state.base.digest))
+        self.files.consistently(lambda state: _check_digests(self.files.tables(state), state))
 
     def keep(self) -> Path:
         """Slow. Make a second checkout, which shares this one's tables and is named by its position."""
@@ -330,8 +348,9 @@ class LocalCopy:
             tables, tail = self.files.tables(state), Rounds.joined(self.files.tail(state.base, state.position))
             make_folder(folder)
             with closing(Files(folder, self.env)) as files:
-                parts, runs = files.new_table_set().seal(tables.parts), files.new_table_set().seal(tables.runs)
+                parts, runs = (_sealed_twin(files, state, each) for each in (tables.parts, tables.runs))
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
+                twin = replace(twin, keep=state.keep, snapshot=state.snapshot)
                 if is_exact:
                     recent = self._held_frames(state.position.round - self.env.tuning.kept_rounds, state.position)
                     frames = [frame for frame in recent if frame.round <= state.base.round] + tail.frames
@@ -350,8 +369,12 @@ class LocalCopy:
             for path in entries(folder):
                 with suppress(FileNotFoundError):
                     stat = path.stat()
-                    sizes[stat.st_ino] = stat.st_size
+                    sizes[stat.st_ino] = stat.st_blocks * 512 if path.suffix == ".pieces" else stat.st_size
         return sum(sizes.values())
+
+    def fetched_bytes(self) -> int:
+        """In the cache of what was fetched on demand, which the machine's checkouts share."""
+        return self.files.piece_cache(self.files.state()).disk_bytes()
 
     def scratch(self) -> TableSet:
         """A place to `write_run` on. It is deleted when no longer referenced, or swept after a crash."""
@@ -367,6 +390,8 @@ class LocalCopy:
         uploaded again. `imported` are runs to lay over the view, the last winning. Their records have version 0,
         and `PartRef.at_version` gives the parts' digests once the commit number is known.
         """
+        if not view.is_whole:
+            raise not_whole("This")
         table_set, stop = self.scratch(), stop or self.files.closed
         tables = with_tail_as_run(table_set, view)
         parts = fold(table_set, Tables(tables.parts, [*tables.runs, *imported]), stop)
@@ -385,16 +410,43 @@ def _with_rounds(state: CopyState, rounds: Rounds) -> CopyState:
     )
 
 
+def _extended(layers: Sequence[AnyLayer], rounds: Rounds, state: CopyState, tables: Tables) -> list[AnyLayer]:
+    if tables.holding is None:
+        return with_rounds(layers, rounds)
+    from bucketlog.local.remote_attachments import with_outlined_rounds
+
+    return with_outlined_rounds(layers, rounds, state.position.store_id, tables.holding)
+
+
+def _sealed_twin(files: Files, state: CopyState, tables: Sequence[Table]) -> str:
+    if state.keep is None:
+        return files.new_table_set().seal(tables)
+    from bucketlog.local.remote_table import link_pieces
+
+    link_pieces(tables, table_set := files.new_table_set())
+    return table_set.seal_list([table.ref for table in tables])
+
+
+def _check_digests(tables: Tables, state: CopyState) -> None:
+    """A copy on demand lists a manifest's tables as they are, and a reset's add up only with its round."""
+    if state.keep is None:
+        require_digest(tables.digest, state.base.digest)
+
+
 def _indexed_count(newest: tuple[CopyState, LocalView] | None) -> int:
     return sum(layer.indexed_count for layer in newest[1].layers) if newest else 0
 
 
 def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool, stop: threading.Event) -> None:
     tables = files.tables(state)
+    recount &= state.keep is None
     changes = [rounds.changes() for rounds in files.tail(state.base, state.position) if recount]
     for table in *tables.parts, *tables.runs:
-        table.check(thorough)
-    require_digest(tables.digest, state.base.digest)
+        if state.keep is None:
+            table.check(thorough)
+        elif cast(Remote, table).lacking(Need(ranges=kept_ranges(state.keep))):
+            raise damaged(f"it has lost a piece of {table.ref.key} that it keeps", LacksFile)
+    _check_digests(tables, state)
     if thorough:
         files.database.check()
     if recount:

@@ -2,14 +2,16 @@
 
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
 from bucketlog.local.disk import damaged, disk_errors, remove_tree
+from bucketlog.local.holding import Holding, Waiting
 from bucketlog.local.machine_cache import DOWNLOADS, SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
@@ -18,6 +20,9 @@ from bucketlog.local.table_set import TableSet, open_table_set, sweep
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
 from bucketlog.protocol.position import Position
+
+if TYPE_CHECKING:
+    from bucketlog.local.pieces import PieceCache
 
 T = TypeVar("T")
 
@@ -31,6 +36,7 @@ class Files:
         self.database = StateDb(folder, env, store_id)
         self.shared = SharedFiles(env)
         self.closed = threading.Event()
+        self.waiting: Waiting | None = None
         self._open: dict[str, list[Table]] = {}  # replaced, never changed, so that threads need no lock
 
     def close(self) -> None:
@@ -58,9 +64,24 @@ class Files:
 
     def tables(self, state: CopyState) -> Tables:
         known = self._open
-        parts, runs = (known[n] if n in known else open_table_set(self.folder, n, self.env) for n in state.table_sets)
+        parts, runs = (known[name] if name in known else self._open_set(state, name) for name in state.table_sets)
         self._open = {state.parts: parts, state.runs: runs}
-        return Tables(parts, runs)
+        if state.keep is None:
+            return Tables(parts, runs)
+        return Tables(parts, runs, holding=Holding(state.keep, state.snapshot, self.piece_cache(state), self.waiting))
+
+    def _open_set(self, state: CopyState, name: str) -> list[Table]:
+        if state.keep is None:
+            return open_table_set(self.folder, name, self.env)
+        from bucketlog.local.remote_table import RemoteTable
+
+        remote = partial(RemoteTable, cache=self.piece_cache(state), is_run=name == state.runs)
+        return open_table_set(self.folder, name, self.env, remote)
+
+    def piece_cache(self, state: CopyState) -> "PieceCache":
+        from bucketlog.local.pieces import PieceCache
+
+        return PieceCache(self.env, self.folder, state.position.store_id, state.folded_round)
 
     def release_all(self) -> None:
         self._open = {}

@@ -20,10 +20,11 @@ _NOTE_NAME = "store.json"
 _KEPT = "kept"
 
 
-class Membership(msgspec.Struct, frozen=True):
+class Membership(msgspec.Struct, frozen=True, omit_defaults=True):
     url: str
     store_id: str
     is_joining: bool  # until the first restore ends, files without a position are its downloads
+    keep: tuple[str, ...] | None = None  # of a checkout on demand, for a restore that finds no state to say so
 
 
 def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.environ, cwd: str = "") -> Path:

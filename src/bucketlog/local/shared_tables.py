@@ -72,6 +72,8 @@ class SharedTables:
 
     def has_other_parts(self, state: CopyState) -> bool:
         """Whether `exchange` would take or offer a fold. It opens no table."""
+        if state.keep is not None:
+            return False
         if (offer := self.offer(state.position.store_id)) is None:
             return bool(state.base.round and self._pool())
         is_reached = state.base.round <= offer.base.round <= state.position.round
@@ -86,6 +88,8 @@ class SharedTables:
         return machine_cache(self._files.env, self._files.folder)
 
     def _exchange(self, pool: PartPool, state: CopyState, only_new_runs: bool) -> None:
+        if state.keep is not None:
+            return
         tables, theirs = self._files.tables(state), self.offer(state.base.store_id)
         parts, runs = ([table.ref for table in kind] for kind in (tables.parts, tables.runs))
         own = Offer(state.base, state.folded_round, parts, runs, state.table_sets)

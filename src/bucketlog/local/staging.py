@@ -5,8 +5,6 @@ from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from bucketlog.errors import Corrupt, DiskError
 from bucketlog.local.compaction import is_one_runful, merged_run, run_of
 from bucketlog.local.copy import LocalCopy
@@ -15,6 +13,7 @@ from bucketlog.local.folder import keep_from_git
 from bucketlog.local.machine_cache import DOWNLOADS, PartPool, machine_cache
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.state import Confirmation, CopyState, CopyStatus
+from bucketlog.local.switching import switch_to
 from bucketlog.local.table import Table, has_checksum
 from bucketlog.local.table_set import SHELVES
 from bucketlog.local.table_writer import moving_digest
@@ -49,7 +48,7 @@ class StagedCopy:
         self._part_refs, runs = ([ref.at_version(snapshot.reset_commit) for ref in refs] for refs in (parts, runs))
         self._digest = total_digest([*self._part_refs, *runs])  # of the parts and `_runs`
         if not self.awaits_reset and self._digest != snapshot.position.digest:
-            raise _bad_snapshot()
+            raise bad_snapshot()
         self.position = snapshot.position
         self._folded_round = snapshot.position.round if folded_round is None else folded_round
         with disk_errors(local.folder):
@@ -68,7 +67,7 @@ class StagedCopy:
         self.claims = self._pools[-1]  # `adopt` will find what the holder of a claim here downloads
         self._held: dict[tuple[bytes, int], Table] = {}
         with suppress(Corrupt):
-            if state := self._files.database.state():
+            if (state := self._files.database.state()) and state.keep is None:
                 self._held = {part.ref.content: part for part in self._files.tables(state).parts}
 
     @classmethod
@@ -153,7 +152,7 @@ class StagedCopy:
     def overlay(self, layer: Sequence[PartRef], end: Position, *, is_reset: bool) -> None:
         """Go to `end` by a layer that has every change on the way. A reset's own must be followed by its round."""
         if self.awaits_reset or end.round < self.position.round:
-            raise _bad_snapshot()
+            raise bad_snapshot()
         self._flush()
         self._last_layer = [Table(self._run_set, ref) for ref in layer]
         self.position, self._recent, self.awaits_reset = end, [], is_reset
@@ -167,7 +166,7 @@ class StagedCopy:
     def _settle_last_layer(self, found: bytes, expected: bytes) -> None:
         """Its digest counts from where it began, and this copy may have had some of its changes already."""
         if found != expected and not self._last_layer:
-            raise _bad_snapshot()
+            raise bad_snapshot()
         self._last_layer = moving_digest(self._last_layer, int.from_bytes(expected) - int.from_bytes(found))
         self._digest = self._digest_with_last_layer()
         self._runs, self._last_layer = [*self._runs, *self._last_layer], []
@@ -175,10 +174,10 @@ class StagedCopy:
     def apply(self, frames: Sequence[Frame], attachments: Mapping[str, bytes]) -> None:
         require_chained(frames)
         if frames and not frames[0].follows(self.position):
-            raise _bad_snapshot()
+            raise bad_snapshot()
         for frame in frames:
             if not frame.is_reset if self.awaits_reset else frame.needs_snapshot:
-                raise _bad_snapshot()
+                raise bad_snapshot()
             rounds = Rounds.of([frame], attachments)
             if self.awaits_reset:  # no position vouches for a reset's snapshot, but the reset's own digest does
                 before = LocalView(CopyStatus(self.position, "", None), self._tables())
@@ -202,11 +201,11 @@ class StagedCopy:
     def view(self) -> LocalView:
         """The staged records. Its files stay while it is referenced."""
         if self.awaits_reset:
-            raise _bad_snapshot()
+            raise bad_snapshot()
         self._flush()
         tables = self._tables()
         if tables.digest != self.position.digest:
-            raise _bad_snapshot()
+            raise bad_snapshot()
         return LocalView(CopyStatus(self.position, "", None), tables)
 
     def release_downloads(self) -> None:
@@ -221,35 +220,12 @@ class StagedCopy:
 
         `inline` are frames that end at the stage's position, kept for `recent_frames` if they reach further back.
         """
-        database, boot_id, tables = self._files.database, self._local.env.boot_id(), self.view().tables
-        recent = max(self._recent, list(inline), key=len)
+        tables, recent = self.view().tables, max(self._recent, list(inline), key=len)
         names = self._part_set.seal(tables.parts), self._run_set.seal(self._trimmed_runs(tables), self.position)
-        while True:
-            held = self._readable_state(repair)
-            state, later = CopyState(self.position, *names, self.position), Rounds()
-            if held and (held.position.commit, held.position.round) >= (self.position.commit, self.position.round):
-                if held.position.round == self.position.round and held.position != self.position:
-                    raise self._local.diverged(self.position.round)
-                if not repair:
-                    return False
-                try:  # rounds that arrived during the repair are carried over
-                    later = Rounds.joined(self._files.tail(self.position, held.position))
-                except Corrupt:
-                    return False
-                if any(frame.is_reset for frame in later.frames):
-                    return False
-                sizes = {"tail_changes": later.change_count, "tail_bytes": later.expanded_bytes}
-                state = replace(held, parts=state.parts, runs=state.runs, base=self.position, **sizes)
-            folded = self._folded_round
-            purged = held.purged_round if held else min([folded, *(frame.round - 1 for frame in recent[:1])])
-            state = replace(state, folded_round=folded, purged_round=min(purged, folded))
-            added = Rounds([*recent, *later.frames], later.attachments)
-            state = state.confirmed(confirmation, boot_id)
-            may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
-            if database.restart(held, state, added, may_replace=may_replace):
-                database.make_durable()
-                self._share(repair)
-                return True
+        built = CopyState(self.position, *names, self.position, folded_round=self._folded_round)
+        if is_live := switch_to(self._local, built, Rounds(recent), confirmation, repair=repair):
+            self._share(repair)
+        return is_live
 
     def _trimmed_runs(self, tables: Tables) -> list[Table]:
         """A layer has a deletion for every lease and job that came and went, which would slow each scan of them."""
@@ -269,17 +245,6 @@ class StagedCopy:
         with suppress(DiskError):
             shared.exchange()
 
-    def _readable_state(self, repair: bool) -> CopyState | None:
-        try:
-            held = self._files.database.state()
-        except Corrupt:
-            if not repair:
-                raise
-            return None
-        if held and held.position.store_id != self.position.store_id:
-            raise self._local.diverged(0)
-        return held
 
-
-def _bad_snapshot() -> Corrupt:
+def bad_snapshot() -> Corrupt:
     return Corrupt("A snapshot in the bucket does not agree with the log", advice="Run `bucketlog verify --bucket`.")

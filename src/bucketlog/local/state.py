@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Moment
+from bucketlog.local.holding import Keep
 from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.position import Position
 
@@ -39,6 +40,7 @@ class CopyStatus(Struct, frozen=True):
     is_diverged: bool = False  # by the bucket's last answer
     history_round: int = 0  # where the store's history was last known to begin
     vouched: Moment | None = None  # like `confirmed_at`, on a mirror's word
+    keep: Keep | None = None  # None for a full copy
 
     def age_s(self, env: Environment) -> float:
         """How far behind the log it may be."""
@@ -72,15 +74,23 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     origins: Origins | None = None
     is_diverged: bool = False
     vouched: Moment | None = None
+    keep: Keep | None = None  # None for a full copy. One on demand holds these prefixes,
+    snapshot: str = ""  # and its tables are those of this manifest
 
     @property
     def table_sets(self) -> tuple[str, str]:
         return self.parts, self.runs
 
+    @property
+    def rests_on_erased(self) -> bool:
+        """Whether it is a copy on demand whose snapshot is from before the store's history."""
+        return self.keep is not None and self.folded_round < self.history_round
+
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
-        return CopyStatus(self.position, self.etag, confirmed_at, *rest, None if confirmed_at is None else self.vouched)
+        vouched = None if confirmed_at is None else self.vouched
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep)
 
     def diverged(self, now: float, boot_id: str) -> "CopyState":
         mark = _DIVERGED_IN + boot_id

@@ -126,12 +126,8 @@ class Table:
         return None if only_if_likely and key not in expanded else self._decode(expanded)
 
     def _blocks(self, start: bytes, end: bytes, reverse: bool) -> Iterator[bytes]:
-        def children(page: IndexPage) -> range:
-            last = min(bisect_left(page.last_keys, end), len(page.last_keys) - 1)
-            return range(bisect_left(page.last_keys, start), last + 1)[:: -1 if reverse else 1]
-
-        for page in map(self.page, children(self.root)):
-            for block_number in children(page):
+        for page in map(self.page, self.root.children(start, end, reverse)):
+            for block_number in page.children(start, end, reverse):
                 yield expand(self._follow(page.pointers, block_number))
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:

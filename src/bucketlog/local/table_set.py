@@ -76,15 +76,18 @@ class TableSet:
     def seal(self, tables: Sequence[Table], base: Position | None = None) -> str:
         """Hold just these tables, durably. Returns the name by which the state may then refer to them."""
         held = {table.path for table in self.take(tables)}
-        listing = _List([table.ref for table in tables], base)
-        data = wrap(Kind.LOCAL_STATE, bytes.fromhex(self.path.name), NO_LINEAGE, pack(listing))
-        disk.require_room(self.env, self.path, len(data))
         with disk_errors(self.path):
             for path in entries(self.path):
-                if path not in held:
-                    path.unlink()
+                disk.sync(path) if path in held else path.unlink()
+        return self.seal_list([table.ref for table in tables], base)
+
+    def seal_list(self, refs: list[PartRef], base: Position | None = None) -> str:
+        """For tables that stay in the bucket. Their pieces here can be fetched again, so they need not be durable."""
+        data = wrap(Kind.LOCAL_STATE, bytes.fromhex(self.path.name), NO_LINEAGE, pack(_List(refs, base)))
+        disk.require_room(self.env, self.path, len(data))
+        with disk_errors(self.path):
             (self.path / _LIST).write_bytes(data)
-            for path in *entries(self.path), self.path, self.path.parent:
+            for path in self.path / _LIST, self.path, self.path.parent:
                 disk.sync(path)
         self._cancel_removal()
         return self.path.name
@@ -104,7 +107,9 @@ def _remove_own(path: Path, pid: int) -> None:
             path.rmdir()
 
 
-def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
+def open_table_set(
+    folder: Path, name: str, env: Environment, make: Callable[[TableSet, PartRef], Table] = Table
+) -> list[Table]:
     """A sealed set's tables, pinned while any is referenced. `Corrupt` may only mean that the state has moved on."""
     path = folder / SHELVES / name / _LIST
     with disk_errors(path):
@@ -120,7 +125,7 @@ def open_table_set(folder: Path, name: str, env: Environment) -> list[Table]:
     except Corrupt as error:
         raise damaged(f"{path}: {error}") from error
     table_set = TableSet(path.parent, env, lock)
-    return [Table(table_set, ref) for ref in refs]
+    return [make(table_set, ref) for ref in refs]
 
 
 def _decode_list(name: str, data: bytes) -> _List:

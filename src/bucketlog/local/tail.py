@@ -1,20 +1,25 @@
 """The newest rounds: stored as they came, and indexed in memory only by a process that reads a lot."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Final
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Final, Protocol
 
 from msgspec import Struct
 
+from bucketlog.local.holding import Keep, spared_attachments
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, cut, merge, select
 from bucketlog.protocol.frames import Frame, attachment_expanded_bytes, key_mark
 from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.records import SYSTEM, Changes, shared_prefix
+from bucketlog.protocol.tables import reaching_into
 
 _FIRST_BATCH_RECORDS: Final = 32
 _BATCH_RECORDS: Final = 1024
 _OPENING_COST: Final = 16  # of decoding an empty frame. Costs are in units of indexing one change
+_SPARED_CHANGES: Final = 160  # what an attachment that is not held counts for in a tail: a read may have to fetch each
+
+SPARED: Final = b""  # in place of the payload of an attachment that a copy on demand has not fetched
 
 Versioned = tuple[bytes | None, int]  # a value, or None for a deletion, and its version
 
@@ -42,12 +47,24 @@ class Rounds(Struct):
 
     @property
     def change_count(self) -> int:
-        return sum(frame.change_count for frame in self.frames)
+        count = sum(frame.change_count for frame in self.frames)
+        if spared := self.spared:
+            notes = (note for frame in self.frames if frame.has_attachments for _, note in frame.commit_notes())
+            count += sum(_SPARED_CHANGES - it.outline.count for it in notes if it.outline and it.attachment in spared)
+        return count
+
+    @property
+    def spared(self) -> set[str]:
+        return {key for key, payload in self.attachments.items() if payload == SPARED}
+
+    def suffice_for(self, keep: Keep | None) -> bool:
+        """Whether they have every attachment that a copy which keeps those prefixes, or everything, must hold."""
+        return not self.attachments or self.spared <= spared_attachments(keep, self.frames)
 
     @property
     def expanded_bytes(self) -> int:
         """About what they take in memory, found without expanding them."""
-        attached = sum(map(attachment_expanded_bytes, self.attachments.values()))
+        attached = sum(map(attachment_expanded_bytes, filter(None, self.attachments.values())))
         return attached + sum(frame.expanded_bytes for frame in self.frames)
 
     def changes(self) -> Changes:
@@ -195,14 +212,25 @@ class PagedLayer:
         return (page.values[at], page.versions[at]) if page.keys[at : at + 1] == [key] else None
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
-        last_keys = self._pages.last_keys
-        numbers = range(len(last_keys))[bisect_left(last_keys, start) : bisect_left(last_keys, end) + 1]
-        pages = map(self._page, reversed(numbers) if reverse else numbers)
-        inside = (cut(page, bisect_left(page.keys, start), bisect_left(page.keys, end)) for page in pages)
-        return merge([(page for page in inside if page.keys), self._inline.stream(start, end, reverse)], reverse)
+        attached = paged_stream(self._pages.last_keys, self._page, start, end, reverse)
+        return merge([attached, self._inline.stream(start, end, reverse)], reverse)
 
 
-AnyLayer = Layer | LazyLayer | PagedLayer
+def paged_stream(
+    last_keys: list[bytes], read_page: Callable[[int], Changes], start: bytes, end: bytes, reverse: bool
+) -> Stream:
+    pages = map(read_page, reaching_into(last_keys, start, end, reverse))
+    inside = (cut(page, bisect_left(page.keys, start), bisect_left(page.keys, end)) for page in pages)
+    return (page for page in inside if page.keys)
+
+
+class AnyLayer(Protocol):
+    @property
+    def indexed_count(self) -> int: ...
+    @property
+    def weight(self) -> int: ...
+    def find(self, key: bytes) -> Versioned | None: ...
+    def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream: ...
 
 
 def _price_of(frames: list[Frame]) -> int:

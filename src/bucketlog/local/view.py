@@ -2,10 +2,14 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from copy import copy
 from itertools import chain, pairwise, starmap
 from typing import cast
 
+from bucketlog.errors import Error
 from bucketlog.local.disk import damaged
+from bucketlog.local.holding import Holding, KeyRange, Miss, Need, Remote
 from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Kept, Table
@@ -19,6 +23,8 @@ Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
 
 _LONG_FRONT = 256
 _MOST_FRONTS = 1024
+_KEYS_PER_FETCH = 20_000
+_RECORDS_PER_STEP, _MOST_STEPS = 128, 400  # a scan fetches further ahead, in steps, the more it has given
 
 
 class Level:
@@ -36,9 +42,13 @@ class Level:
         at = bisect_right(self._firsts, key)
         return table if at and key <= (table := self.tables[at - 1]).ref.last else None
 
+    def within(self, start: bytes, end: bytes, reverse: bool = False) -> Sequence[Table]:
+        at = bisect_right(self._firsts, start)
+        tables = self.tables[at - (at and start <= self.tables[at - 1].ref.last) : bisect_left(self._firsts, end)]
+        return tables[::-1] if reverse else tables
+
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
-        tables = self.tables[max(bisect_right(self._firsts, start) - 1, 0) : bisect_left(self._firsts, end)]
-        return chain.from_iterable(each.stream(start, end, reverse) for each in (tables[::-1] if reverse else tables))
+        return chain.from_iterable(each.stream(start, end, reverse) for each in self.within(start, end, reverse))
 
 
 def levels_of(runs: Sequence[Table]) -> list[Level]:
@@ -50,7 +60,8 @@ def levels_of(runs: Sequence[Table]) -> list[Level]:
 class Tables:
     """Parts in key order, under runs from oldest to newest. A layer's tables are consecutive runs, in key order."""
 
-    def __init__(self, parts: Sequence[Table], runs: Sequence[Table] = ()) -> None:
+    def __init__(self, parts: Sequence[Table], runs: Sequence[Table] = (), *, holding: Holding | None = None) -> None:
+        self.holding = holding  # None unless they are read on demand
         self.parts = parts
         self.runs = runs
         self._base = Level(parts)
@@ -89,6 +100,14 @@ class Tables:
                 return None if value is None else (value, block.versions[at])
         return None
 
+    def needed_for(self, need: Need) -> list[Table]:
+        """Of a range, only the tables in which a scan begins."""
+        if need.sorted_keys:
+            keys = need.sorted_keys
+            return [it for level in (self._base, *self.levels) for it in level.within(keys[0], keys[-1] + b"\0")]
+        levels = [level.within(*each, need.reverse) for level in (self._base, *self.levels) for each in need.ranges]
+        return [tables[0] for tables in levels if tables]
+
     def streams(self, start: bytes, end: bytes, reverse: bool = False) -> list[Stream]:
         """Oldest first."""
         return [level.stream(start, end, reverse) for level in (self._base, *self.levels)]
@@ -107,7 +126,12 @@ class Tables:
 
 
 class LocalView:
-    """The records at one position. It never changes, and its files stay for as long as it is referenced."""
+    """The records at one position. It never changes, and its files stay for as long as it is referenced.
+
+    One that is not whole fetches what a read lacks, or raises `Miss` on a thread that must not wait.
+    """
+
+    _unread: list[Error] | None = None
 
     def __init__(self, status: CopyStatus, tables: Tables, layers: Sequence[AnyLayer] = ()) -> None:
         self.status = status
@@ -115,26 +139,88 @@ class LocalView:
         self.tables = tables
         self.layers = layers
 
-    def get(self, key: bytes, last_blocks: dict[Table, Changes] | None = None) -> Entry | None:
-        for layer in reversed(self.layers):
-            if change := layer.find(key):
-                value, version = change
-                return None if value is None else (value, version)
-        return self.tables.get(key, last_blocks)
+    @property
+    def is_whole(self) -> bool:
+        return self.tables.holding is None
+
+    def get(
+        self, key: bytes, last_blocks: dict[Table, Changes] | None = None, among: Sequence[bytes] = ()
+    ) -> Entry | None:
+        """`among` are sorted keys that are being read with it, and are fetched with it."""
+        try:
+            for layer in reversed(self.layers):
+                if change := layer.find(key):
+                    value, version = change
+                    return None if value is None else (value, version)
+            return self.tables.get(key, last_blocks)
+        except Miss as miss:
+            at = bisect_left(among, key)
+            if not self._wait_for(miss, Need(sorted({key, *among[at : at + _KEYS_PER_FETCH]})), (key, key + b"\0")):
+                raise
+        return self.get(key, last_blocks, among)
 
     def get_many(self, sorted_keys: Iterable[bytes]) -> list[Entry | None]:
         last_blocks: dict[Table, Changes] = {}
-        return [self.get(key, last_blocks) for key in sorted_keys]
+        keys = list(sorted_keys)
+        return [self.get(key, last_blocks, keys) for key in keys]
+
+    def _wait_for(self, miss: Miss, need: Need, keys: KeyRange) -> bool:
+        """False if the caller must pass the miss on. Raised here, it would be in a cycle, and keep these files."""
+        if (holding := self.tables.holding) is None:
+            return False
+        if holding.covers(*keys):
+            raise damaged(f"it has lost a piece of {miss.source.key} that it keeps") from miss
+        attachments = [each for layer in self.layers for each in getattr(layer, "attachments", ())]
+        miss.sources = list(
+            dict.fromkeys([miss.source, *cast(list[Remote], self.tables.needed_for(need)), *attachments])
+        )
+        miss.need, miss.snapshot = need, holding.snapshot
+        try:
+            if holding.waiting and holding.waiting.wait_for(miss):
+                return True
+        except Error as error:
+            self._note_unread(error)
+            raise
+        self._note_unread(miss)
+        return False
+
+    def _note_unread(self, error: Error) -> None:
+        if self._unread is not None:
+            self._unread.append(error)
+
+    @contextmanager
+    def requiring_all_reads(self) -> Iterator["LocalView"]:
+        """The same view, for a user's function. If a read of it goes without its records, the block fails.
+
+        That holds even if the function catches the error, and goes on as though they were absent.
+        """
+        view, unread = copy(self), list[Error]()
+        view._unread = unread
+        try:
+            try:
+                yield view
+            except Exception:
+                if not unread:
+                    raise
+            if unread:
+                raise unread[0]
+        finally:
+            view._unread = None
+            unread.clear()  # their tracebacks refer to this frame
 
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
+        """After a `Miss` it can be read on, from where it was."""
+        if holding := self.tables.holding:
+            return _ResumingStream(self, holding, start, end, reverse)
+        return self._stream(start, end, reverse)
+
+    def _stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
         layers = (layer.stream(start, end, reverse) for layer in self.layers)
         return without_deletions(merge([self.tables.stream(start, end, reverse), *layers], reverse))
 
     def batches(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Columns]:
         """The records in [start, end), in the order asked for, as non-empty columns that the caller may keep."""
-        for batch in self.stream(start, end, reverse):
-            keys, values, versions = batch.keys, cast(list[bytes], batch.values), batch.versions
-            yield (keys[::-1], values[::-1], versions[::-1]) if reverse else (keys, values, versions)
+        return map(_reversed_columns if reverse else _columns, self.stream(start, end, reverse))
 
     def search(self, start: bytes, end: bytes, is_wanted: Callable[[bytes], object]) -> Iterator[tuple[bytes, bytes]]:
         """Every key in the range whose value passes the test, and some with values that they had before. In no order.
@@ -143,13 +229,51 @@ class LocalView:
         """
         tables = reversed([*self.tables.parts, *self.tables.runs])
         streams = [layer.stream(start, end, reverse=True) for layer in reversed(self.layers)]
-        for batch in chain(*streams, *(table.blocks_where(start, end, is_wanted) for table in tables)):
+        streams += (table.blocks_where(start, end, is_wanted) for table in tables)
+        for batch in chain(*streams) if self.is_whole else self.stream(start, end, reverse=True):
             for key, value in zip(batch.keys, batch.values, strict=True):
                 if value and start <= key < end and is_wanted(value):
                     yield key, value
 
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Row]:
         return cast(Iterator[Row], chain.from_iterable(starmap(zip, self.batches(start, end, reverse))))
+
+
+class _ResumingStream(Iterator[Changes]):
+    """Not a generator, which after a failure would seem to have no more records."""
+
+    def __init__(self, view: LocalView, holding: Holding, start: bytes, end: bytes, reverse: bool) -> None:
+        self._view = view
+        self._unread = start, end
+        self._reverse = reverse
+        self._batches: Stream | None = None
+        self._step_bytes = holding.cache.env.tuning.fetch_ahead_bytes
+        self._given = 0
+
+    def __next__(self) -> Changes:
+        (start, end), reverse = self._unread, self._reverse
+        while start < end:
+            batches, self._batches = self._batches or self._view._stream(start, end, reverse), None
+            try:
+                batch = next(batches)
+            except Miss as miss:
+                size = self._step_bytes * min(_MOST_STEPS, 1 + self._given // _RECORDS_PER_STEP)
+                if not self._view._wait_for(miss, Need((), [self._unread], reverse, size), self._unread):
+                    raise
+            else:
+                self._unread = (start, batch.keys[0]) if reverse else (batch.keys[-1] + b"\0", end)
+                self._given += len(batch.keys)
+                self._batches = batches
+                return batch
+        raise StopIteration
+
+
+def _columns(batch: Changes) -> Columns:
+    return batch.keys, cast("list[bytes]", batch.values), batch.versions
+
+
+def _reversed_columns(batch: Changes) -> Columns:
+    return batch.keys[::-1], cast("list[bytes]", batch.values[::-1]), batch.versions[::-1]
 
 
 def digest_of(view: LocalView) -> bytes:

@@ -202,6 +202,7 @@ class _Collector:
         heartbeats = await delete_dead_heartbeats(checkout)
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
         with checkout.noting_damage():
+            await checkout.fetching.move_on_if_due()
             if not await checkout.env.offload(checkout.local.purge) and self._is_erasure:
                 raise Unfinished(
                     "The bucket's history is erased, but this checkout's disk lacks the room to rewrite its copy. "

@@ -123,6 +123,11 @@ class Forejudgement:
         """It must be told of every key that is changed between the findings' position and the round."""
         self._changed |= self._concerning(keys)
 
+    @property
+    def open_keys(self) -> set[bytes]:
+        """Those that its round reads, unless an earlier write of that round adds to them."""
+        return self._changed.union(self._findings.open)
+
     def remainder(
         self, request: Request, written: Collection[bytes], get: Callable[[bytes], Entry | None]
     ) -> Remainder:

@@ -50,6 +50,8 @@ _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
 _TYPICAL_CHANGE_BYTES: Final = 64
+
+NO_WRITES: Final = compress(pack(Writes()))  # a payload, for an attachment that a reader passes over
 _DOUBTS_S: Final = [0.05 * 1.125**step for step in range(255)]  # up to thousands of years
 
 
@@ -237,9 +239,9 @@ class Frame(Struct, frozen=True, gc=False):
 
     def may_change_under(self, prefix: bytes) -> bool:
         """False if it certainly leaves alone the keys with this prefix. It opens no attachment."""
-        return prefix in _expanded_body(self) or (self.has_attachments and self._may_attach_under(prefix))
+        return prefix in _expanded_body(self) or (self.has_attachments and self.may_attach_under(prefix))
 
-    def _may_attach_under(self, prefix: bytes) -> bool:
+    def may_attach_under(self, prefix: bytes) -> bool:
         outlines = [note.outline for _, note in self.commit_notes() if note.attachment]
         known = [outline for outline in outlines if outline]
         if len(known) < len(outlines):

@@ -2,6 +2,7 @@
 
 import struct
 from array import array
+from bisect import bisect_left
 from collections.abc import Iterable
 from typing import Final, TypeAlias
 
@@ -26,12 +27,25 @@ class IndexPage(Struct, array_like=True, gc=False):
         if len(self.pointers) != len(self.last_keys) * POINTER.size:
             raise ValueError("columns differ in length")
 
+    def children(self, start: bytes, end: bytes, reverse: bool = False) -> range:
+        return reaching_into(self.last_keys, start, end, reverse)
+
+
+def reaching_into(last_keys: list[bytes], start: bytes, end: bytes, reverse: bool) -> range:
+    """The numbers of the pages or blocks that may hold a key in [start, end)."""
+    numbers = range(len(last_keys))[bisect_left(last_keys, start) : bisect_left(last_keys, end) + 1]
+    return numbers[::-1] if reverse else numbers
+
+
+def filter_bytes(most_keys: int) -> int:
+    return 4 * (most_keys // _KEYS_PER_WORD + 1)
+
 
 class FilterBuilder:
     """A Bloom filter, which spares a `get` the runs that lack its key. Each key sets three bits of one 32-bit word."""
 
     def __init__(self, most_keys: int) -> None:
-        self.words = array("I", bytes(4 * (most_keys // _KEYS_PER_WORD + 1)))
+        self.words = array("I", bytes(filter_bytes(most_keys)))
 
     def add(self, keys: Iterable[bytes]) -> None:
         words, size = self.words, len(self.words)

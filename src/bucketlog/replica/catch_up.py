@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.errors import Corrupt, Diverged, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.local.holding import Keep
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
@@ -51,7 +52,8 @@ class CatchUp:
             self._tailfuls = 0.0
             return
         for batch in split_after_attachments(frames):
-            attachments = await read_attachments(self._objects, store_id, batch, is_gentle=self._must_be_gentle)
+            keep, is_gentle = self._local.keep_prefixes, self._must_be_gentle
+            attachments = await read_attachments(self._objects, store_id, batch, is_gentle=is_gentle, keep=keep)
             is_last = batch[-1] is frames[-1]
             self._local.append(batch, attachments, confirmation if is_last else None)
             if is_last and confirmation:
@@ -79,9 +81,15 @@ class CatchUp:
                 await self._client.env.offload(partial(self._local.compact, quick=True))
 
     async def reach(self, held: Position, head: Head, confirmation: Confirmation) -> None:
-        cost = self._replay_cost(held, head) - self._client.env.tuning.replay_bias_bytes
-        planner = self._planner(head) if cost > 0 else None
-        if planner and await planner.can_beat(held, cost):
+        tuning, planner = self._client.env.tuning, None
+        cost = self._replay_cost(held, head) - tuning.replay_bias_bytes
+        if self._local.keep_prefixes is None:
+            planner = self._planner(head) if cost > 0 else None
+            is_restored = bool(planner and await planner.can_beat(held, cost))
+        else:
+            skipped_bytes = head.index.snapshots[-1].position.log_bytes - held.log_bytes
+            is_restored = cost == math.inf or skipped_bytes > tuning.layer_log_bytes
+        if is_restored:
             await self.require_prefix(held, head)
         elif await self._replay(held, head):
             self._local.confirm(confirmation)
@@ -94,6 +102,31 @@ class CatchUp:
         head: Head,
         confirmation: Confirmation,
         *,
+        repair: bool = False,
+        held: Position | None = None,
+        planner: "Planner | None" = None,
+    ) -> None:
+        if (keep := self._local.keep_prefixes) is None:
+            await self._restore_whole(head, confirmation, repair, held, planner)
+        else:
+            await self._restore_on_demand(head, confirmation, keep, repair)
+
+    async def rebuild(self, head: Head, keep: Keep | None) -> None:
+        """Replace a copy on demand that has reached `head` with one that keeps those prefixes, or every record."""
+        await (self._restore_whole(head, None) if keep is None else self._restore_on_demand(head, None, keep))
+
+    async def _restore_on_demand(
+        self, head: Head, confirmation: Confirmation | None, keep: Keep, repair: bool = False
+    ) -> None:
+        from bucketlog.replica.on_demand import restore_on_demand
+
+        run = partial(restore_on_demand, self._client, self._local, self._objects, head, confirmation, keep)
+        await run(repair, self.progress, self.limit_bytes_per_s, self.before_switching)
+
+    async def _restore_whole(
+        self,
+        head: Head,
+        confirmation: Confirmation | None,
         repair: bool = False,
         held: Position | None = None,
         planner: "Planner | None" = None,

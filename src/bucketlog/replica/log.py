@@ -17,6 +17,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.confirmation import Confirmer
+from bucketlog.replica.fetcher import Fetcher
 from bucketlog.replica.mirror.choice import MirrorChoice
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
@@ -39,6 +40,7 @@ class Log:
             found, etag, held, self.poller.awaits_verdicts
         )
         self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
+        self.fetcher = Fetcher(client, local, self.replica.catch_up, self.whole_head)
         self.poller.mirror = self.mirror.current
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read

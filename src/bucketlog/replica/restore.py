@@ -49,18 +49,32 @@ async def restore(
     `repair` replaces the files even of a copy that is current, or whose state is unreadable.
     Raises `Missing` when it should be tried again with a newer head.
     """
-    offload = client.env.offload
     stage, overlays = plan or Plan(await stage_of(client, local, head.index.snapshots[-1]))
     await _advance(client, stage, head, None, overlays, progress, limit_bytes_per_s)
+    publish = partial(stage.publish, confirmation, head.frames, repair=repair)
+    await switch(client, local, publish, confirmation, repair, before_switching, stage.release_downloads)
+
+
+async def switch(
+    client: BucketClient,
+    local: LocalCopy,
+    publish: Callable[[], bool],
+    confirmation: Confirmation | None,
+    repair: bool,
+    before_switching: Callable[[], Awaitable[object]] | None,
+    release: Callable[[], None],
+) -> None:
+    """The last steps of any restore."""
+    offload = client.env.offload
     if before_switching:
         await before_switching()
-    if not await offload(partial(stage.publish, confirmation, head.frames, repair=repair)):
+    if not await offload(publish):
         if repair:
             raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
         if confirmation:
             local.confirm(confirmation)
     client.forget_progress()
-    await offload(stage.release_downloads)
+    await offload(release)
     await offload(local.sweep)
 
 
@@ -138,10 +152,9 @@ class _Download:
         self._env = client.env
         self._stage = stage
         self._progress = progress or unreported
-        self._limit_bytes_per_s = limit_bytes_per_s
+        self._pacer = Pacer(client, limit_bytes_per_s)
         self._queue = iter(stage.wanted)
         self._done_bytes, self._total_bytes = 0, sum(ref.size for ref in stage.wanted)
-        self._next_start_at = self._env.now()
 
     def lanes(self) -> list[Awaitable[None]]:
         self._progress(0, self._total_bytes)
@@ -162,7 +175,7 @@ class _Download:
         adopt = partial(self._stage.adopt, ref)
         if await self._env.offload(adopt):
             return
-        await self._pace(ref)
+        await self._pacer.wait(ref.size)
 
         async def download() -> None:
             if not await self._env.offload(adopt):  # another process may have just fetched it
@@ -172,10 +185,19 @@ class _Download:
 
         await download_once(self._client, self._stage.claims, ref.checksum.hex(), _CLAIM_SILENCE_S, download)
 
-    async def _pace(self, ref: PartRef) -> None:
+
+class Pacer:
+    """Spaces the starts of downloads, to keep to a limit if there is one."""
+
+    def __init__(self, client: BucketClient, limit_bytes_per_s: float | None) -> None:
+        self._client, self._env = client, client.env
+        self._limit_bytes_per_s = limit_bytes_per_s
+        self._next_start_at = self._env.now()
+
+    async def wait(self, size: int) -> None:
         if self._limit_bytes_per_s:
             start_at = max(self._next_start_at, self._env.now())
-            self._next_start_at = start_at + ref.size / self._limit_bytes_per_s
+            self._next_start_at = start_at + size / self._limit_bytes_per_s
             while (wait_s := start_at - self._env.now()) > 1e-3:
                 await asyncio.sleep(min(wait_s, 1.0))
-                self._client.note_progress(f"{ref.key} in {wait_s:.0f} s")  # waiting by choice is not a stall
+                self._client.note_progress(f"{start_at} in {wait_s:.0f} s")  # waiting by choice is not a stall

@@ -108,6 +108,7 @@ async def recover(
 
     Unless `discard`, it raises `Diverged` rather than go on without a commit that it has come across.
     """
+    checkout.require_whole("A recovery")
     try:
         await checkout.env.offload(partial(checkout.local.check, thorough=True))
     except Corrupt as error:

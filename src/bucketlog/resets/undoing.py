@@ -15,7 +15,9 @@ from bucketlog.checkout import Checkout
 from bucketlog.history.archive import Archive
 from bucketlog.history.past import snapshot_for
 from bucketlog.history.reading import changes_in, first_commit
+from bucketlog.local.holding import Need
 from bucketlog.local.merge import Stream, cut, merge
+from bucketlog.local.remote_table import RemoteTable
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import moving_digest, write_layer
 from bucketlog.local.view import Tables
@@ -27,9 +29,8 @@ from bucketlog.protocol.records import END, SYSTEM, Changes, Entry, digest_bytes
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.layers import changes_between
 from bucketlog.snapshots.scratch_tables import ScratchTables
-from bucketlog.stored_log.remote_tables import RemoteTable
+from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.tasks import in_lanes
 
 _KEYS_PER_FETCH: Final = 50_000
 
@@ -53,7 +54,7 @@ class Undoing:
         remote = [table for table in (*marked.parts, *marked.runs) if isinstance(table, RemoteTable)]
         keys = chain.from_iterable(batch.keys for batch in merge(changed.streams(b"", END)))
         while remote and (some := await self._checkout.env.offload(lambda: list(islice(keys, _KEYS_PER_FETCH)))):
-            await in_lanes(remote, partial(RemoteTable.fetch, sorted_keys=some))
+            await RangeReader(self._checkout.client).fetch(remote, Need(some))
         return await in_thread(self._checkout, partial(self._write, changed, marked, mark.digest, further))
 
     async def _round_end_before(self, commit: int) -> tuple[Position, Changes]:
@@ -98,7 +99,7 @@ class Undoing:
 
     def _opened(self, refs: Sequence[PartRef]) -> list[Table]:
         held = {table.ref.checksum: table for table in (*self._now.parts, *self._now.runs)}
-        remote = partial(RemoteTable, self._checkout.client, self._scratch.table_set)
+        remote = partial(RemoteTable, self._scratch.table_set)
         return [held[ref.checksum].listed_as(ref) if ref.checksum in held else remote(ref) for ref in refs]
 
     def _write(

@@ -6,13 +6,15 @@ from functools import partial
 
 from bucketlog.checkout import Checkout
 from bucketlog.local.disk import disk_errors, require_room
+from bucketlog.local.holding import Need
 from bucketlog.local.merge import concatenate, newest_by_key
+from bucketlog.local.remote_table import RemoteTable
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes, Writes
 from bucketlog.snapshots.read_back import require_sorting_of
-from bucketlog.stored_log.remote_tables import RemoteTable
+from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.snapshots import read_part
 from bucketlog.tasks import in_lanes
 
@@ -42,8 +44,8 @@ class ScratchTables:
             keys = bisect_right(sorted_keys, ref.last) - bisect_left(sorted_keys, ref.first)
             if ref.size < _LEAST_BY_RANGES + keys * _BYTES_PER_RANGE or self._local_twins(ref):
                 return await self._fetch(ref)
-            table = self._remote.setdefault(ref, RemoteTable(self._checkout.client, self.table_set, ref))
-            await table.fetch(sorted_keys)
+            table = self._remote.setdefault(ref, RemoteTable(self.table_set, ref))
+            await RangeReader(self._checkout.client).fetch([table], Need(sorted_keys))
 
         await in_lanes([ref for ref in refs if ref not in self._opened], fetch)
         return [self._opened.get(ref) or self._remote[ref] for ref in refs]
@@ -59,7 +61,7 @@ class ScratchTables:
 
     def _local_twins(self, ref: PartRef) -> list[Table]:
         held = self._checkout.local.view().tables
-        return [table for table in (*held.parts, *held.runs) if table.ref.checksum == ref.checksum]
+        return [table for table in (*held.parts, *held.runs) if table.ref.checksum == ref.checksum and not held.holding]
 
     async def _take_local(self, ref: PartRef) -> bool:
         if twins := self._local_twins(ref):

@@ -2,12 +2,14 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Iterable, Iterator
+from collections.abc import AsyncGenerator, Collection, Iterator
 from contextlib import aclosing, suppress
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Corrupt, HistoryGone
+from bucketlog.local.holding import Keep, spared_attachments
+from bucketlog.local.tail import SPARED
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, PAYLOAD_AT
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
@@ -85,17 +87,18 @@ async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list
 
 
 async def read_attachments(
-    client: Reader, store_id: bytes, frames: Iterable[Frame], *, is_gentle: bool = False
+    client: Reader, store_id: bytes, frames: Collection[Frame], *, is_gentle: bool = False, keep: Keep | None = None
 ) -> dict[str, bytes]:
-    """The payloads that `Frame.changes` needs for these frames."""
+    """The payloads that `Frame.changes` needs for these frames. A copy on demand is `SPARED` those outside `keep`."""
     decode = partial(attachment_payload, store_id)
-    payloads = {key: b"" for frame in frames for key in frame.attachment_keys()}
+    payloads = {key: SPARED for frame in frames for key in frame.attachment_keys()}
 
     async def read(key: str) -> None:
         payloads[key] = await client.read(key, decode)
 
-    if payloads:
-        await in_lanes(list(payloads), read, 1 if is_gentle else min(len(payloads), _ATTACHMENT_LANES))
+    spared = spared_attachments(keep, frames)
+    if wanted := [key for key in payloads if key not in spared]:
+        await in_lanes(wanted, read, 1 if is_gentle else min(len(wanted), _ATTACHMENT_LANES))
     return payloads
 
 

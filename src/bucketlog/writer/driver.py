@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import cast
 
 from msgspec.structs import replace
@@ -96,6 +97,9 @@ class Writer:
 
     def add(self, write: Write) -> None:
         self._pending.add(write)
+        if self._local.keep_prefixes is not None and write.request and not self._replica.known.combining.combiner:
+            with suppress(Error):  # so that they come while `head` is being read
+                self.rounds.builder.old_records.are_held(self._local.view(), write.request)
         self._start()
 
     def withdraw(self, write: Write, reason: Error) -> None:

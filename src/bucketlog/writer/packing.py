@@ -5,6 +5,7 @@ import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,10 +21,13 @@ from bucketlog.protocol.pages import index_pointer
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Forejudged, Request
 from bucketlog.protocol.records import Writes
+from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all, start_lazily
 from bucketlog.writer.large import LargeCommit, PatchedAhead, Untouched, absorb_s, keys_under
 from bucketlog.writer.timing import FAR_S, turn_s
+
+T = TypeVar("T")
 
 _NEAR_SHARE = 0.2  # of `shared_keys`. Above it, a near writer's turn delays others less than the combiner's decoding
 
@@ -66,8 +70,10 @@ class Packer:
         if untouched:
             await untouched.require(self._log, view.position)
         if request.patches:
-            request = await env.offload(partial(patched.of, request, view))
-        doomed = await env.offload(partial(keys_under, request, view)) if request.prefixes else []
+            if not view.is_whole:
+                await self._reading(partial(view.get_many, sorted(key for key, _ in request.patches)))
+            request = await self._reading(partial(patched.of, request, view))
+        doomed = await self._reading(partial(keys_under, request, view)) if request.prefixes else []
         watched = untouched.keys if untouched else frozenset()
         keys = request.key_count() + len(doomed) + len(watched)
         size = request.size() + sum(map(len, doomed)) + sum(map(len, watched))
@@ -88,6 +94,9 @@ class Packer:
         if forejudged:
             packed.request = replace(without_terms(packed.request), forejudged=forejudged)
         return packed
+
+    async def _reading(self, read: Callable[[], T]) -> T:
+        return await fetching(partial(self._env.offload, read), self._log.fetcher.fetch)
 
     async def attach(self, request: Request, writes: Writes, at: Position) -> Packed:
         """Upload the writes, for the request to refer to in place of its own."""
@@ -128,7 +137,7 @@ class Packer:
             return (findings := judge()), findings.encode() if is_shared else b""
 
         self._local.check_digests()  # records that no commit holds must never reach the log's digest
-        findings, encoded = await self._env.offload(judge_and_encode)
+        findings, encoded = await self._reading(judge_and_encode)
         turn_ms = min(LONGEST_WAIT_MS, round(1000 * turn_s(self._client.distance_s, self._client.latency_s, 0)))
         if len(encoded) < self._env.tuning.attachment_bytes:
             return findings, Forejudged(view.position, turn_ms, encoded) if is_shared else None

@@ -2,14 +2,14 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Error, HistoryGone, LeaseLost, Unavailable
+from bucketlog.errors import Error, HistoryGone, LeaseLost, NotFetched, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
@@ -220,7 +220,8 @@ class PendingWrites:
                     write.is_lineage_guessed = not is_current
                 is_next = is_current and write.seen == at and not (write.large or write.follows)
                 if is_next and write.request.has_preconditions():
-                    self._refuse_if_unmet(write, write.request, at)
+                    with suppress(NotFetched):  # then its round will tell
+                        self._refuse_if_unmet(write, write.request, at)
         return [write for write in self.waiting() if write.seen == at and write.may_be_sent]
 
     def _refuse_if_unmet(self, write: Write, request: Request, at: Position) -> None:

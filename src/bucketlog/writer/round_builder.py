@@ -19,6 +19,7 @@ from bucketlog.protocol.records import Entry, State
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
 from bucketlog.writer.large import LargeWrite, absorb_s
+from bucketlog.writer.old_records import OldRecords
 from bucketlog.writer.preparations import Preparations, Prepared
 from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.right_of_way import RightOfWay
@@ -61,6 +62,7 @@ class RoundBuilder:
         self._ahead: ReadAhead | None = None
         self._built: tuple[bytes, bytes, dict[bytes, Entry | None]] | None = None  # chains before and after
         self.preparations = Preparations(client, log, progressed)
+        self.old_records = OldRecords(log.fetcher, self._budget, progressed)
         self._right_of_way = RightOfWay()
         self._offered: Sequence[Proposal] = ()
         self._rounds_waited: dict[bytes, int] = {}  # by writer, since it was last served
@@ -85,7 +87,17 @@ class RoundBuilder:
             return prepared.keys if prepared else ()
 
         view, now = self._local.view(), self._client.clock.fine_time()
-        for proposal in self._right_of_way.passing(proposals[:_MOST_PROPOSALS], view, now, unnamed_keys):
+
+        def can_be_judged(proposal: Proposal) -> bool:
+            request = proposal.request
+            prepared = request and needs_preparing(request) and self.preparations.prepared(proposal.id, request)
+            keys = () if not prepared else prepared.large.judgement.open_keys if prepared.large else prepared.keys
+            return request is None or self.old_records.are_held(view, request, keys)
+
+        proposals = proposals[:_MOST_PROPOSALS]
+        if not view.is_whole:
+            proposals = list(filter(can_be_judged, proposals))
+        for proposal in self._right_of_way.passing(proposals, view, now, unnamed_keys):
             if request := proposal.request:
                 if (request.attachment or request.forejudged) and needs_preparing(request):
                     prepared = self.preparations.prepared(proposal.id, request)
@@ -183,4 +195,5 @@ class RoundBuilder:
 
     async def close(self) -> None:
         self.preparations.keep_only([])
+        await self.old_records.close()
         await self.sealer.close()

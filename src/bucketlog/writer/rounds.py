@@ -8,6 +8,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.holding import Miss
 from bucketlog.places.residence import require_format
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import RecentRounds
@@ -19,6 +20,7 @@ from bucketlog.writer.round_builder import Agenda, RoundBuilder
 from bucketlog.writer.vocabulary import RequestResult, Swap
 
 _SEAL_WAIT_S = 0.5
+_FETCH_WAIT_S = 1.0
 _CROWDED_SEAL_FACTOR = 8
 
 
@@ -56,7 +58,17 @@ class Rounds:
                     await guest.large.advance(self._log, head.position)
             except Error as error:
                 self._abandon(guest, error)
+        if self._local.keep_prefixes is not None and not head.combining.combiner:
+            await self._wait_for_old_records()
         await self.builder.preparations.catch_up(head.position)
+
+    async def _wait_for_old_records(self) -> None:
+        """A lone writer has nothing else to do until one of its writes can be judged."""
+        old_records, view = self.builder.old_records, self._local.view()
+        requests = [None if write.is_large else write.request for write in self._pending.waiting()]
+        are_ready = [request is None or old_records.are_held(view, request) for request in requests]
+        if are_ready and not any(are_ready):
+            await old_records.fetched.wait(_FETCH_WAIT_S)
 
     async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> Made:
         """Try for the round after `head`. Nothing is waited for before the request leaves."""
@@ -70,6 +82,9 @@ class Rounds:
         info = _with_turn_for_unserved(_info(head, agenda, swap), posted, agenda)
         try:
             new_head, attachments = self.builder.build(head, view, agenda, recent, info)
+        except Miss as miss:
+            self.builder.old_records.fetch(miss)
+            return Made(RequestResult.HELD_BACK)
         except Error as error:
             if guest is None:
                 raise

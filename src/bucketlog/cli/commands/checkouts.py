@@ -39,6 +39,8 @@ async def init(session: Session) -> None:
 
 @takes(
     _URL,
+    Option("--on-demand", "fetch records when they are needed, instead of all of them now"),
+    Option("--keep PREFIX", "with --on-demand, hold every record with this prefix; may be repeated", action="append"),
     Option("--set-aside", "move local records that the log lacks to .bucketlog.aside-N, instead of refusing"),
     Option("--limit-download RATE", "bytes a second, such as 20M", type=byte_rate),
 )
@@ -52,6 +54,8 @@ async def join(session: Session) -> None:
                 args.url,
                 workspace,
                 timeout=session.timeout_s,
+                on_demand=args.on_demand,
+                keep=args.keep or (),
                 set_aside=args.set_aside,
                 limit_download=args.limit_download,
                 progress=progress,

@@ -1,0 +1,171 @@
+"""A table that stays in the bucket, and is read from the pieces that have been fetched."""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import Final
+
+from bucketlog.errors import Corrupt
+from bucketlog.local.disk import disk_errors, link
+from bucketlog.local.holding import Miss, Need
+from bucketlog.local.lazy import lazy
+from bucketlog.local.pieces import Piece, PieceCache, Span, write_at
+from bucketlog.local.table import PASSES_ALL, Table
+from bucketlog.local.table_set import TableSet
+from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.tables import Words, filter_bytes, passing
+
+_LOOK_UP_BYTES: Final = 8 << 10  # a page and a block
+_MOST_SHARED_BYTES: Final = 1 << 20  # a longer span of kept records would only crowd the cache
+
+
+class RemoteTable(Table):
+    """A read raises `Miss` for a piece that is neither in the table set's own sparse file nor in the cache.
+
+    What is fetched goes to the cache if it has one, and otherwise to that file.
+    """
+
+    def __init__(self, table_set: TableSet, ref: PartRef, cache: PieceCache | None = None, is_run: bool = False):
+        super().__init__(table_set, ref)
+        self.key = ref.key
+        self._table_set = table_set
+        self._cache = cache
+        self._is_run = is_run
+
+    @property
+    def path(self) -> Path:
+        return super().path.with_suffix(".pieces")
+
+    def listed_as(self, ref: PartRef) -> Table:
+        return RemoteTable(self._table_set, ref, self._cache, self._is_run)
+
+    @lazy
+    def filter(self) -> Words:
+        """A large one is fetched only for many keys."""
+        words = self.root.filter and self._held(self.root.filter)
+        return memoryview(words).cast("I") if words else PASSES_ALL
+
+    @lazy
+    def _cached_paths(self) -> list[str]:
+        return self._cache.paths(self.ref.checksum.hex()) if self._cache else []
+
+    @lazy
+    def _may_have_file(self) -> bool:
+        return self._cache is None or self.path.exists()
+
+    def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
+        if self._may_have_file:
+            try:
+                return super()._follow(pointers, number)
+            except Corrupt:
+                pass
+        return Piece.at(pointers, number).read(self._cached_paths)
+
+    def _follow(self, pointers: bytes, number: int = 0) -> bytes:
+        if (data := self._held(pointers, number)) is None:
+            raise Miss(self, Piece.at(pointers, number))
+        return data
+
+    def holds(self, piece: Piece) -> bool:
+        return piece.read([self.path, *self._cached_paths]) is not None
+
+    def verified(self, whole: bytes) -> bytes:
+        return self.ref.verified(whole)
+
+    def store(self, start: int, data: bytes) -> None:
+        if self._cache:
+            self._cache.write(self.ref.checksum.hex(), start, data)
+        else:
+            write_at(self._table_set.env, self.path, start, data)
+
+    def lacking(self, need: Need) -> list[Span]:
+        ref, keys = self.ref, need.sorted_keys
+        keys = keys[bisect_left(keys, ref.first) : bisect_right(keys, ref.last)]
+        ranges = [(start, end) for start, end in need.ranges if start <= ref.last and ref.first < end]
+        if not (keys or ranges):
+            return []
+        if not self._held(ref.root):
+            return self._first_spans(need._replace(ranges=ranges))
+        if self.root.filter and self._is_filter_worth(len(keys), need) and (spans := self._unheld(self.root.filter)):
+            return spans
+        return [*self._lacking_for(keys), *(span for each in ranges for span in self._lacking_in(*each, need))]
+
+    def _unheld(self, pointers: bytes, number: int = 0, lead: int = 0) -> list[Span]:
+        return [] if self._held(pointers, number) else [Piece.at(pointers, number).span(lead)]
+
+    def _first_spans(self, need: Need) -> list[Span]:
+        """A file has its blocks in order, with a page after every few, then any filter, and last its root."""
+        ref, root, cheap = self.ref, Piece.at(self.ref.root), self._table_set.env.tuning.fetch_ahead_bytes
+        ends = [(start <= ref.first, ref.last < end) for start, end in need.ranges if need.size >= ref.size]
+        if ref.size <= 4 * cheap or (True, True) in ends:
+            return [root.span(ref.size)]
+        filter_size = filter_bytes(ref.count) * self._is_run
+        lead = 0 if filter_size > cheap else filter_size + cheap * ((False, True) in ends)
+        return [root.span(lead)] + [Span(0, cheap)] * ((True, False) in ends)
+
+    def _is_filter_worth(self, key_count: int, need: Need) -> bool:
+        ranges = need.ranges if need.size == math.inf else ()
+        read_bytes = sum(self._blocks_bytes(page) for each in ranges for page in self.root.children(*each)[1:])
+        cheap = self._table_set.env.tuning.fetch_ahead_bytes
+        return Piece.at(self.root.filter).size <= max(cheap, key_count * _LOOK_UP_BYTES, read_bytes)
+
+    def _blocks_bytes(self, page: int) -> int:
+        pointers = self.root.pointers
+        return Piece.at(pointers, page).offset - (Piece.at(pointers, page - 1).end if page else 0)
+
+    def _lacking_for(self, keys: Sequence[bytes]) -> Iterator[Span]:
+        root, likely = self.root, [key for key in keys if passing([self.filter], key)]
+        for number, some in groupby(likely, partial(bisect_left, root.last_keys)):
+            try:
+                page = self.page(number)
+            except Miss:
+                yield Piece.at(root.pointers, number).span()
+            else:
+                for at in sorted({bisect_left(page.last_keys, key) for key in some}):
+                    yield from self._unheld(page.pointers, at)
+
+    def _lacking_in(self, start: bytes, end: bytes, need: Need) -> Iterator[Span]:
+        root, left = self.root, need.size
+        for number in root.children(start, end, need.reverse):
+            try:
+                page = self.page(number)
+            except Miss:
+                low, size = root.last_keys[number - 1] if number else self.ref.first, self._blocks_bytes(number)
+                is_all_needed = start <= low and root.last_keys[number] < end and size <= left
+                yield Piece.at(root.pointers, number).span(size * is_all_needed)
+                left -= size
+            else:
+                for at in page.children(start, end, need.reverse):
+                    yield from self._unheld(page.pointers, at)
+                    if (left := left - Piece.at(page.pointers, at).size) <= 0:
+                        break
+            if left <= 0:
+                return
+
+
+class KeptTable(RemoteTable):
+    """It gathers pieces in its own file, where no trimming reaches them. It holds only those that are there."""
+
+    def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
+        with suppress(Corrupt):
+            return Table._follow(self, pointers, number)
+        piece = Piece.at(pointers, number)
+        if data := piece.read(self._cached_paths):
+            write_at(self._table_set.env, self.path, piece.offset, data)
+        return data
+
+    def store(self, start: int, data: bytes) -> None:
+        write_at(self._table_set.env, self.path, start, data)
+        if len(data) <= _MOST_SHARED_BYTES:
+            super().store(start, data)
+
+
+def link_pieces(tables: Iterable[Table], table_set: TableSet) -> None:
+    """Give the set the own files of those that have one."""
+    for table in tables:
+        with disk_errors(table.path), suppress(FileNotFoundError, FileExistsError):
+            link(table.path, table_set.path / table.path.name)

@@ -1,0 +1,63 @@
+"""Makes files that were built beside the live copy take its place, in one step."""
+
+from msgspec.structs import replace
+
+from bucketlog.errors import Corrupt
+from bucketlog.local.copy import LocalCopy
+from bucketlog.local.holding import Keep
+from bucketlog.local.state import Confirmation, CopyState
+from bucketlog.local.tail import Rounds
+
+
+def switch_to(
+    local: LocalCopy,
+    built: CopyState,
+    rounds: Rounds,
+    confirmation: Confirmation | None,
+    *,
+    repair: bool,
+    replaces: Keep | None = None,
+) -> bool:
+    """`rounds` end at the new state's position. False if the live copy has moved on, and cannot be replaced.
+
+    A copy on demand takes the place only of one that keeps the same prefixes, or those that it `replaces`.
+    """
+    database, position = local.files.database, built.position
+    while True:
+        held = _readable_state(local, position.store_id, repair)
+        state, later = built, Rounds()
+        if held and built.keep is not None and (held.keep is None or held.keep not in (built.keep, replaces)):
+            return False
+        if held and (held.position.commit, held.position.round) >= (position.commit, position.round):
+            if held.position.round == position.round and held.position != position:
+                raise local.diverged(position.round)
+            if not repair and held.keep is None:
+                return False
+            try:  # rounds that arrived meanwhile are carried over
+                later = Rounds.joined(local.files.tail(position, held.position))
+            except Corrupt:
+                return False
+            if any(frame.is_reset for frame in later.frames) or not later.suffice_for(built.keep):
+                return False
+            state = replace(held, parts=built.parts, runs=built.runs, base=built.base, folded_round=built.folded_round)
+            sizes = built.tail_changes + later.change_count, built.tail_bytes + later.expanded_bytes
+            state = replace(state, tail_changes=sizes[0], tail_bytes=sizes[1], keep=built.keep, snapshot=built.snapshot)
+        purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
+        state = replace(state, purged_round=min([built.folded_round, *purged]))
+        state = state.confirmed(confirmation, local.env.boot_id())
+        may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
+        if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
+            database.make_durable()
+            return True
+
+
+def _readable_state(local: LocalCopy, store_id: bytes, repair: bool) -> CopyState | None:
+    try:
+        held = local.files.database.state()
+    except Corrupt:
+        if not repair:
+            raise
+        return None
+    if held and held.position.store_id != store_id:
+        raise local.diverged(0)
+    return held

@@ -1,0 +1,57 @@
+"""Restores a copy on demand: it fetches a manifest, the log after it, and the records that it keeps."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.local.holding import Keep
+from bucketlog.local.on_demand_stage import OnDemandStage
+from bucketlog.local.remote_table import KeptTable
+from bucketlog.protocol.head import Head
+from bucketlog.replica.restore import Pacer, switch
+from bucketlog.stored_log.ranges import RangeReader
+from bucketlog.stored_log.rounds import list_rounds, read_attachments
+from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.tasks import Progress, in_lanes, run_all, unreported
+
+_TABLES_AT_ONCE = 32
+
+
+async def restore_on_demand(
+    client: BucketClient,
+    local: LocalCopy,
+    objects: SharedObjects,
+    head: Head,
+    confirmation: Confirmation | None,
+    keep: Keep,
+    repair: bool,
+    progress: Progress | None,
+    limit_bytes_per_s: float | None,
+    before_switching: Callable[[], Awaitable[object]] | None,
+) -> None:
+    """Like `restore`, from the newest snapshot. It also replaces a copy on demand that has reached `head`."""
+    offload, report = client.env.offload, progress or unreported
+    stage = await offload(partial(OnDemandStage, local, head, keep, repair=repair))
+    rounds, ranges = stage.live_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
+
+    async def fetch_kept() -> None:
+        tables = await offload(partial(stage.tables_to_fetch, await read_manifest(objects, stage.snapshot)))
+        done_bytes, total_bytes = 0, sum(table.ref.size for table in tables)
+
+        async def fetch(table: KeptTable) -> None:
+            nonlocal done_bytes
+            await ranges.fetch([table], stage.need)
+            report(done_bytes := done_bytes + table.ref.size, total_bytes)
+
+        await in_lanes(tables, fetch, _TABLES_AT_ONCE)
+
+    async def fetch_rounds() -> None:
+        if not rounds.frames:
+            rounds.frames = await list_rounds(objects, head, stage.snapshot.position.round, head.position.round)
+            rounds.attachments = await read_attachments(objects, head.position.store_id, rounds.frames, keep=keep)
+
+    await run_all([fetch_kept(), fetch_rounds()])
+    publish = partial(stage.publish, rounds, confirmation)
+    await switch(client, local, publish, confirmation, repair, before_switching, stage.erase_from_cache)

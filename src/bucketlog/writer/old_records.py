@@ -1,0 +1,63 @@
+"""Fetches the records that a checkout on demand needs to judge proposals, while rounds go on without those."""
+
+import asyncio
+from collections.abc import Collection
+from itertools import chain, islice
+from typing import Final
+
+from bucketlog.bucket.client import logger
+from bucketlog.errors import DiskError, Error
+from bucketlog.local.holding import Miss
+from bucketlog.local.view import LocalView
+from bucketlog.protocol.budget import Budget
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import prefix_end
+from bucketlog.replica.fetcher import Fetcher
+from bucketlog.tasks import Children, Flag, Signal
+
+_RETRY_S: Final = 1.0
+
+
+class OldRecords:
+    """It only saves time and spares others a wait. The judge itself gets a `Miss` for a record that is not held."""
+
+    def __init__(self, fetcher: Fetcher, budget: Budget, progressed: Flag) -> None:
+        self._fetcher = fetcher
+        self._most_reads = int(budget.write.reads) + 1
+        self._fetching: set[object] = set()
+        self._children = Children()
+        self.fetched = Signal()
+        self.fetched.relays.append(progressed)
+
+    def are_held(self, view: LocalView, request: Request, more_keys: Collection[bytes] = ()) -> bool:
+        """If not, it starts to fetch them."""
+        terms = chain(request.expect, request.fences, request.adds, request.patches, request.at_least, request.at_most)
+        keys = sorted({*request.writes.keys, *more_keys, *(key for key, _ in terms)})
+        ranges = [(check.start, check.end, check.count + 1) for check in request.ranges]
+        ranges += [(prefix, prefix_end(prefix), self._most_reads) for prefix in request.prefixes]
+        try:
+            view.get_many(keys)
+            for start, end, count in ranges:
+                list(islice(view.scan(start, end), max(0, min(count, self._most_reads))))
+        except Miss as miss:
+            self.fetch(miss)
+            return False
+        return True
+
+    def fetch(self, miss: Miss) -> None:
+        if (which := (miss.what, *miss.need.sorted_keys[:1])) not in self._fetching:
+            self._fetching.add(which)
+            self._children.start(self._fetch(miss, which))
+
+    async def _fetch(self, miss: Miss, which: object) -> None:
+        try:
+            await self._fetcher.fetch(miss)
+        except Error as error:
+            (logger.warning if isinstance(error, DiskError) else logger.debug)("cannot judge a write yet: %s", error)
+            await asyncio.sleep(_RETRY_S)
+        finally:
+            self._fetching.discard(which)
+            self.fetched.notify()
+
+    async def close(self) -> None:
+        await self._children.close()
