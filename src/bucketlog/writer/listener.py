@@ -253,9 +253,11 @@ class Listener:
             self._start_fetching()
             if self._inbox_mode is not InboxMode.SERVE:  # it may have many rivals, so the rest waits until it has won
                 is_full = sum(entry.key > after for entry in page.entries) >= _GLANCED_KEYS
-                self._unlisted = _UNLISTED_CROWD * is_full
-                self._sweep_at = began_at
-                break
+                # Combiners that each end after one round fill a page with decided posts, which are no crowd.
+                few_wait = timing.is_calm(max(self._crowd, len(self.room) + len(self._unfetched) + self._fetchers))
+                self._unlisted, self._sweep_at = _UNLISTED_CROWD * (is_full and not few_wait), began_at
+                if not (is_full and few_wait):
+                    break
             if page.next_token in (None, token):
                 shard.starts.append((began_at, round))
                 break
