@@ -133,10 +133,17 @@ def test_the_recipe_for_a_deploy_lock_ends_a_deploy_that_hangs(db, url):
 
 
 @pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
-def test_the_recipe_for_another_language(db, url):
+def test_the_client_for_node(db):
+    client, program = (text for language, text in blocks_of("docs/serve.md") if language == "js")
+    Path("bucketlog.mjs").write_text(client)
+    Path("main.mjs").write_text(program)
     for _ in "absent", "present":
-        assert run("node", "-e", recipe("From another language", url)) == "api\n"
-        db.put("owner", "x" * 2_000_000)
+        assert run("node", "main.mjs").splitlines() == re.findall(r"console\.log\(.*; // (.*)", program)
+        db.put("owner", "x\u2028" * 500_000)
+
+
+def test_the_first_example_of_serve(db):
+    run_console(blocks_of("docs/serve.md")[0][1])
 
 
 def test_the_page_on_expiry(db):

@@ -29,11 +29,11 @@ async def test_no_error_after_a_saved_batch_says_that_nothing_was_written(world,
     db = (await world.start("director")).db
     submitted = await db.commit(submit=[{"name": "job", "id": str(n)} for n in range(jobs)])
 
-    async def read_until_a_batch_is_saved(*arguments, read=manage.read_whole_ledger):
+    async def read_until_a_batch_is_saved(*arguments, read=manage.read_off_the_loop):
         if db.position.commit > submitted.commit:
             raise kind("Nothing was written.")
         return await read(*arguments)
 
-    monkeypatch.setattr(manage, "read_whole_ledger", read_until_a_batch_is_saved)
+    monkeypatch.setattr(manage, "read_off_the_loop", read_until_a_batch_is_saved)
     with pytest.raises(Unfinished, match=message):
         await db.jobs.cancel_many(name="job")

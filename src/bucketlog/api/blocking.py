@@ -7,7 +7,7 @@ import atexit
 import os
 import sys
 import weakref
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, ov
 from bucketlog.api.database import AsyncDatabase, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, Held, LeaseBlock
+from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import Names, Position, Record, Transacted
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.scans import Scan
@@ -22,7 +23,7 @@ from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncStream, AsyncWatch
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
-from bucketlog.api.views import PendingRead, View, read_record
+from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
@@ -225,12 +226,19 @@ class Database(Writes):
         return self._inner.position
 
     @_documented_as(AsyncDatabase.get)
-    def get(self, key: str) -> Record:
+    def get(self, key: str, *, type: Any = None) -> Record:
         encoded_key = encode_key(key)
-        return self._read(lambda view: read_record(view, key, encoded_key))
+        return self._read(lambda view: read_record(view, key, encoded_key, type))
+
+    @_documented_as(AsyncDatabase.get_many)
+    def get_many(self, keys: Iterable[str], *, at: At | None = None, type: Any = None) -> list[Record]:
+        wanted = KeyList(keys, type)
+        if at is None:
+            return self._read(wanted.read)
+        return self._thread.run(self._inner.get_many(wanted.keys, at=at, type=type))
 
     @_documented_as(AsyncDatabase.view)
-    def view(self, at: int | None = None) -> View:
+    def view(self, at: At | None = None) -> View:
         if at is None:
             return self._read(self._inner.view()._read)
         return _PastView(self, self._thread.run(self._inner._past(at)))
@@ -325,8 +333,11 @@ class _PastView(View):
         self.commit, self.lineage = past.commit, past.lineage.hex()
         self._database = database
 
-    def get(self, key: str) -> Record:
-        return self._database.get_at(key, self.commit)
+    def get(self, key: str, *, type: Any = None) -> Record:
+        return self._database.get_at(key, self.commit, type=type)
+
+    def get_many(self, keys: Iterable[str], *, type: Any = None) -> list[Record]:
+        return self._database.get_many(keys, at=self.commit, type=type)
 
     def scan(self, prefix: str = "", **options: Any) -> Scan:
         return self._database.scan(prefix, at=self.commit, **options)

@@ -10,7 +10,8 @@ import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, asynccontextmanager, suppress
-from datetime import datetime
+from copy import copy
+from datetime import datetime, timedelta
 from functools import partial
 from itertools import chain, islice
 from pathlib import Path
@@ -20,6 +21,7 @@ from bucketlog.api.administration import AsyncAdministration, keep_up_if_overdue
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
+from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import (
     BucketStatus,
     Exported,
@@ -35,8 +37,9 @@ from bucketlog.api.results import (
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
-from bucketlog.api.views import PendingRead, PendingScan, View, Where, read_past_record, read_record
+from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
 from bucketlog.checkout import Checkout, as_errand, naming_writes
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.job_clock import current_clock
@@ -71,6 +74,7 @@ _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _LINEAGE = re.compile("[0-9a-fA-F]{16}")
 
 _UNPIN_EVERY_S = 15.0
+_KEYS_ON_THE_LOOP = 200
 _NAMES_AT_ONCE = 4096
 
 
@@ -118,11 +122,23 @@ class AsyncDatabase(AsyncAdministration):
         """Where the local copy is now, without asking the bucket."""
         return Position.of(self._checkout.position)
 
-    async def get(self, key: str) -> Record:
-        """The key's record. An absent key has version 0, and the value None."""
+    async def get(self, key: str, *, type: Any = None) -> Record:
+        """The key's record. An absent key has version 0, and the value None.
+
+        With a `type`, such as a dataclass or a msgspec struct, the value is checked and given as one.
+        """
         return await self._checkout.read(
-            partial(read_record, key=key, encoded_key=encode_key(key)), self._max_staleness
+            partial(read_record, key=key, encoded_key=encode_key(key), type=type), self._max_staleness
         )
+
+    async def get_many(self, keys: Iterable[str], *, at: At | None = None, type: Any = None) -> list[Record]:
+        """A record for each key, in their order, all from one commit."""
+        wanted, checkout = KeyList(keys, type), self._checkout
+        if at is not None:
+            return await wanted.read_past(await self._past(at))
+        if len(wanted.keys) <= _KEYS_ON_THE_LOOP:
+            return await checkout.read(wanted.read, self._max_staleness)
+        return await read_off_the_loop(checkout, wanted.read, self._max_staleness)
 
     def scan(
         self,
@@ -132,9 +148,10 @@ class AsyncDatabase(AsyncAdministration):
         end: str | None = None,
         reverse: bool = False,
         limit: int | None = None,
-        at: int | None = None,
+        at: At | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        type: Any = None,
     ) -> PendingScan:
         """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit.
 
@@ -145,17 +162,25 @@ class AsyncDatabase(AsyncAdministration):
         where = list(where) if isinstance(where, Iterator) else where  # since a read may be tried again
         fields = list(fields) if isinstance(fields, Iterator) else fields
         scan = partial(
-            View.scan, prefix=prefix, start=start, end=end, reverse=reverse, limit=limit, where=where, fields=fields
+            View.scan,
+            prefix=prefix,
+            start=start,
+            end=end,
+            reverse=reverse,
+            limit=limit,
+            where=where,
+            fields=fields,
+            type=type,
         )
         reach = *key_range(prefix, start, end), reverse, None if where else limit
         return PendingScan(lambda view: scan(self._view_of(view, at)), at, partial(self._read_at, reach))
 
-    async def ls(self, prefix: str = "", *, limit: int | None = None, at: int | None = None) -> Names:
+    async def ls(self, prefix: str = "", *, limit: int | None = None, at: At | None = None) -> Names:
         """The next level of names under the prefix: each key, or its start up to and including the next slash."""
         batches = [names async for names in self._names(prefix, limit, at)]
         return Names(chain.from_iterable(batches), batches[0].commit, batches[0].lineage)
 
-    async def _names(self, prefix: str, limit: int | None, at: int | None) -> AsyncIterator[Names]:
+    async def _names(self, prefix: str, limit: int | None, at: At | None) -> AsyncIterator[Names]:
         """In batches, of which there is at least one."""
         view = await self._read_at((*key_range(prefix), False, None), self._view_of, at)
         names, is_full = chain.from_iterable(view._names(prefix, limit)), True
@@ -164,7 +189,7 @@ class AsyncDatabase(AsyncAdministration):
             yield (batch := await self._checkout.env.offload(partial(Names, some, view.commit, view.lineage)))
             is_full = len(batch) == _NAMES_AT_ONCE
 
-    def view(self, at: int | None = None) -> PendingRead[View]:
+    def view(self, at: At | None = None) -> PendingRead[View]:
         """One commit, however long you read: the current one, or the earlier one that `at` names.
 
         A blocking view of the past fetches what each read needs. An async one fetches all at once, so that its reads
@@ -172,13 +197,13 @@ class AsyncDatabase(AsyncAdministration):
         """
         return PendingRead(partial(self._view_of, at=at), at, partial(self._read_at, (*key_range(), False, None)))
 
-    def _view_of(self, view: LocalView, at: int | None = None) -> View:
+    def _view_of(self, view: LocalView, at: At | None = None) -> View:
         """The past has no indexes, since its tables are not kept for long enough to repay them."""
         checkout = self._checkout
         return View(view, checkout.note_damage, checkout.env, checkout.folder if at is None else None)
 
     async def _read_at(
-        self, reach: tuple[bytes, bytes, bool, int | None], read: Callable[[LocalView], T], at: int | None
+        self, reach: tuple[bytes, bytes, bool, int | None], read: Callable[[LocalView], T], at: At | None
     ) -> T:
         """`reach` is the scan that covers what `read` will read: its start, end, direction and limit."""
         if at is None:
@@ -336,9 +361,9 @@ class AsyncDatabase(AsyncAdministration):
         shown = Shown(Archive(self._checkout), require_commit_number(commit, "commit"), key_range(prefix), limit)
         return AsyncListing(self, shown.next_batch, limit)
 
-    async def get_at(self, key: str, commit: int) -> Record:
+    async def get_at(self, key: str, commit: At, *, type: Any = None) -> Record:
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
-        return await read_past_record(await self._past(commit), key)
+        return (await KeyList([key], type).read_past(await self._past(commit)))[0]
 
     @ordered
     async def revert(
@@ -358,11 +383,14 @@ class AsyncDatabase(AsyncAdministration):
             revert = Revert(self._checkout, commit, skip_changed, message, self._fences())
             return await revert.run(dry_run, submitted_in)
 
-    async def _past(self, commit: int) -> Past:
+    async def _past(self, commit: At) -> Past:
         from bucketlog.history.archive import Archive
+        from bucketlog.history.dates import commit_at
         from bucketlog.history.past import Past
 
         checkout = self._checkout
+        if isinstance(commit, datetime | timedelta):
+            commit = await commit_at(checkout, commit)
         archive = self._archive = self._archive or Archive(checkout)
         max_staleness = math.inf if self._max_staleness is None else self._max_staleness
         await archive.refresh(require_commit_number(commit, "commit"), max_staleness)
@@ -565,7 +593,7 @@ class AsyncDatabase(AsyncAdministration):
         file: str | os.PathLike[str] | IO[bytes],
         prefix: str = "",
         *,
-        at: int | None = None,
+        at: At | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
         format: str | None = None,
@@ -608,6 +636,13 @@ class AsyncDatabase(AsyncAdministration):
 def checkout_of(database: AsyncDatabase) -> Checkout:
     """For the command and the lab. It is no method, so that it stays out of the users' API."""
     return database._checkout
+
+
+def with_max_staleness(database: AsyncDatabase, max_staleness: float | None) -> AsyncDatabase:
+    """For one call of `serve`. It shares the checkout, and must not be closed."""
+    twin = copy(database)
+    twin._max_staleness = max_staleness
+    return twin
 
 
 async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:

@@ -13,6 +13,7 @@ from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import naming_writes
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
@@ -22,6 +23,7 @@ from bucketlog.protocol.proposals import Request
 if TYPE_CHECKING:
     from datetime import datetime
 
+    from bucketlog.jobs.ledger.ledger import JobEntry
     from bucketlog.jobs.ledger.manage import JobEdit
     from bucketlog.jobs.model import Job, Output, Submission, When
 
@@ -87,21 +89,30 @@ class AsyncJobLedger:
         limit: int | None = None,
         *,
         id_prefix: str | None = None,
+        since: float | datetime | None = None,
+        queue: str | None = None,
     ) -> builtins.list[Job]:
-        """Oldest first. A limit keeps the newest."""
-        from bucketlog.jobs.ledger.listing import list_jobs, read_whole_ledger
+        """Oldest first. A limit keeps the newest, and `since` those that were submitted, started or ended since."""
+        from bucketlog.jobs.ledger.listing import last_active_at, list_jobs
         from bucketlog.jobs.ledger.queues import Survey
-        from bucketlog.jobs.model import require_id_prefix
+        from bucketlog.jobs.model import DEFAULT_QUEUE, require_id_prefix, require_label
 
         checkout = self._database._checkout
         require_limit(limit)
-        start = require_id_prefix(id_prefix)
+        start, since_s = require_id_prefix(id_prefix), epoch_seconds(since, "since", -math.inf)
+        if queue is not None:
+            require_label(queue, "queue")
 
         def listing(view: LocalView) -> builtins.list[Job]:
-            now = checkout.clock.time()
-            return [*map(Survey(view, now).explained, list_jobs(view, state, name, limit, now, start))]
+            survey = Survey(view, now := checkout.clock.time())
 
-        return await read_whole_ledger(checkout, listing, self._database._max_staleness)
+            def is_wanted(entry: JobEntry, job: Job) -> bool:
+                is_in_queue = queue is None or queue == (job.queue or survey.route_of(job.name) or DEFAULT_QUEUE)
+                return is_in_queue and (since is None or last_active_at(entry, job) >= since_s)
+
+            return [*map(survey.explained, list_jobs(view, state, name, limit, now, start, is_wanted))]
+
+        return await read_off_the_loop(checkout, listing, self._database._max_staleness)
 
     async def show(self, id: str) -> Job | None:
         """None if the ledger does not hold it now. Attempts have their output if it is shared, or if they ran here."""

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.leases.fences import ambient_fences
 
 if TYPE_CHECKING:
@@ -48,11 +49,10 @@ class AsyncQueues:
 
     async def list(self) -> builtins.list[Queue]:
         """In the order of their names."""
-        from bucketlog.jobs.ledger.listing import read_whole_ledger
         from bucketlog.jobs.ledger.queues import Survey
 
         checkout, max_staleness = self._database._checkout, self._database._max_staleness
-        return await read_whole_ledger(
+        return await read_off_the_loop(
             checkout, lambda view: Survey(view, checkout.clock.time()).queues(), max_staleness
         )
 

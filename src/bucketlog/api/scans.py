@@ -9,6 +9,7 @@ from functools import cached_property, partial
 from itertools import chain, islice, repeat
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
+from bucketlog.api.records import decode_as
 from bucketlog.api.results import Group, Record
 from bucketlog.errors import Error
 from bucketlog.local.view import Columns
@@ -57,9 +58,12 @@ class _Lookahead:
             self.was_taken_from = True
             yield [self.found.pop()]
 
-    def records_of(self, commit: int, lineage: str, batch: Columns) -> Iterator[Record]:
+    def records_of(self, commit: int, lineage: str, type: Any, batch: Columns) -> Iterator[Record]:
         keys, values, versions = batch
-        decoded = decode_value(b"[" + b",".join(values) + b"]")
+        if type is None:
+            decoded = decode_value(b"[" + b",".join(values) + b"]")
+        else:
+            decoded = [decode_as(type, key.decode(), value) for key, value in zip(keys, values, strict=True)]
         self.records = map(Record, map(bytes.decode, keys), decoded, versions, repeat(commit), repeat(lineage))
         return self.records
 
@@ -75,6 +79,7 @@ class Scan:
         search: Callable[[], Source] | None = None,
         *,
         may_be_slow: bool = False,
+        type: Any = None,
     ) -> None:
         """`search` finds the same records anew. If a batch `may_be_slow`, none is read here, or on an event loop."""
         self.commit = commit
@@ -85,7 +90,7 @@ class Scan:
         if not may_be_slow:
             self._ahead.has_more()  # so that damage in a short range is met here, where the read can be retried
         self._batches = _all_of(self._ahead.batches())
-        self._records = _all_of(map(partial(self._ahead.records_of, commit, lineage), self._batches))
+        self._records = _all_of(map(partial(self._ahead.records_of, commit, lineage, type), self._batches))
         self._until_pause = _RECORDS_BETWEEN_PAUSES
         self._reader: object = None
 

@@ -9,6 +9,7 @@ from itertools import chain, islice, starmap
 from operator import itemgetter
 from typing import TYPE_CHECKING, Any
 
+from bucketlog.api.records import record_of
 from bucketlog.api.results import Record
 from bucketlog.api.scans import Scan
 from bucketlog.api.views import View, Where
@@ -56,14 +57,19 @@ class Transaction:
         # how many those are. So a loop that takes a queue's first record does not pass all the earlier ones again.
         self._fronts: dict[tuple[bytes, bytes, bool], tuple[bytes, bytes, int]] = {}
 
-    def get(self, key: str) -> Record:
+    def get(self, key: str, *, type: Any = None) -> Record:
         """A record that this transaction wrote has version -1, since its commit has no number yet."""
         encoded_key = encode_key(key)
         if encoded_key in self._writes:
-            return self._own_record(encoded_key)
+            value = self._writes[encoded_key]
+            return record_of(key, (value, -1) if value else None, self.commit, self.lineage, type)
         record = self._view.get(key)
-        self._expect[encoded_key] = record.version
-        return record
+        self._expect[encoded_key] = record.version  # also if it does not fit the type, which the caller may act on
+        return record if type is None else self._view.get(key, type=type)
+
+    def get_many(self, keys: Iterable[str], *, type: Any = None) -> list[Record]:
+        """A record for each key, in their order."""
+        return [self.get(record.key, type=type) for record in self._view.get_many(keys)]
 
     def scan(
         self,
@@ -75,19 +81,20 @@ class Transaction:
         limit: int | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        type: Any = None,
     ) -> Scan:
         """The transaction conflicts with any change in the range, up to the last record that `limit` lets in."""
         low, high = documents.key_range(prefix, start, end)
         documents.require_limit(limit)
         if where is not None or fields is not None:
-            return self._search(low, high, reverse, limit, where, fields)
+            return self._search(low, high, reverse, limit, where, fields, type)
         if low >= high or limit == 0:
             return Scan(iter(()), self.commit, self.lineage)
         unread, hidden, check = self._survey(low, high, reverse, limit)
         self._depend_on(check, reverse)
         stored = (row for row in self._rows(*unread, reverse) if row[0] not in hidden)
         rows = islice(heapq.merge(stored, self._own_rows(check, reverse, limit), reverse=reverse), limit)
-        return Scan(_in_batches(rows), self.commit, self.lineage)
+        return Scan(_in_batches(rows), self.commit, self.lineage, type=type)
 
     def put(self, key: str, value: object) -> None:
         """Write a record when the transaction commits."""
@@ -138,10 +145,12 @@ class Transaction:
         if (known := self._ranges.get(anchor)) is None or check.start < known.start or check.end > known.end:
             self._ranges[anchor] = check
 
-    def _search(self, low: bytes, high: bytes, reverse: bool, limit: int | None, where: object, fields: object) -> Scan:
+    def _search(
+        self, low: bytes, high: bytes, reverse: bool, limit: int | None, where: object, fields: object, type: Any
+    ) -> Scan:
         """It depends on the records that do not match too, since a change could make one match."""
         view = self._with_own_writes(low, high)
-        scan = view._scan_of(view._search((low, high), reverse, limit, where, fields))
+        scan = view._scan_of(view._search((low, high), reverse, limit, where, fields), type)
         if low >= high or limit == 0:
             return scan
         if limit and len(keys := list(chain.from_iterable(scan._source.map(itemgetter(0))))) == limit:
@@ -188,11 +197,6 @@ class Transaction:
         self._unsorted.clear()
         places = range(bisect_left(puts, check.start), bisect_left(puts, check.end))
         return [(puts[at], self._writes[puts[at]], -1) for at in (places[::-1] if reverse else places)[:limit]]
-
-    def _own_record(self, key: bytes) -> Record:
-        if (value := self._writes[key]) is None:
-            return Record(key.decode(), None, 0, self.commit, self.lineage)
-        return Record(key.decode(), decode_value(value), -1, self.commit, self.lineage)
 
     async def _request(self, message: str) -> Request:
         writes = Writes(list(self._writes), list(self._writes.values()))

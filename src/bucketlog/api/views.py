@@ -1,36 +1,26 @@
 """The records at one commit."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
+from datetime import datetime, timedelta
 from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
+from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import Group, Names, Record
 from bucketlog.api.scans import Scan
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.local.view import Columns, LocalView
-from bucketlog.protocol.documents import decode_value, encode_key, encode_text, key_range, require_limit
+from bucketlog.protocol.documents import encode_key, encode_text, key_range, require_limit
 
 if TYPE_CHECKING:
-    from bucketlog.history.past import Past
     from bucketlog.questions.search import Search
 
 T = TypeVar("T")
 Where = Iterable[Sequence[Any]]  # each a field, an operator and a value
-
-
-def read_record(view: LocalView, key: str, encoded_key: bytes) -> Record:
-    position, entry = view.position, view.get(encoded_key)
-    if entry is None:
-        return Record(key, None, 0, position.commit, position.lineage.hex())
-    return Record(key, decode_value(entry[0]), entry[1], position.commit, position.lineage.hex())
-
-
-async def read_past_record(past: "Past", key: str) -> Record:
-    value, version = (await past.entries([encode_key(key)]))[0] or (b"null", 0)
-    return Record(key, decode_value(value), version, past.commit, past.lineage.hex())
+At = int | datetime | timedelta  # a commit, or the newest as of a date or of so long ago
 
 
 class View:
@@ -51,10 +41,17 @@ class View:
         self._env = env or Environment()
         self._folder = folder
 
-    def get(self, key: str) -> Record:
+    def get(self, key: str, *, type: Any = None) -> Record:
         """The key's record. An absent key has version 0."""
         try:
-            return read_record(self._view, key, encode_key(key))
+            return read_record(self._view, key, encode_key(key), type)
+        except Corrupt as error:
+            raise self._damaged(error) from error
+
+    def get_many(self, keys: Iterable[str], *, type: Any = None) -> list[Record]:
+        """A record for each key, in their order."""
+        try:
+            return KeyList(keys, type).read(self._view)
         except Corrupt as error:
             raise self._damaged(error) from error
 
@@ -68,6 +65,7 @@ class View:
         limit: int | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        type: Any = None,
     ) -> Scan:
         """The records whose keys have the prefix, from `start` up to but not including `end`.
 
@@ -77,8 +75,8 @@ class View:
         keys = key_range(prefix, start, end)
         search = partial(self._search, keys, reverse, limit, where, fields)
         if where is None and fields is None:
-            return Scan(self._batches(*keys, reverse, limit), self.commit, self.lineage, search)
-        return self._scan_of(search())
+            return Scan(self._batches(*keys, reverse, limit), self.commit, self.lineage, search, type=type)
+        return self._scan_of(search(), type)
 
     def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
         """The next level of names under the prefix: each key, or its start up to and including the next slash."""
@@ -101,8 +99,8 @@ class View:
         question = Question.of(keys, reverse, limit, where, fields)
         return Search(self._view, question, self._env, self._folder, self._damaged)
 
-    def _scan_of(self, search: "Search") -> Scan:
-        return Scan(search.batches(), self.commit, self.lineage, lambda: search, may_be_slow=True)
+    def _scan_of(self, search: "Search", type: Any = None) -> Scan:
+        return Scan(search.batches(), self.commit, self.lineage, lambda: search, may_be_slow=True, type=type)
 
     def _batches(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> Iterator[Columns]:
         if start >= end:
@@ -135,8 +133,8 @@ class PendingRead(Generic[T]):
     def __init__(
         self,
         read: Callable[[LocalView], T],
-        at: int | None,
-        run: Callable[[Callable[[LocalView], T], int | None], Awaitable[T]],
+        at: At | None,
+        run: Callable[[Callable[[LocalView], T], At | None], Awaitable[T]],
     ) -> None:
         self._read = read
         self._at = at

@@ -9,10 +9,11 @@ from msgspec import Struct
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import LeaseInfo, Status
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Diverged, Error, Unavailable
 from bucketlog.history.events import Commit
 from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.ledger.listing import latest_failures, read_whole_ledger
+from bucketlog.jobs.ledger.listing import latest_failures
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import Job
 from bucketlog.leases.grants import open_grants
@@ -129,7 +130,7 @@ class Activity(logging.Handler):
             return []
         self._failures_seen, time = (now, commit), self._checkout.clock.time()
         with suppress(Diverged, Unavailable):  # the status says so
-            return await read_whole_ledger(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
+            return await read_off_the_loop(self._checkout, lambda view: latest_failures(view, _KEPT, time), None)
         return []
 
     def _note_failed(self, jobs: list[Job]) -> None:

@@ -24,6 +24,12 @@ class ReaderLeft(Exception):
     """Standard output was closed, as by `head`."""
 
 
+def error_document(error: Error) -> dict[str, Any]:
+    kind = next(kind for kind in type(error).__mro__ if kind.__module__ == Error.__module__)
+    details = {name: value for name in ("id", "key", "line") if (value := getattr(error, name, None)) is not None}
+    return {"error": kind.__name__, "message": str(error), "exit_code": error.exit_code, **details}
+
+
 class Console:
     """All that a command prints or asks, as text or as JSON."""
 
@@ -86,9 +92,8 @@ class Console:
         return exit_code
 
     def failure(self, error: Error) -> int:
-        kind = next(kind for kind in type(error).__mro__ if kind.__module__ == Error.__module__)
-        details = {name: value for name in ("id", "key", "line") if (value := getattr(error, name, None)) is not None}
-        return self.error(kind.__name__, str(error), error.exit_code, **details)
+        document = error_document(error)
+        return self.error(document.pop("error"), **document)
 
     def report(self, message: str, document: Any) -> None:
         self._clear_progress()

@@ -39,7 +39,8 @@ async def serve(checkout: Checkout, caller: Caller) -> None:
     request = caller.request
     command, args = parse(request.words, request.environ)
     is_long = getattr(args, "prefix", False) or getattr(args, "at", None) is not None
-    if command.name not in COMMANDS or is_long or args.verbose:
+    is_many = command.name == "get" and (args.stdin or args.more)
+    if command.name not in COMMANDS or is_long or is_many or args.verbose:
         raise _Declined
     folder, membership = open_folder(Path(request.cwd, args.directory), request.environ, request.cwd)
     if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.url, checkout.store_id.hex()):

@@ -19,12 +19,15 @@ _BYTES = {"k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
 class Option:
     """`spelling` is as help shows it: "KEY", "[PREFIX]", "--json" or "-m --message TEXT"."""
 
-    def __init__(self, spelling: str, help: str, *, excludes: str = "", **settings: Any) -> None:
+    def __init__(
+        self, spelling: str, help: str, *, excludes: str = "", needs_one: bool = False, **settings: Any
+    ) -> None:
         words = spelling.split()
         self.flags = [word for word in words if word.startswith("-")]
         self.placeholder = "" if words[-1] in self.flags else words[-1]
         self.help = help
         self.excludes = excludes  # options that give the same word here cannot be used together
+        self.needs_one = needs_one  # of those
         self.settings = settings  # for argparse
 
 
@@ -77,6 +80,15 @@ def moment(text: str) -> datetime | timedelta:
     except (ArgumentTypeError, ValueError, OverflowError):
         raise ArgumentTypeError(
             f"expected a time ago such as 2h, or a date such as 2027-01-31T14:00, not {text!r}"
+        ) from None
+
+
+def commit_or_moment(text: str) -> int | datetime | timedelta:
+    try:
+        return whole_number(text) if text.isdigit() else moment(text)
+    except ArgumentTypeError:
+        raise ArgumentTypeError(
+            f"expected a commit's number, a time ago such as 2h, or a date such as 2027-01-31T14:00, not {text[:80]!r}"
         ) from None
 
 
@@ -135,7 +147,12 @@ PREFIX = Option("[PREFIX]", "only the keys that start with this", default="")
 CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
 MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
 OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
-AT = Option("--at COMMIT", "as of this earlier commit", type=whole_number, excludes="time")
+AT = Option(
+    "--at COMMIT",
+    "as of this earlier commit, or a time ago such as 1h, or a date",
+    type=commit_or_moment,
+    excludes="time",
+)
 WHERE = Option("--where CONDITION", "such as owner=ann or 'ms>=100'; may be repeated", type=condition, action="append")
 FIELDS = Option(
     "--fields FIELDS", "only these fields of each value, such as test,ms", type=field_names, action="extend"

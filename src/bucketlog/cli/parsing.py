@@ -30,7 +30,11 @@ class Answered(Exception):
 
 class _Parser(ArgumentParser):
     def error(self, message: str) -> NoReturn:
-        advice = " Put -- before text that starts with a dash." if re.search("required: .*(KEY|VALUE)", message) else ""
+        advice = (
+            " Put -- before text that starts with a dash."
+            if re.search("(required:|one of) .*(KEY|VALUE)", message)
+            else ""
+        )
         raise InvalidInput(f"{message[:1].upper()}{message[1:]}.{advice} See `{self.prog} --help`.")
 
     def print_help(self, file: object = None) -> NoReturn:
@@ -152,16 +156,16 @@ def _add(parser: Any, options: Iterable[Option]) -> None:
     rivals: dict[str, Any] = {}
     for option in options:
         if option.excludes and option.excludes not in rivals:
-            rivals[option.excludes] = parser.add_mutually_exclusive_group()
+            rivals[option.excludes] = parser.add_mutually_exclusive_group(required=option.needs_one)
         add = partial(rivals.get(option.excludes, parser).add_argument, help=option.help, **option.settings)
         if not option.flags:
-            name = option.placeholder.strip("[]")
+            name = option.placeholder.strip("[].")
             convert = option.settings.get("type", str)
             add(
                 name.lower(),
                 metavar=name,
                 type=partial(_operand, convert),
-                nargs=None if name == option.placeholder else "?",
+                nargs=None if name == option.placeholder else "*" if "..." in option.placeholder else "?",
             )
         elif option.placeholder:
             add(*option.flags, metavar=option.placeholder, action=option.settings.get("action", _Once))

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
+from datetime import datetime, timedelta
 from itertools import takewhile
 from typing import Final
 
@@ -22,9 +23,10 @@ def round_past(head: Head, time: float) -> int:
     return min((segment.last_round for segment in later), default=head.position.round)
 
 
-async def commit_at(checkout: Checkout, time: float) -> int:
-    """The newest that the log dates no later than that."""
+async def commit_at(checkout: Checkout, when: datetime | timedelta) -> int:
+    """The newest that the log dates no later than that. A time ago is by the bucket's clock, as the log is."""
     head = await checkout.head()
+    time = when.timestamp() if isinstance(when, datetime) else checkout.clock.fine_time() - when.total_seconds()
     if time >= head.position.time:
         return head.position.commit
     async with _rounds_back_from(checkout, head, time) as frames:

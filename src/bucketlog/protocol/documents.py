@@ -7,7 +7,7 @@ from typing import Any, Final, TypeGuard
 import msgspec
 
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.json_text import RepeatedField, decode_input, encode_input
+from bucketlog.protocol.json_text import RepeatedField, as_builtins, decode_input, encode_input
 from bucketlog.protocol.json_text import decode_value as decode_value
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_NUMBER_BYTES, SYSTEM, Writes, prefix_end
@@ -230,7 +230,7 @@ def _is_too_deep(value: object, encoded: bytes) -> bool:
         return False
     level = [value]
     for _ in range(MAX_NESTING + 1):
-        containers = [item for item in level if isinstance(item, dict | list | tuple)]
+        containers = [item for item in map(as_builtins, level) if isinstance(item, dict | list | tuple)]
         if not containers:
             return False
         level = [child for item in containers for child in (item.values() if isinstance(item, dict) else item)]

@@ -60,12 +60,20 @@ def check_input(text: bytes) -> None:
 
 def encode_input(value: object) -> bytes:
     """Compact. Raises `TypeError` or `ValueError` for what JSON cannot say."""
+    value = as_builtins(value)
     try:
         if _decode_roughly(encoded := _to_json(value).encode()) == value:
             return encoded
     except (TypeError, msgspec.ValidationError):
         pass
     return _written_out(value).encode()
+
+
+def as_builtins(value: object) -> object:
+    """Only a dataclass or struct changes. A date or a set in one has msgspec's form, which its field's type undoes."""
+    if isinstance(value, msgspec.Struct) or hasattr(value, "__dataclass_fields__"):
+        return msgspec.to_builtins(value, builtin_types=[Decimal], enc_hook=_as_decimal)
+    return value
 
 
 def merge_patch(target: bytes, patch: bytes) -> bytes:
@@ -95,7 +103,11 @@ def _written_out(value: object) -> str:
         if not (text := str(value)).lstrip("-").isdigit():
             read_fraction(text)
         return text
-    return _to_json(value)
+    return _to_json(value) if (plain := as_builtins(value)) is value else _written_out(plain)
+
+
+def _as_decimal(number: object) -> Decimal:
+    return Decimal(bytes(_spell(number)).decode())
 
 
 def _name_of(key: object) -> str:

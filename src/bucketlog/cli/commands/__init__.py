@@ -26,11 +26,12 @@ GROUPS = {
         Command("join", "checkouts.join", "Make this folder a checkout of a store; run again, it resumes"),
         Command("sync", "checkouts.sync", "Catch up once"),
         Command("follow", "services.follow", "Keep up with the log until stopped"),
+        Command("serve", "serve.serve", "Answer programs in other languages, over JSON-RPC"),
         Command("status", "checkouts.status", "Show this checkout's position and health"),
         Command("top", "top.top", "Show commits, leases, jobs and errors, live"),
     ],
     "Records": [
-        Command("get", "reads.get", "Print a record's value; exit 3 if it is absent"),
+        Command("get", "reads.get", "Print a record's value, or several; exit 3 if it is absent"),
         Command("scan", "reads.scan", "Print records in key order, or filter, count and group them"),
         Command("ls", "reads.ls", "List the next level of names under a prefix, up to a slash"),
         Command("put", "writes.put", "Write a record"),

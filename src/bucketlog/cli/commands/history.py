@@ -5,11 +5,10 @@ from argparse import Namespace
 from collections.abc import Iterator
 from functools import partial
 
-from msgspec.structs import asdict
-
 from bucketlog.api.database import checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
+from bucketlog.cli.events import event_document
 from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, moment, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict
@@ -144,7 +143,7 @@ async def watch(session: Session) -> None:
                 async for event in feed:
                     is_printing = True
                     if console.is_json:
-                        console.documents([{"event": _kind(event), **asdict(event)}])
+                        console.documents([event_document(event, feed)])
                     else:
                         console.lines([_watch_line(event)])
                     printed_through, is_printing = feed.commit, False
@@ -181,10 +180,6 @@ def _compare(difference: Difference) -> Iterator[str]:
         yield f"  - {text.to_json(difference.old_value).decode()}"
     if not difference.deleted:
         yield f"  + {text.to_json(difference.value).decode()}"
-
-
-def _kind(event: Event) -> str:
-    return "lineage" if isinstance(event, LineageChanged) else "delete" if event.deleted else "put"
 
 
 def _watch_line(event: Event) -> str:

@@ -66,11 +66,21 @@ def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
             session.console.note(f"{CONFIG_NAME} does not define {job.name!r}, so it waits for a runner that does.")
 
 
-@takes(_STATE, _NAME, _ID_PREFIX, Option("-n --limit N", "only the newest N", type=whole_number))
+@takes(
+    _STATE,
+    _NAME,
+    _ID_PREFIX,
+    _SINCE,
+    Option("--queue QUEUE", "only the jobs in this queue"),
+    Option("-n --limit N", "only the newest N", type=whole_number),
+)
 async def list_jobs(session: Session) -> None:
     args = session.args
     async with session.open() as db:
-        jobs = await db.jobs.list(args.state, args.name, args.limit, id_prefix=args.id_prefix)
+        since = await dated(db, args.since)
+        jobs = await db.jobs.list(
+            args.state, args.name, args.limit, id_prefix=args.id_prefix, since=since, queue=args.queue
+        )
         heading = "ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED", "REASON" if any(job.reason for job in jobs) else ""
         session.listing(jobs, "job", db.position, heading, _row)
 

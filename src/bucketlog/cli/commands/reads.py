@@ -1,5 +1,6 @@
 """`get`, `scan` and `ls`."""
 
+import codecs
 import re
 from collections.abc import Callable
 from functools import partial
@@ -12,18 +13,26 @@ from bucketlog.cli.options import AT, FIELDS, KEY, OFFLINE, PREFIX, WHERE, Optio
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
+from bucketlog.protocol.documents import parse_json
 
+_MOST_INPUT_BYTES = 64 << 20
 _LIKE_JSON = re.compile(r"(?s)|null|true|false|-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?|[\[{].*")
 
 
 @takes(
-    KEY,
+    Option("[KEY]", KEY.help, excludes="keys", needs_one=True),
+    Option("[MORE...]", "more keys, to be read at the same commit"),
+    Option("--stdin", "read the keys from standard input, one on each line", excludes="keys"),
     OFFLINE,
     AT,
     Option("-r --raw", "print a string without its quotes"),
 )
 async def get(session: Session) -> int:
     args, console = session.args, session.console
+    if args.stdin or args.more:
+        return await _get_many(
+            session, _keys_in(console.read(_MOST_INPUT_BYTES + 1)) if args.stdin else [args.key, *args.more]
+        )
     async with session.open() as db:
         record = await (db.get(args.key) if args.at is None else db.get_at(args.key, args.at))
         if not record.exists:
@@ -37,6 +46,38 @@ async def get(session: Session) -> int:
             console.documents([record.value])
         console.note(f"version {record.version}, at {session.place(record.commit)}")
     return 0
+
+
+async def _get_many(session: Session, keys: list[str]) -> int:
+    args, console = session.args, session.console
+    async with session.open() as db:
+        records = await db.get_many(keys, at=args.at)
+        if console.is_json:
+            console.documents(records)
+            return 0
+        console.lines(f"{text.show_key(it.key)}\t{_shown_value(it.value, args.raw)}" for it in records if it)
+        if absent := [record for record in records if not record]:
+            others = f", nor {text.counted(len(absent) - 1, 'other')}," * (len(absent) > 1)
+            return session.absent(
+                f"There is no record {absent[0].key!r}{others} at {session.place(absent[0].commit)}.", absent[0]
+            )
+        if records:
+            session.note_count(len(records), "record", records[0].commit, records[0].lineage)
+    return 0
+
+
+def _shown_value(value: object, is_raw: bool) -> str:
+    return text.show_key(value) if is_raw and isinstance(value, str) else text.to_json(value).decode()
+
+
+def _keys_in(data: bytes) -> list[str]:
+    """As `scan --keys` prints them."""
+    if len(data) > _MOST_INPUT_BYTES:
+        raise InvalidInput(f"Standard input has more than {_MOST_INPUT_BYTES >> 20} MiB of keys. Split it.")
+    return [
+        parse_json(line, "A key in quotes") if line.startswith(b'"') else line.decode(errors="surrogateescape")
+        for line in data.removeprefix(codecs.BOM_UTF8).splitlines()
+    ]
 
 
 @takes(

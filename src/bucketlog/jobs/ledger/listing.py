@@ -9,19 +9,17 @@ import math
 import re
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
-from typing import Final, TypeVar, get_args
+from typing import Final, get_args
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
-from bucketlog.jobs.model import Job, JobState
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job, JobState
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import Changes, prefix_end
 
-T = TypeVar("T")
 Age = tuple[float, str]  # when a job was submitted, and its id
 
 _CANDIDATES_AT_ONCE: Final = 200
@@ -34,30 +32,26 @@ class _Submitted(Struct, gc=False):
     state: str = "pending"
 
 
-async def read_whole_ledger(checkout: Checkout, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
-    """Off the loop, since a week of jobs would hold up renewals."""
-
-    async def read() -> T:
-        view = await checkout.read(lambda view: view, max_staleness_s)
-        return await checkout.env.offload(lambda: reader(view))
-
-    return await checkout.repairing(read)
-
-
 def require_state(state: str | None) -> None:
     if state is not None and state not in get_args(JobState):
         raise InvalidInput(f"A job is never {state!r}. Its states are: {', '.join(get_args(JobState))}.")
 
 
 def list_jobs(
-    view: LocalView, state: str | None, name: str | None, limit: int | None, now: float, id_prefix: str = ""
+    view: LocalView,
+    state: str | None,
+    name: str | None,
+    limit: int | None,
+    now: float,
+    id_prefix: str = "",
+    is_wanted: Callable[[JobEntry, Job], bool] = lambda *_: True,
 ) -> list[Job]:
     """Oldest first. A limit keeps the newest."""
     require_state(state)
 
     def wanted(found: Iterable[JobEntry | None]) -> Iterator[Job]:
-        named = (entry.show(now) for entry in found if entry and name in (None, entry.stored.name))
-        return (job for job in named if state in (None, job.state))
+        named = ((entry, entry.show(now)) for entry in found if entry and name in (None, entry.stored.name))
+        return (job for entry, job in named if state in (None, job.state) and is_wanted(entry, job))
 
     if limit is None and state != "running":
         return sorted(wanted(entries(view, id_prefix)), key=_age)
@@ -75,6 +69,14 @@ def list_jobs(
             if len(newest) == limit:
                 search.raise_floor(_age(newest[-1]))
     return newest[::-1]
+
+
+def last_active_at(entry: JobEntry, job: Job) -> float:
+    """When it was last submitted, started or ended."""
+    times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
+    if job.state == "cancelled" and not job.attempts and entry.stored.keep_until:  # it ended with no attempt
+        times.append(entry.stored.keep_until - DEFAULT_KEEP_DAYS * ledger.DAY_S)
+    return max(times)
 
 
 def failures(view: LocalView) -> Iterator[JobEntry]:

@@ -12,14 +12,15 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobEntry
-from bucketlog.jobs.ledger.listing import entries, read_whole_ledger, require_state
+from bucketlog.jobs.ledger.listing import entries, last_active_at, require_state
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.states import Move
-from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job
+from bucketlog.jobs.model import Job
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
@@ -91,10 +92,7 @@ class Selection(Struct, frozen=True):
 
     def holds(self, entry: JobEntry, change: JobEdit, now: float) -> bool:
         job = entry.show(now)
-        times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
-        if job.state == "cancelled" and not job.attempts and entry.stored.keep_until:  # it ended with no attempt
-            times.append(entry.stored.keep_until - DEFAULT_KEEP_DAYS * ledger.DAY_S)
-        if max(times) < self.since or self.name not in (None, job.name):
+        if last_active_at(entry, job) < self.since or self.name not in (None, job.name):
             return False
         if self.state:
             return job.state == self.state
@@ -109,7 +107,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
     """
     clock, changed, batch = checkout.clock, list[str](), list[str]()
     require_state(selection.state)
-    chosen = await read_whole_ledger(checkout, lambda view: _in_order(view, change, selection, clock.time()), 0)
+    chosen = await read_off_the_loop(checkout, lambda view: _in_order(view, change, selection, clock.time()), 0)
     left, size = chosen[:: -1 if change is cancel else 1], _BATCH_JOBS
 
     def if_still_selected(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
@@ -126,7 +124,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
     while left:
         size = len(left) if dry_run else _how_many_fit(left[:size])
         try:
-            if (request := await read_whole_ledger(checkout, plan, None)) and not dry_run:
+            if (request := await read_off_the_loop(checkout, plan, None)) and not dry_run:
                 await checkout.commit(request, ambient_fences(checkout))
         except Conflict:
             size = max(1, size // 2)  # runners are taking these very jobs
@@ -145,7 +143,7 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
         return [survey.explained(entry.show(now)) for id in changed if (entry := ledger.load(view, id))]
 
     try:
-        return await read_whole_ledger(checkout, shown, None)
+        return await read_off_the_loop(checkout, shown, None)
     except Error as error:  # whose kind would say that nothing was written
         if dry_run or not changed:
             raise

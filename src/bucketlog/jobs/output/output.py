@@ -16,10 +16,10 @@ from xxhash import xxh3_128_hexdigest
 from bucketlog.bucket.checksums import with_checksum
 from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.history.outputs import END, check_end, read_output
 from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.ledger.listing import read_whole_ledger
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.jobs.output.result_file import ResultFile, result_files
 from bucketlog.local.disk import disk_errors, entries, replace_file
@@ -92,7 +92,7 @@ async def delete_shared_of_pruned(checkout: Checkout, prefix: str = OUTPUTS) -> 
 
 async def of_pruned_jobs(checkout: Checkout, object_keys: Iterable[str]) -> list[str]:
     listed = list(filter(SHARED_OUTPUT.fullmatch, object_keys))
-    return await read_whole_ledger(checkout, lambda view: pruned_in(view, listed), None) if listed else []
+    return await read_off_the_loop(checkout, lambda view: pruned_in(view, listed), None) if listed else []
 
 
 def pruned_in(view: LocalView, object_keys: Iterable[str]) -> list[str]:

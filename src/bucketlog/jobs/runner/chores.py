@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout
+from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
 from bucketlog.jobs.ledger.ledger import Capabilities
-from bucketlog.jobs.ledger.listing import read_whole_ledger
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner.board import Board
@@ -126,7 +126,7 @@ class Chores:
         swept = await checkout.read(lambda view: leftovers.sweeping(view, [keys.IDLE, *leftovers.LINES], now), None)
         await checkout.commit(ledger.joined(marking, swept))
         unused = self._board.unused_capabilities()
-        expired = await read_whole_ledger(checkout, lambda view: _expired(view, aged_at), None) + unused
+        expired = await read_off_the_loop(checkout, lambda view: _expired(view, aged_at), None) + unused
         for start in range(0, len(expired), _BATCH_JOBS):
             batch = expired[start : start + _BATCH_JOBS]
             deletions = ledger.writes_of({key: None for key, _ in batch})

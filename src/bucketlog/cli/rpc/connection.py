@@ -1,0 +1,147 @@
+"""One client's calls. All that it can make the server hold is bounded, and nothing that it waits for is shared."""
+
+import asyncio
+import traceback
+from contextlib import aclosing, suppress
+from functools import partial
+from typing import Any, Final
+
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.streams import AsyncWatch
+from bucketlog.cli.console import error_document
+from bucketlog.cli.events import event_document
+from bucketlog.cli.rpc import messages
+from bucketlog.cli.rpc.leases import ClientLeases
+from bucketlog.cli.rpc.messages import MOST_BYTES, Bug, InvalidRequest, error_reply, result_reply
+from bucketlog.cli.rpc.methods import Call, Client, Kind
+from bucketlog.errors import Error, InvalidInput
+from bucketlog.tasks import stop
+
+_MOST_CALLS: Final = 256  # under way, after which it reads no more for now
+_MOST_WAITS: Final = 1000  # after which it refuses them, since it must still hear `cancel` and renewals
+_MOST_IN_BATCH: Final = 1000
+_EVENTS_BETWEEN_PAUSES: Final = 64
+
+
+class Connection:
+    def __init__(self, db: AsyncDatabase, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+        self._client = Client(db, ClientLeases(checkout_of(db)), self._cancel)
+        self._calls: dict[asyncio.Task[None], tuple[list[Call], int]] = {}  # by message, with its size
+        self._waits: dict[asyncio.Task[None], Call] = {}
+        self._reading = asyncio.create_task(self._read())
+
+    def stop_reading(self) -> None:
+        self._reading.cancel()
+
+    async def run(self) -> None:
+        """Until its input has ended, and its calls are answered. Waits and watches end with the input."""
+        try:
+            await asyncio.wait([self._reading])
+            await stop(*self._waits)
+            if self._calls:
+                await asyncio.wait(self._calls)
+        finally:
+            await stop(self._reading, *self._waits, *self._calls)
+            self._client.leases.stop_renewing()
+            self._writer.close()
+        with suppress(OSError):
+            await self._writer.wait_closed()
+
+    async def _read(self) -> None:
+        with suppress(EOFError, OSError):
+            while True:
+                self._start(*await messages.read_message(self._reader))
+                await asyncio.sleep(0)  # for other clients, since the next line may be here already
+                await self._writer.drain()
+                while len(self._calls) >= _MOST_CALLS or sum(size for _, size in self._calls.values()) > MOST_BYTES:
+                    await asyncio.wait(self._calls, return_when=asyncio.FIRST_COMPLETED)
+
+    def _start(self, message: object, size: int) -> None:
+        is_batch = isinstance(message, list) and 0 < len(message) <= _MOST_IN_BATCH
+        if isinstance(message, list) and not is_batch:
+            message = InvalidRequest(f"A batch has from 1 to {_MOST_IN_BATCH:,} requests.")
+        members = [self._call_or_refusal(it, is_batch) for it in (message if isinstance(message, list) else [message])]
+        calls = [member for member in members if isinstance(member, Call)]
+        earlier = [
+            task
+            for task, (others, _) in self._calls.items()
+            if not task.done() and (is_batch or any(call.must_follow(other) for call in calls for other in others))
+        ]
+        task = asyncio.create_task(self._answer(members, is_batch, earlier))
+        if calls and calls[0].kind is Kind.WAIT:
+            self._waits[task] = calls[0]
+            task.add_done_callback(self._waits.pop)
+        else:
+            self._calls[task] = calls, size
+            task.add_done_callback(self._calls.pop)
+
+    def _call_or_refusal(self, message: object, is_in_batch: bool) -> Call | bytes:
+        id: Any = messages.id_of(message)
+        try:
+            id = (request := messages.request_in(message)).id
+            if (call := Call(request)).kind is Kind.WAIT and (is_in_batch or len(self._waits) >= _MOST_WAITS):
+                raise InvalidInput(
+                    f"Send `{request.method}` by itself. A connection has at most {_MOST_WAITS:,} waits."
+                )
+            return call
+        except Error as error:
+            return error_reply(id, error)
+
+    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: list[asyncio.Task[None]]) -> None:
+        replies, size = [], 0
+        for member in members:
+            if isinstance(member, Call) and size > MOST_BYTES:
+                member = error_reply(member.id, InvalidInput("The batch's answer is full, so this was not run."))
+            if reply := await self._reply_to(member, earlier) if isinstance(member, Call) else member:
+                replies.append(reply)
+                size += len(reply)
+            if is_batch:
+                await asyncio.sleep(0)
+        self._send(b"[%b]" % b",".join(replies) if is_batch and replies else b"".join(replies))
+
+    async def _reply_to(self, call: Call, earlier: list[asyncio.Task[None]]) -> bytes:
+        failure = partial(error_reply, call.id)
+        try:
+            if earlier:
+                await asyncio.wait(earlier)
+                earlier.clear()
+                await self._room_to_send()
+            if not isinstance(result := await call.run(self._client), AsyncWatch):
+                return result_reply(call.id, result)
+            async with aclosing(result) as feed:
+                self._send(result_reply(call.id, {"commit": (await feed).commit}))
+                failure = partial(_failure_of_watch, call.id)
+                await self._send_events(call.id, feed)
+                return messages.notification("watch", {"id": call.id, "event": "end", "commit": feed.commit})
+        except Error as error:
+            return failure(error)
+        except asyncio.CancelledError:
+            if call.kind is Kind.WAIT:
+                self._send(failure(Error("The wait was cancelled.")))
+            raise
+        except Exception:
+            return failure(Bug(f"This is a bug in bucketlog. A write may have been saved.\n{traceback.format_exc()}"))
+
+    async def _send_events(self, id: object, feed: AsyncWatch) -> None:
+        sent = 0
+        async for event in feed:
+            self._send(messages.notification("watch", {"id": id, **event_document(event, feed)}))
+            await self._room_to_send()
+            if (sent := sent + 1) % _EVENTS_BETWEEN_PAUSES == 0:
+                await asyncio.sleep(0)
+
+    def _cancel(self, id: object) -> bool:
+        return bool([task.cancel() for task, call in self._waits.items() if call.id == id])
+
+    def _send(self, line: bytes) -> None:
+        if line and not self._writer.is_closing():
+            self._writer.write(line + b"\n")
+
+    async def _room_to_send(self) -> None:
+        with suppress(OSError):  # the client has gone, which the reader finds too
+            await self._writer.drain()
+
+
+def _failure_of_watch(id: object, error: Error) -> bytes:
+    return messages.notification("watch", {**error_document(error), "id": id, "event": "error"})

@@ -1,0 +1,141 @@
+"""JSON-RPC's requests and replies, each on one line of bounded length."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterable
+from contextlib import suppress
+from typing import Any, Final, Literal
+
+import msgspec
+from msgspec import UNSET, Raw, Struct, UnsetType
+
+from bucketlog.cli.console import error_document
+from bucketlog.cli.text import to_json
+from bucketlog.errors import Error, InvalidInput
+from bucketlog.protocol.documents import is_number, parse_json
+
+MOST_BYTES: Final = 16 << 20
+INVALID_PARAMS: Final = -32602
+
+_ITEMS_BETWEEN_PAUSES: Final = 256
+
+
+class ParseError(InvalidInput):
+    rpc_code = -32700
+
+    def __init__(self, problem: str, line: bytes) -> None:
+        super().__init__(problem)
+        self.loosely_read: object = (
+            None  # for its id, since JavaScript writes half of a surrogate pair as if it were text
+        )
+        with suppress(ValueError, RecursionError):
+            self.loosely_read = json.loads(line)
+
+
+class InvalidRequest(InvalidInput):
+    rpc_code = -32600
+
+
+class NoSuchMethod(InvalidInput):
+    rpc_code = -32601
+
+
+class Bug(Error):
+    rpc_code = -32603
+
+
+class Request(Struct, forbid_unknown_fields=True):  # a precondition outside `params` must not be ignored
+    jsonrpc: Literal["2.0"]
+    method: str
+    params: Any = None
+    id: Any = UNSET  # a notification has none, and gets no reply
+
+
+class Noted(Struct):
+    """A result, with what the command would say of it on standard error."""
+
+    result: Any
+    note: dict[str, Any]
+
+
+async def read_message(reader: asyncio.StreamReader) -> tuple[object, int]:
+    """With its size. A line that is no message gives its error. Raises `EOFError` after the last."""
+    line, size = b"", 0
+    while not line.strip() and size <= MOST_BYTES:
+        line, size = await _read_line(reader)
+    if size > MOST_BYTES:
+        return InvalidRequest(f"A message has at most {MOST_BYTES >> 20} MiB. Split it, or use `bucketlog import`."), 0
+    try:
+        return parse_json(line, "The message"), size
+    except InvalidInput as error:
+        return ParseError(str(error), line), 0
+
+
+async def _read_line(reader: asyncio.StreamReader) -> tuple[bytes, int]:
+    """Of a line that is too long, it keeps only the end."""
+    dropped = 0
+    while True:
+        try:
+            line = await reader.readuntil(b"\n")
+        except asyncio.LimitOverrunError as overrun:
+            dropped += len(await reader.read(overrun.consumed))
+            continue
+        except asyncio.IncompleteReadError as end:
+            if not ((line := end.partial) or dropped):
+                raise
+        return line, dropped + len(line)
+
+
+def request_in(message: object) -> Request:
+    if isinstance(message, Error):
+        raise message
+    try:
+        request = msgspec.convert(message, Request)
+    except msgspec.ValidationError as error:
+        raise InvalidRequest(f"This is not a JSON-RPC 2.0 request: {str(error)[:200]}.") from None
+    if request.id is not UNSET and request.id != id_of(message):
+        raise InvalidRequest("A request's id must be text or a number.")
+    return request
+
+
+def id_of(message: object) -> str | float | None:
+    message = message.loosely_read if isinstance(message, ParseError) else message
+    id = message.get("id") if isinstance(message, dict) else None
+    return id if isinstance(id, str) or is_number(id) else None
+
+
+def result_reply(id: str | float | UnsetType | None, result: object) -> bytes:
+    members = msgspec.structs.asdict(result) if isinstance(result, Noted) else {"result": result}
+    return b"" if id is UNSET else to_json({"jsonrpc": "2.0", "id": id, **members})
+
+
+def error_reply(id: str | float | UnsetType | None, error: Error) -> bytes:
+    data = error_document(error)
+    code = getattr(error, "rpc_code", INVALID_PARAMS if isinstance(error, InvalidInput) else error.exit_code)
+    failure = {"code": code, "message": data["message"], "data": data}
+    return b"" if id is UNSET else to_json({"jsonrpc": "2.0", "id": id, "error": failure})
+
+
+def notification(method: str, params: dict[str, Any]) -> bytes:
+    return to_json({"jsonrpc": "2.0", "method": method, "params": params})
+
+
+async def bounded_list(items: AsyncIterable[object] | list[Any]) -> list[Raw]:
+    """For a read. It raises rather than give a part of them."""
+    encoded, size = list[Raw](), 0
+
+    async def add(item: object) -> None:
+        nonlocal size
+        encoded.append(Raw(data := to_json(item)))
+        if (size := size + len(data) + 1) > MOST_BYTES:
+            raise InvalidInput(f"The answer is over {MOST_BYTES >> 20} MiB. Ask for less at a time, as with `limit`.")
+        if len(encoded) % _ITEMS_BETWEEN_PAUSES == 0:
+            await asyncio.sleep(0)
+
+    if isinstance(items, list):
+        for item in items:
+            await add(item)
+    else:
+        async for item in items:
+            await add(item)
+    return encoded

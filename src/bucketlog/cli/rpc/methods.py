@@ -1,0 +1,173 @@
+"""What a client may call. Most methods are the async API's own, and take their parameters from its signatures."""
+
+import enum
+import inspect
+from argparse import ArgumentTypeError
+from collections.abc import AsyncIterable, Callable
+from contextlib import suppress
+from operator import attrgetter
+from typing import Any, Final, NamedTuple
+
+from bucketlog.api.database import AsyncDatabase, with_max_staleness
+from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.opening import require_positive
+from bucketlog.cli.options import commit_or_moment
+from bucketlog.cli.rpc.leases import ClientLeases
+from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
+from bucketlog.errors import InvalidInput
+
+
+class Kind(enum.Enum):
+    READ = enum.auto()
+    WRITE = enum.auto()
+    WAIT = enum.auto()  # it may never end, so no later call waits for it, and it can be cancelled
+    URGENT = enum.auto()  # it waits for no other
+
+
+class Client(NamedTuple):
+    db: AsyncDatabase
+    leases: ClientLeases
+    cancel: Callable[[object], bool]
+
+
+class Method:
+    """`function` is given what `owner` picks from the client, and then the parameters."""
+
+    def __init__(self, kind: Kind, function: Callable[..., Any], owner: str = "db", is_fenceable: bool = False) -> None:
+        self.kind, self.function, self.owner, self.is_fenceable = kind, function, attrgetter(owner), is_fenceable
+        self._parameters = dict(list(inspect.signature(function).parameters.items())[1:])
+        for for_python_only in "type", "on_step":
+            self._parameters.pop(for_python_only, None)
+        self._required = [name for name, it in self._parameters.items() if it.default is it.empty]
+        self._names = [*self._parameters, "max_staleness", *("lease", "generation") * is_fenceable]
+
+    def require_fit(self, name: str, params: dict[str, Any]) -> None:
+        """The API checks the rest, but takes any value as true or false."""
+        for given, value in params.items():
+            if given not in self._names:
+                raise InvalidInput(f"`{name}` has no parameter {given[:80]!r}. It takes: {', '.join(self._names)}.")
+            if (it := self._parameters.get(given)) and isinstance(it.default, bool) and not isinstance(value, bool):
+                raise InvalidInput(f"`{given}` must be true or false.")
+            if it and it.annotation in (str, "str") and not isinstance(value, str):
+                raise InvalidInput(f"`{given}` must be text.")
+        if missing := [needed for needed in self._required if needed not in params]:
+            raise InvalidInput(f"`{name}` needs the parameter `{missing[0]}`.")
+
+
+class Call:
+    """A request that names a method, with parameters that fit it."""
+
+    def __init__(self, request: Request) -> None:
+        if (method := METHODS.get(request.method)) is None:
+            raise NoSuchMethod(f"There is no method {request.method[:80]!r}. The methods are: {', '.join(METHODS)}.")
+        if not isinstance(params := {} if request.params in (None, []) else request.params, dict):
+            raise InvalidInput('Give parameters by name, as in "params": {"key": "a"}.')
+        method.require_fit(request.method, params)
+        self.id, self.kind, self.keys = request.id, method.kind, _keys_of(request.method, params)
+        self._method, self._params = method, params
+
+    def must_follow(self, earlier: "Call") -> bool:
+        """Two reads of unknown reach take turns too, which bounds the memory of their answers."""
+        if self.kind is Kind.URGENT:
+            return False
+        if Kind.WRITE not in (self.kind, earlier.kind):
+            return self.keys is None and earlier.keys is None
+        return self.keys is None or earlier.keys is None or not self.keys.isdisjoint(earlier.keys)
+
+    async def run(self, client: Client) -> object:
+        method, params = self._method, self._params
+        if "max_staleness" in params:
+            if (max_staleness := params.pop("max_staleness")) not in (None, 0):
+                require_positive(max_staleness, "max_staleness")
+            client = client._replace(db=with_max_staleness(client.db, max_staleness))
+        if isinstance(at := params.get("at"), str):
+            with suppress(ArgumentTypeError):  # the API refuses it
+                params["at"] = commit_or_moment(at)
+        owner = method.owner(client)
+        if method.is_fenceable and ("lease" in params or "generation" in params):
+            owner = client.leases.writes_under(params.pop("lease", None), params.pop("generation", None))
+        result = method.function(owner, **params)
+        if inspect.iscoroutine(result):
+            result = await result
+        is_listing = self.kind is Kind.READ and isinstance(result, list | AsyncIterable)
+        return await bounded_list(result) if is_listing else result
+
+
+def _keys_of(method: str, params: dict[str, Any]) -> set[str] | None:
+    """None unless it can reach only keys that it names."""
+    if method in ("get", "put", "patch", "add", "delete"):
+        return {params["key"]}
+    if method not in ("get_many", "commit") or params.get("delete_prefix") or params.get("submit"):
+        return None
+    return {str(key) for keys in params.values() if isinstance(keys, dict | list) for key in keys}
+
+
+async def _scan(
+    db: AsyncDatabase,
+    prefix: str = "",
+    start: str | None = None,
+    end: str | None = None,
+    reverse: bool = False,
+    limit: int | None = None,
+    at: int | None = None,
+    where: Any = None,
+    fields: Any = None,
+    count: bool = False,
+    group_by: Any = None,
+    sum: Any = None,
+) -> object:
+    scan = await db.scan(prefix, start=start, end=end, reverse=reverse, limit=limit, at=at, where=where, fields=fields)
+    result: object
+    if count or group_by or sum:
+        groups = await scan._group_by_aside(_names(group_by), _names(sum))
+        result = await bounded_list(groups) if group_by else groups[0]
+    else:
+        result = await bounded_list(scan)
+    if result != [] and not scan.warnings:
+        return result
+    return Noted(result, {"commit": scan.commit, "lineage": scan.lineage, "warnings": scan.warnings})
+
+
+def _names(given: Any) -> list[str]:
+    return given if isinstance(given, list) else [] if given is None else [given]
+
+
+async def _ls(db: AsyncDatabase, prefix: str = "", limit: int | None = None, at: int | None = None) -> object:
+    names = await db.ls(prefix, limit=limit, at=at)
+    place = {"commit": names.commit, "lineage": names.lineage}
+    return [{"name": name, **place} for name in names] or Noted([], place)
+
+
+async def _add(
+    db: AsyncDatabase, key: str, amount: float = 1, at_least: Any = None, at_most: Any = None, message: str = ""
+) -> object:
+    """As the command does, it gives the commit beside the total."""
+    low, high = (None if bound is None else {key: bound} for bound in (at_least, at_most))
+    return await db.commit(add={key: amount}, at_least=low, at_most=high, message=message)
+
+
+def _of_database(kind: Kind, *names: str, is_fenceable: bool = False) -> dict[str, Method]:
+    return {name: Method(kind, getattr(AsyncDatabase, name), is_fenceable=is_fenceable) for name in names}
+
+
+def _of_ledger(kind: Kind, *names: str) -> dict[str, Method]:
+    return {f"jobs.{name}": Method(kind, getattr(AsyncJobLedger, name), "db.jobs") for name in names}
+
+
+METHODS: Final = {
+    **_of_database(Kind.READ, "get", "get_many", "get_at", "log", "show", "sync", "status", "leases"),
+    "scan": Method(Kind.READ, _scan),
+    "ls": Method(Kind.READ, _ls),
+    **_of_database(Kind.WRITE, "put", "patch", "delete", "delete_prefix", "commit", is_fenceable=True),
+    "add": Method(Kind.WRITE, _add, is_fenceable=True),
+    **_of_database(Kind.WRITE, "outcome"),
+    **_of_database(Kind.WAIT, "watch"),
+    "cancel": Method(Kind.URGENT, lambda cancel, id: cancel(id), "cancel"),
+    "lease": Method(Kind.WAIT, ClientLeases.acquire, "leases"),
+    "lease.renew": Method(Kind.URGENT, ClientLeases.renew, "leases"),
+    "lease.release": Method(Kind.WRITE, ClientLeases.release, "leases"),
+    **_of_ledger(Kind.READ, "list", "show"),
+    "jobs.logs": Method(Kind.READ, lambda jobs, id: jobs.logs(id), "db.jobs"),
+    **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "delete"),
+    **_of_ledger(Kind.WAIT, "wait"),
+}

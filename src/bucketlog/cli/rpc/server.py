@@ -1,0 +1,114 @@
+"""Where clients connect: the standard streams, or a socket that only its owner may open."""
+
+import asyncio
+import os
+import socket
+import stat
+import threading
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from typing import Final
+
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.cli.console import STDIN, STDOUT
+from bucketlog.cli.rpc.connection import Connection
+from bucketlog.cli.rpc.messages import MOST_BYTES
+from bucketlog.environment import read_some, write_all
+from bucketlog.errors import InvalidInput
+from bucketlog.tasks import call_on, stop
+
+_CHUNK_BYTES: Final = 1 << 16
+
+
+class Server:
+    """Set `ending` to end it. It first answers the calls that it has read, for up to the timeout."""
+
+    def __init__(self, db: AsyncDatabase) -> None:
+        self._db = db
+        self._connections: dict[asyncio.Task[None], Connection] = {}
+        self.ending = asyncio.Event()
+
+    def accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        connection = Connection(self._db, reader, writer)
+        self._connections[task := asyncio.create_task(connection.run())] = connection
+        task.add_done_callback(self._connections.pop)
+
+    @asynccontextmanager
+    async def on_socket(self, path: str) -> AsyncIterator[None]:
+        with _private_socket(path) as listener:
+            server = await asyncio.start_unix_server(self.accept, sock=listener, limit=MOST_BYTES, backlog=1024)
+            try:
+                yield
+            finally:
+                server.close()
+                await self._finish()
+
+    @asynccontextmanager
+    async def on_standard_streams(self) -> AsyncIterator[None]:
+        """Threads copy them to and from a socket, since they may be files, or be shared with other programs."""
+        ours, theirs = socket.socketpair()
+        loop, is_flushed = asyncio.get_running_loop(), asyncio.Event()
+
+        def copy_input() -> None:
+            with suppress(OSError), open(STDIN, "rb", buffering=0, closefd=False) as stream:
+                while data := read_some(stream, _CHUNK_BYTES):
+                    theirs.sendall(data)
+            with suppress(OSError):
+                theirs.shutdown(socket.SHUT_WR)
+
+        def copy_output() -> None:
+            with suppress(OSError):
+                while data := theirs.recv(_CHUNK_BYTES):
+                    try:
+                        write_all(STDOUT, data)
+                    except OSError:  # the client has gone
+                        call_on(loop, self.ending.set)
+            call_on(loop, is_flushed.set)
+            call_on(loop, self.ending.set)
+
+        self.accept(*await asyncio.open_unix_connection(sock=ours, limit=MOST_BYTES))
+        for copy in copy_input, copy_output:
+            threading.Thread(target=copy, name=f"bucketlog {copy.__name__}", daemon=True).start()
+        try:
+            yield
+        finally:
+            await self._finish(asyncio.create_task(is_flushed.wait()))
+
+    async def _finish(self, *flushing: asyncio.Task[object]) -> None:
+        for connection in self._connections.values():
+            connection.stop_reading()
+        if tasks := [*self._connections, *flushing]:
+            try:
+                await asyncio.wait(tasks, timeout=checkout_of(self._db).timeout_s)
+            finally:
+                await stop(*tasks)
+
+
+@contextmanager
+def _private_socket(path: str) -> Iterator[socket.socket]:
+    with socket.socket(socket.AF_UNIX) as listener:
+        try:
+            _remove_if_dead(path)
+            listener.bind(path)
+            os.chmod(path, 0o600)  # nobody can connect before it listens
+            listener.listen()
+            made = os.lstat(path)
+        except OSError as error:
+            raise InvalidInput(f"Cannot listen at {path!r}: {error.strerror or error}. Give another path.") from None
+        try:
+            yield listener
+        finally:
+            with suppress(OSError):
+                if os.path.samestat(made, now := os.lstat(path)) and made.st_mtime_ns == now.st_mtime_ns:
+                    os.unlink(path)
+
+
+def _remove_if_dead(path: str) -> None:
+    """As after a kill."""
+    with suppress(FileNotFoundError), socket.socket(socket.AF_UNIX) as probe:
+        if stat.S_ISSOCK(os.lstat(path).st_mode):
+            try:
+                probe.setblocking(False)
+                probe.connect(path)
+            except ConnectionRefusedError:
+                os.unlink(path)

@@ -1,0 +1,233 @@
+"""One connection of `serve`, on a virtual bucket and clock."""
+
+import asyncio
+import json
+from itertools import count
+
+import pytest
+from upkeep_helpers import ON_REQUEST
+
+from bucketlog import LeaseHeld
+from bucketlog.cli.rpc.connection import Connection
+from bucketlog.cli.rpc.messages import MOST_BYTES
+from bucketlog.cli.rpc.methods import METHODS
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+
+class Client:
+    """It is also the connection's `StreamWriter`."""
+
+    def __init__(self, node):
+        self.input, self.lines, self.ids = asyncio.StreamReader(MOST_BYTES), asyncio.Queue(), count(1)
+        self.is_reading = asyncio.Event()
+        self.is_reading.set()
+        self.serving = asyncio.create_task(Connection(node.db, self.input, self).run())
+
+    def send(self, method, /, **params):
+        message = {"jsonrpc": "2.0", "id": next(self.ids), "method": method, "params": params}
+        self.input.feed_data(json.dumps(message).encode() + b"\n")
+        return message["id"]
+
+    async def exchange(self, line):
+        self.input.feed_data(line + b"\n")
+        return await self.lines.get()
+
+    async def call(self, method, /, **params):
+        """The result, or the error's name."""
+        id, reply = self.send(method, **params), await self.lines.get()
+        assert reply["id"] == id
+        return reply["result"] if "result" in reply else reply["error"]["data"]["error"]
+
+    def write(self, data):
+        self.lines.put_nowait(json.loads(data))
+
+    async def drain(self):
+        await self.is_reading.wait()
+
+    wait_closed = drain
+
+    def is_closing(self):
+        return False
+
+    close = is_closing
+
+
+def with_a_client(test):
+    @virtual
+    async def run():
+        with World(tuning=ON_REQUEST) as world:
+            node = await world.start("server")
+            await test(Client(node), node, (await world.start("other")).db)
+
+    return lambda: run()
+
+
+@with_a_client
+async def test_reads_writes_and_questions(client, node, other):
+    saved = await client.call("commit", put={"t/a": {"ms": 1, "by": "x"}, "t/b": {"ms": 2, "by": "x"}})
+    assert await client.call("get_many", keys=["no", "t/a"]) == [
+        {"key": "no", "value": None, "version": 0, **saved},
+        {"key": "t/a", "value": {"ms": 1, "by": "x"}, "version": 1, **saved},
+    ]
+    assert [it["value"] for it in await client.call("scan", where=[["ms", ">", 1]], fields=["ms"])] == [{"ms": 2}]
+    assert await client.call("scan", count=True) == {"count": 2, **saved}
+    [group] = await client.call("scan", group_by="by", sum=["ms"])
+    assert group == {"group": {"by": "x"}, "count": 2, "sum": {"ms": 3}, **saved}
+    assert await client.call("ls") == [{"name": "t/", **saved}]
+    client.send("scan", where=[["sm", ">", 1]])
+    assert "'sm'" in (await client.lines.get())["note"]["warnings"][0]
+    await asyncio.sleep(100)
+    assert (await client.call("add", key="n", amount=2))["totals"] == {"n": 2}
+    assert (await client.call("delete_prefix", prefix="t/"))["deleted"] == 2
+    assert len(await client.call("scan", at="1m")) == len(await client.call("log", limit=2)) == 2
+    client.send("put", key="n", value=0, if_absent=True)
+    error = (await client.lines.get())["error"]
+    assert error["code"] == 4 and error["data"].items() >= {"error": "Conflict", "exit_code": 4, "key": "n"}.items()
+
+
+@with_a_client
+async def test_a_call_may_choose_its_freshness(client, node, other):
+    await client.call("get", key="a")
+    node.machine.world.bucket.inject("outage")
+    assert (await client.call("get", key="a"))["version"] == 0
+    assert await client.call("get", key="a", max_staleness=0) == await client.call("get", key="a") == "Unavailable"
+    assert (await client.call("get", key="a", max_staleness=None))["version"] == 0
+
+
+@with_a_client
+async def test_calls_on_one_key_keep_their_order_and_others_overtake(client, node, other):
+    await client.call("sync")
+    ids = [client.send("put", key="a", value=n) for n in range(5)]
+    ids += client.send("get", key="a"), client.send("scan"), client.send("delete", key="a")
+    ids.insert(0, client.send("get", key="b"))
+    client.input.feed_eof()
+    replies = [await client.lines.get() for _ in ids]
+    assert [reply["id"] for reply in replies] == ids
+    assert replies[-3]["result"]["value"] == replies[-2]["result"][0]["value"] == 4
+
+
+@with_a_client
+async def test_bad_messages_get_errors_and_the_connection_goes_on(client, node, other):
+    put = b'{"jsonrpc": "2.0", "id": 7, "method": "put", '
+    for line, id, code in [
+        (b"{", None, -32700),
+        (b"\xff", None, -32700),
+        (b"[" * 100_000, None, -32700),
+        (b" " * 3 * MOST_BYTES + put + b'"params": {"key": "a", "value": 1}}', None, -32600),
+        (b"[]", None, -32600),
+        (b"5", None, -32600),
+        (b'{"id": 7, "method": "get"}', 7, -32600),
+        (b'{"jsonrpc": "2.0", "id": [], "method": "sync"}', None, -32600),
+        (b'{"jsonrpc": "2.0", "id": 7, "method": "close"}', 7, -32601),
+        (put + b'"params": {"key": "a", "value": "\\ud800"}}', 7, -32700),
+        (put + b'"params": {"key": "a", "value": 1, "value": 2}}', 7, -32700),
+        (put + b'"params": {"key": "a", "value": 1}, "if_version": 3}', 7, -32600),
+        (put + b'"params": ["a", 1]}', 7, -32602),
+        (put + b'"params": {"key": "a"}}', 7, -32602),
+        (put + b'"params": {"key": "a", "value": 1, "if_verison": 3}}', 7, -32602),
+        (put + b'"params": {"key": "a", "value": 1, "lease": "x"}}', 7, -32602),
+    ]:
+        reply = await client.exchange(line)
+        assert (reply["id"], reply["error"]["code"], reply["error"]["data"]["exit_code"]) == (id, code, 2), line[:99]
+    assert await client.call("scan") == []
+
+
+@with_a_client
+async def test_no_wrong_type_of_parameter_is_taken_for_a_bug(client, node, other):
+    fitting = {"key": "a", "keys": [], "value": 1, "fields": {}, "prefix": "p", "id": "a", "name": "n"}
+    await client.call("jobs.submit", name="job")
+    for name, method in METHODS.items():
+        for parameter in method._names:
+            for wrong in None, True, -1, 1.5, "x", [[]], {"a": {}}:
+                params = {needed: fitting.get(needed, 0) for needed in method._required} | {parameter: wrong}
+                (client := Client(node)).send(name, **params)
+                assert (await client.lines.get()).get("error", {}).get("code") != -32603, (name, params)
+                client.input.feed_eof()
+                await client.serving
+                fitting["name"] += "n"
+
+
+@with_a_client
+async def test_batches_and_notifications(client, node, other):
+    put = {"jsonrpc": "2.0", "method": "put", "params": {"key": "a", "value": 1}}
+    get = {"jsonrpc": "2.0", "id": "x", "method": "get", "params": {"key": "a"}}
+    found, refused = await client.exchange(json.dumps(put).encode() + b"\n\n" + json.dumps([put, get, 1]).encode())
+    assert (found["id"], found["result"]["version"], refused["error"]["code"]) == ("x", 2, -32600)
+
+
+@with_a_client
+async def test_an_answer_that_is_too_large_is_an_error_and_never_a_part(client, node, other):
+    await node.db.put("a", "x" * (MOST_BYTES // 8))
+    assert await client.call("get_many", keys=["a"] * 10_000) == "InvalidInput"
+
+
+@with_a_client
+async def test_a_watch_marks_the_end_of_each_commit_and_its_own(client, node, other):
+    await asyncio.gather(other.commit(put={"t/a": 1, "t/b": 1, "u": 1}), other.commit(put={"t/c": 1, "t/d": 1}))
+    assert await client.call("watch", prefix="t/", after=0, through=2) == {"commit": 0}
+    events = [(await client.lines.get())["params"] for _ in range(5)]
+    assert [it.get("ends_commit", it["event"]) for it in events] == [False, True, False, True, "end"]
+    await client.call("watch")
+    assert await client.call("cancel", id=2) is True
+    assert (await client.lines.get())["params"].items() >= {"id": 2, "event": "error"}.items()
+
+
+@with_a_client
+async def test_a_client_that_does_not_read_holds_up_only_itself_and_misses_nothing(client, node, other):
+    await client.call("watch")
+    client.is_reading.clear()
+    for _ in range(2000):
+        client.send("get", key="a")
+    assert (await Client(node).call("commit", put={f"k{n}": n for n in range(500)}))["commit"] == 1
+    await asyncio.sleep(10)
+    assert client.lines.qsize() < 5
+    client.is_reading.set()
+    assert sum(["result" in await client.lines.get() for _ in range(2500)]) == 2000
+
+
+@with_a_client
+async def test_a_lease_lasts_only_while_its_client_asks(client, node, other):
+    generation = (await client.call("lease", name="x", ttl=6))["generation"]
+    named, fenced = {"name": "x", "generation": generation}, {"lease": "x", "generation": generation}
+    for _ in range(10):
+        await asyncio.sleep(2)
+        asked_at, renewed = true_time(), await client.call("lease.renew", **named)
+    assert "commit" in await client.call("put", key="a", value=1, **fenced)
+    async with other.lease("x", ttl=6, wait=None):
+        assert asked_at + renewed["left_s"] < true_time() < asked_at + 12
+    assert await client.call("put", key="a", value=2, **fenced) == "LeaseLost"
+    assert await client.call("lease.renew", **named) == await client.call("lease.release", **named) == "LeaseLost"
+    assert (await client.call("get", key="a"))["value"] == 1
+
+
+@with_a_client
+async def test_a_connection_that_drops_lets_the_ttl_run_out(client, node, other):
+    asked_at, lease = true_time(), await client.call("lease", name="x", ttl=6)
+    client.input.feed_eof()
+    await client.serving
+    assert "generation" in await Client(node).call("lease", name="x", ttl=6, wait=None)
+    assert true_time() > asked_at + max(6, lease["left_s"])
+    await node.db.close()
+    with pytest.raises(LeaseHeld):
+        await other.lease("x", ttl=6).__aenter__()
+
+
+@with_a_client
+async def test_a_lease_fences_only_its_own_clients_writes_that_name_it(client, node, other):
+    generation, second = (await client.call("lease", name="x", ttl=6))["generation"], Client(node)
+    assert await second.call("lease", name="x", ttl=6) == "LeaseHeld"
+    assert await second.call("lease.release", name="x", generation=generation) == "LeaseLost"
+    await other.break_lease("x")
+    assert await client.call("add", key="a", lease="x", generation=generation) == "LeaseLost"
+    assert [(await each.call("add", key="a"))["totals"] for each in (client, second)] == [{"a": 1}, {"a": 2}]
+    assert await client.call("lease.release", name="x", generation=generation) == "LeaseLost"
+
+
+@with_a_client
+async def test_a_wait_for_a_job_holds_up_no_call(client, node, other):
+    assert (await client.call("jobs.submit", name="job", id="one", queue="slow"))["state"] == "pending"
+    client.send("jobs.wait", id="one")
+    assert [job["id"] for job in await client.call("jobs.list", queue="slow")] == ["one"]
+    await other.jobs.cancel("one")
+    assert (await client.lines.get())["result"]["state"] == "cancelled"
