@@ -89,6 +89,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     layered_least_bytes: int = 4 << 20  # a smaller base is simply rewritten
     layer_log_bytes: int = 512 << 10  # a layer is due when the log after the last snapshot is this long,
     layer_every_s: float = 30.0  # but no sooner than this
+    streamed_bytes: int = 64 << 20  # of parts that a checkout on demand folds at once, to make a base
     most_layers: int = 6
     layers_share: float = 0.5  # of the base's size, at which a new one does not wait for its turn in the history
     near_s: float = 0.035  # a checkout that is further from the bucket leaves a large store's snapshots to others,

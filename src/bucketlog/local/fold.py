@@ -26,14 +26,17 @@ def _records(tables: Tables, keys: KeyRange, stop: threading.Event) -> Stream:
     return without_deletions(until(stop, merge(tables.streams(*keys))))
 
 
-def fold(table_set: TableSet, tables: Tables, stop: threading.Event) -> list[Table]:
-    """Parts in `table_set` that hold what `tables` does. A part that no run touches keeps its file and reference."""
+def fold(table_set: TableSet, tables: Tables, stop: threading.Event, within: KeyRange = (b"", END)) -> list[Table]:
+    """Parts in `table_set` that hold what `tables` does. A part that no run touches keeps its file and reference.
+
+    `within` must cover its parts. What the runs have outside that is left out.
+    """
     tuning = table_set.env.tuning
     kept: list[Table] = []
     ranges: list[KeyRange] = []
     records = sum(run.ref.count for run in tables.runs)
     landmarks = Landmarks(tables.runs, tuning)
-    for (start, end), parts in _neighbourhoods(tables.parts, tuning.part_records // 2):
+    for (start, end), parts in _neighbourhoods(tables.parts, within, tuning.part_records // 2):
         if len(parts) > 1 or any(next(level.stream(start, end), None) for level in tables.levels):
             ranges += landmarks.split(start, end)
             records += sum(part.ref.count for part in parts)
@@ -43,9 +46,11 @@ def fold(table_set: TableSet, tables: Tables, stop: threading.Event) -> list[Tab
     return sorted([*table_set.take(kept), *(Table(table_set, ref) for ref in refs)], key=lambda part: part.ref.first)
 
 
-def _neighbourhoods(parts: Sequence[Table], small_records: int) -> Iterator[tuple[KeyRange, list[Table]]]:
-    """Ranges that cover every key, each with one part, or with neighbours that have shrunk enough to be joined."""
-    for start, end in (b"", SYSTEM), (SYSTEM, END):
+def _neighbourhoods(
+    parts: Sequence[Table], keys: KeyRange, small_records: int
+) -> Iterator[tuple[KeyRange, list[Table]]]:
+    """Ranges that cover the keys, each with one part, or with neighbours that have shrunk enough to be joined."""
+    for start, end in pairwise([keys[0], SYSTEM, keys[1]] if keys[0] < SYSTEM < keys[1] else keys):
         group: list[Table] = []
         for part in [part for part in parts if start <= part.ref.first < end]:
             joined = [member.ref for member in (*group, part)]

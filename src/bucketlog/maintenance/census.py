@@ -27,6 +27,7 @@ MARKERS = "census/"
 
 _CHECKS_A_PERIOD = 20  # so a machine that wakes is counted within this part of one
 _COUNTS_A_CHECK = 2  # by the whole fleet, which costs about $2 a month
+_LEAVING_TIMEOUT_S = 1.0
 _LEAST_CHANGE = 0.02  # of the pace, that is worth a commit
 _LEAST_OWN_CHANGE = 0.1  # of a machine's share or checkouts, that is worth a marker
 
@@ -88,12 +89,13 @@ class Census:
         self._env = checkout.env
         self._tuning = checkout.env.tuning
         self._speaks_for_checkout: Descriptor | None = None  # its processes share their polls, so one of them counts
+        self._check_s = self._tuning.census_period_s / _CHECKS_A_PERIOD
         self._denials = 0
         self._own_note = _Note()
 
     async def run(self) -> None:
         """It ends once it is clear that this checkout may not write."""
-        check_s = self._tuning.census_period_s / _CHECKS_A_PERIOD
+        check_s = self._check_s
         await asyncio.sleep(self._env.random.uniform(check_s / 3, check_s))  # a brief command is not counted
         try:
             while self._denials < 3:
@@ -108,8 +110,20 @@ class Census:
                 await asyncio.sleep(
                     left_s + self._env.random.uniform(0, check_s / 30) if 0 < left_s < check_s else check_s
                 )
+        except asyncio.CancelledError:
+            await self._leave()
+            raise
         finally:
             self._speaks_for_checkout = None
+
+    async def _leave(self) -> None:
+        """A runner on demand may live for less time than its marker, which would slow the whole fleet's polls."""
+        checkout, note = self._checkout, self._note()
+        is_counted = (
+            note.checkouts and note.until > self._env.now() and checkout.health.pace_s > self._tuning.quickest_poll_s
+        )
+        if is_counted and not checkout.is_whole and not (checkout.bulletin and checkout.bulletin.others_awake()):
+            await self._put_marker(note, 0.0, 0, _LEAVING_TIMEOUT_S)
 
     def _note(self) -> _Note:
         bulletin = self._checkout.bulletin
@@ -133,8 +147,8 @@ class Census:
         return (bulletin.awake_checkouts() if bulletin else 1) if self._speaks_for_checkout else None
 
     async def _mark(self, checkouts: int) -> bool:
-        checkout, random, now, old = self._checkout, self._env.random, self._env.now(), self._note()
-        period_s, check_s = self._tuning.census_period_s, self._tuning.census_period_s / _CHECKS_A_PERIOD
+        checkout, now, old = self._checkout, self._env.now(), self._note()
+        period_s, check_s = self._tuning.census_period_s, self._check_s
         share, left_s = share_of_polls(checkouts, checkout.client.distance_s, self._tuning), old.until - now
         if 0 < left_s <= period_s:
             pairs = (share, old.share), (checkouts, old.checkouts)
@@ -142,6 +156,11 @@ class Census:
                 return False
         elif not checkouts:
             return False
+        return await self._put_marker(old, share, checkouts, REQUEST_TIMEOUT_S)
+
+    async def _put_marker(self, old: _Note, share: float, checkouts: int, timeout_s: float) -> bool:
+        checkout, random, now = self._checkout, self._env.random, self._env.now()
+        period_s, check_s, left_s = self._tuning.census_period_s, self._check_s, old.until - now
         # It outlasts the one before, which makes it the newest. A first one is shorter, or all would renew together.
         least_s = period_s if -check_s < left_s <= 0 else min(period_s, max(left_s + check_s, period_s / 10))
         lasts_s, token = random.uniform(least_s, period_s), old.token or random.randbytes(6)
@@ -149,7 +168,7 @@ class Census:
         expires = int(checkout.clock.time() + lasts_s + check_s + 1)  # after its renewal
         key = f"{MARKERS}{expires:012d}-{round(100 * share)}-{min(checkouts, 0xFFFF):04x}{token.hex()}"
         body = wrap(Kind.CENSUS, checkout.store_id, NO_LINEAGE, b"")
-        reply = await checkout.bucket.put(key, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
+        reply = await checkout.bucket.put(key, body, replaces=CREATE, timeout_s=timeout_s)
         self._denials = 0 if isinstance(reply, Stored) else self._denials + (reply.hint is Hint.DENIED)
         if not isinstance(reply, Stored):
             self._remember(old._replace(token=token, made_at=now))

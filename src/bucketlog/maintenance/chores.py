@@ -3,12 +3,12 @@
 import enum
 from contextlib import suppress
 
-from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
+from bucketlog.maintenance.waiting import must_download, tuning_of_chores
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, SnapshotRef
 from bucketlog.tuning import Tuning
@@ -25,17 +25,18 @@ class Chore(enum.StrEnum):
 
 def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
-    clock, tuning = checkout.clock, checkout.env.tuning
+    clock, tuning = checkout.clock, tuning_of_chores(checkout)
     now = clock.time()
     is_crowded = head.header().is_crowded(now, tuning)
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
     merge_factor = 1 if is_sealer else _OVERDUE if only_overdue else 2
     is_layer_due = _is_layer_due(head, now, tuning, only_overdue)
+    has_time_for_base = not only_overdue or checkout.is_whole or head.index.snapshots[-1].size <= tuning.streamed_bytes
     only_overdue = only_overdue or is_crowded
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
-        Chore.SNAPSHOT: is_layer_due or _is_base_due(head, now, tuning, only_overdue),
-        Chore.COLLECT: _is_collection_due(head, clock, tuning, _OVERDUE if only_overdue else 1),
+        Chore.SNAPSHOT: is_layer_due or (has_time_for_base and _is_base_due(head, now, tuning, only_overdue)),
+        Chore.COLLECT: _is_collection_due(checkout, head, _OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]
 
@@ -54,7 +55,8 @@ def is_overdue(checkout: Checkout) -> bool:
 
 def prefixes_to_sweep(checkout: Checkout, only_overdue: bool) -> list[str]:
     with suppress(Error):  # the next read or write meets it too
-        return due_prefixes(checkout.local.view(), checkout.clock.time(), only_overdue)
+        due = due_prefixes(checkout.local.view(), checkout.clock.time(), only_overdue)
+        return [prefix for prefix in due if not (only_overdue and must_download(checkout, prefix.encode()))]
     return []
 
 
@@ -65,10 +67,12 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
 
 
 def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -> bool:
-    """Whether the next snapshot should be one. A short-lived writer makes a layer first, which it has time for."""
-    now, tuning = checkout.clock.time(), checkout.env.tuning
+    """Whether the next snapshot should be one. A process that may soon end makes a layer first, which is quick."""
+    now, tuning = checkout.clock.time(), tuning_of_chores(checkout)
+    if (only_overdue or not checkout.is_whole) and _is_layer_due(head, now, tuning, only_overdue):
+        return False
     if only_overdue:
-        return not _is_layer_due(head, now, tuning, only_overdue)
+        return True
     return not head.index.takes_layers(tuning) or _is_base_due(head, now, tuning, head.header().is_crowded(now, tuning))
 
 
@@ -117,9 +121,10 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
     return max(head.replay_bytes(base), covering_bytes) >= due_bytes
 
 
-def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:
+def _is_collection_due(checkout: Checkout, head: Head, factor: int) -> bool:
+    clock, tuning = checkout.clock, checkout.env.tuning
     index, now = head.index, clock.time()
     last = index.collected or index.snapshots[0].position
     has_grown = head.position.log_bytes - last.log_bytes >= tuning.collect_least_bytes
-    is_time = has_grown and abs(now - last.time) >= tuning.collect_every_s * factor
+    is_time = has_grown and abs(now - last.time) >= tuning_of_chores(checkout).collect_every_s * factor
     return is_time or len(unwanted_snapshots(index, time_to_age_by(head, clock), index.history_s, tuning)) >= factor

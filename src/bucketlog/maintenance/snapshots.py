@@ -1,4 +1,4 @@
-"""Publishes a snapshot, so that a join replays little: the log as a layer, or the local copy as a new base."""
+"""Publishes a snapshot, so that a join replays little: the log as a layer, or every record as a new base."""
 
 from collections.abc import Sequence
 
@@ -17,6 +17,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.layers import upload_layered
 from bucketlog.snapshots.reports import Snapshot
+from bucketlog.snapshots.streamed_bases import streamed_parts
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress
@@ -87,14 +88,20 @@ async def take_snapshot(
         if newest.commit >= goal and not full and not await is_outdated(checkout, head, newest):
             return await replanning(checkout, report_newest, head)
         try:
-            if as_base:
+            if as_base and view.is_whole:
                 uploaded = await _upload_base(checkout, uploader, view, full)
+            elif as_base:
+                at, lenders = head.position, [] if full else [head.index.base]
+                uploaded = await uploader.upload_in_steps(
+                    streamed_parts(checkout, head), at, at, head.index.floor, lenders
+                )
             else:
                 uploaded = await upload_layered(checkout, uploader, head)
         except (Missing, Corrupt) as error:
-            if as_base:
+            if view.is_whole and not as_base:  # a base of its own records needs nothing that is lost
+                as_base = isinstance(error, Corrupt) or tries_left <= _TRIES // 2
+            elif view.is_whole or isinstance(error, Corrupt) or not tries_left:
                 raise
-            as_base = isinstance(error, Corrupt) or tries_left <= _TRIES // 2  # a base needs nothing that is lost
             await retry.pause()
             continue
         try:

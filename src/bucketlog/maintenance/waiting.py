@@ -1,11 +1,16 @@
 """How long a process leaves upkeep to others."""
 
 import math
+from contextlib import suppress
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
+from bucketlog.protocol.records import prefix_end
+from bucketlog.tuning import Tuning
 
 _LONGEST_REST_S = 3600.0
 _LARGEST_CROWD = 10_000
@@ -19,6 +24,36 @@ def staggered_s(env: Environment, longest_s: float) -> float:
 def far_wait_s(checkout: Checkout) -> float:
     tuning = checkout.env.tuning
     return min(max(0.0, checkout.client.distance_s - tuning.near_s) * tuning.far_wait_factor, _LONGEST_REST_S)
+
+
+def must_download(checkout: Checkout, prefix: bytes) -> bool:
+    """Whether a scan of the prefix would cost a checkout on demand enough to leave it to a full one."""
+    with suppress(Error):  # the scan meets it too
+        if not checkout.is_whole and (holding := (tables := checkout.local.view().tables).holding):
+            end, refs = prefix_end(prefix), (table.ref for table in (*tables.parts, *tables.runs))
+            size = sum(ref.size for ref in refs if prefix <= ref.last and ref.first < end)
+            return size > checkout.env.tuning.layer_log_bytes and not holding.covers(prefix, end)
+    return False
+
+
+def tuning_of_chores(checkout: Checkout) -> Tuning:
+    """Chores fall due later for a checkout on demand, so a full one does them if any is up.
+
+    A wait would not do, since each process on demand may end before it is over.
+    """
+    tuning = checkout.env.tuning
+    if checkout.is_whole:
+        return tuning
+    return replace(
+        tuning,
+        layer_log_bytes=2 * tuning.layer_log_bytes,
+        layer_every_s=2 * tuning.layer_every_s,
+        layers_share=1.25 * tuning.layers_share,
+        snapshot_share=1.25 * tuning.snapshot_share,
+        snapshot_least_bytes=round(1.25 * tuning.snapshot_least_bytes),
+        kept_snapshots=max(1, tuning.kept_snapshots - 1),
+        collect_every_s=1.25 * tuning.collect_every_s,
+    )
 
 
 async def rest_after(error: BaseException, checkout: Checkout, retry: Retry) -> None:

@@ -23,7 +23,7 @@ from bucketlog.resets.replacement import Dependents, LayeredReplacement, Replace
 from bucketlog.resets.reset import Reset, until_not_overtaken
 from bucketlog.resets.restored import RestoredVersions
 from bucketlog.resets.undoing import Undoing
-from bucketlog.snapshots.folding import current, in_thread
+from bucketlog.snapshots.folding import current_in_full, in_thread
 from bucketlog.stored_log.rounds import read_rounds
 
 
@@ -45,7 +45,7 @@ async def rewind(
         return Replacement([*users, *system], view.position, went_back_to=to, dependents=restored), lenders
 
     async def attempt() -> Decision:
-        head, view = await current(checkout)
+        head, view = await current_in_full(checkout)
         require_made(head, to)
         records, lenders = await replanning(checkout, partial(prepare, view))
         return await Reset(checkout, records, message).commit(fences, lenders)

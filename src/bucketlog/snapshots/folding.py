@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
+from bucketlog.bucket.client import Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.local.table import Table
 from bucketlog.local.view import LocalView
@@ -56,3 +57,17 @@ async def current(checkout: Checkout) -> tuple[Head, LocalView]:
 
     await checkout.require_home()  # before anything is uploaded
     return await checkout.repairing(checked)
+
+
+async def current_in_full(checkout: Checkout) -> tuple[Head, LocalView]:
+    """Like `current`. A checkout on demand downloads every record, which it keeps while the view is referenced."""
+    head, view = await current(checkout)
+    if not view.is_whole and (size := head.index.snapshots[-1].size) > checkout.env.tuning.streamed_bytes:
+        logger.warning("This needs every record, so this checkout on demand first downloads %.0f MB.", size / 1e6)
+    while not view.is_whole:
+        try:
+            view = await checkout.view_at(head, head.index.snapshots[-1], head.position.round)
+        except Missing:
+            if head.index == (head := await checkout.head()).index:
+                raise
+    return head, view

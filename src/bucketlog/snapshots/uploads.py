@@ -1,8 +1,8 @@
 """Puts a snapshot's tables, and the manifest that lists them, in the bucket."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing, suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -61,12 +61,32 @@ class Uploader:
         self, parts: Sequence[Table], built_at: Position, at: Position, floor: int, lenders: Sequence[SnapshotRef]
     ) -> Uploaded:
         """A base. `at` is a recent position, which names the new objects. Parts that a lender has are only listed."""
+
+        async def at_once() -> AsyncGenerator[Sequence[Table], None]:
+            yield parts
+
+        return await self.upload_in_steps(at_once(), built_at, at, floor, lenders)
+
+    async def upload_in_steps(
+        self,
+        steps: AsyncGenerator[Sequence[Table], None],
+        built_at: Position,
+        at: Position,
+        floor: int,
+        lenders: Sequence[SnapshotRef],
+    ) -> Uploaded:
+        """Like `upload`, of parts that need not all be on disk at once."""
         on_offer = await self._offers(lenders)
-        loans = [None if _is_unnumbered(part.ref) else on_offer.get(part.ref.content) for part in parts]
-        own = [part for part, loan in zip(parts, loans, strict=True) if loan is None]
-        next_own = iter(own_refs := await self.upload_tables(own, at, floor))
-        manifest = Manifest(built_at, [loan[1] if loan else next(next_own) for loan in loans])
-        return await self.upload_manifest(manifest, at, own_refs, sorted({loan[0] for loan in loans if loan}))
+        refs, own_refs, borrows_from = list[PartRef](), list[PartRef](), set[str]()
+        async with aclosing(steps):
+            async for parts in steps:
+                loans = [None if _is_unnumbered(part.ref) else on_offer.get(part.ref.content) for part in parts]
+                own = [part for part, loan in zip(parts, loans, strict=True) if loan is None]
+                next_own = iter(sent := await self.upload_tables(own, at, floor))
+                refs += [loan[1] if loan else next(next_own) for loan in loans]
+                own_refs += sent
+                borrows_from |= {loan[0] for loan in loans if loan}
+        return await self.upload_manifest(Manifest(built_at, refs), at, own_refs, sorted(borrows_from))
 
     async def upload_tables(self, tables: Sequence[Table], at: Position, floor: int) -> list[PartRef]:
         for checksum in [checksum for checksum, key in self._keys.items() if not names.named_from(key, floor)]:

@@ -21,7 +21,7 @@ from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
 from bucketlog.resets.replacement import LayeredReplacement, Replacement
 from bucketlog.resets.reset import Reset, until_not_overtaken
-from bucketlog.snapshots.folding import current, in_thread, parts_of
+from bucketlog.snapshots.folding import current_in_full, in_thread, parts_of
 from bucketlog.tasks import Progress, unreported
 from bucketlog.transfer.workspace import Workspace, name_of
 
@@ -60,7 +60,7 @@ class Landing:
 
         async def attempt() -> Decision:
             nonlocal builds
-            head, view = await current(checkout)
+            head, view = await current_in_full(checkout)
             if view.position.lineage != lineage:
                 raise Conflict("The store was rewound or recovered, so nothing was imported. Run the import again.")
             try:

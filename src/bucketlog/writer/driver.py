@@ -232,8 +232,9 @@ class Writer:
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.clock.fine_time() if known.header else 0
         strains = self._strain.starved_s, self._poller.download_s
+        is_whole = self._local.keep_prefixes is None
         known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
-        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains)
+        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains, is_whole)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:

@@ -202,7 +202,7 @@ class Machine:
             return State.POSTING
         if is_open:
             return State.RACING
-        is_nearer = facts.distance_s and timing.is_clearly_nearer(facts.distance_s, info.distance_ms)
+        is_nearer = facts.distance_s and timing.is_clearly_nearer(facts.serving_distance_s, info.distance_ms)
         is_in_line = self._posting.rank * info.crowd < _EAGER_CHALLENGERS and now > self._gave_way_at + _UNFIT_S
         is_claim = self._posting.is_let_down(facts, now) or (is_nearer and is_in_line and not info.guest)
         return State.CLAIMING if is_claim else State.POSTING
@@ -299,13 +299,16 @@ class Machine:
         is_needed = not is_calm(crowd) or (heard.others and (self._losses or known.is_own))
         has_company = _has_company(facts, now) and now - self.following_since > _BUSY_S
         is_useful = (
-            is_claim or heard.others or heard.turn or ((self._losses or has_company) and facts.distance_s < FAR_S)
+            is_claim
+            or heard.others
+            or heard.turn
+            or ((self._losses or has_company) and facts.serving_distance_s < FAR_S)
         )
         is_free = self.following_since <= now and not any(write.is_large for write in facts.writes)
         if not (is_needed or (is_useful and is_free)):
             return with_guest(CombinerInfo(), heard)
         extra_ms = timing.successors_extra_ms(old) if is_claim else 0
-        return with_guest(CombinerInfo(self.id, round(1000 * facts.distance_s), crowd, extra_ms), heard)
+        return with_guest(CombinerInfo(self.id, round(1000 * facts.serving_distance_s), crowd, extra_ms), heard)
 
 
 def _is_busy(facts: Facts) -> bool:

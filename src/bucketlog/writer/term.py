@@ -52,7 +52,8 @@ class Term:
             look_at = now + ROUND_S if leave_at < math.inf or (heard.stall and is_awaited) else math.inf
             return Wait(min(alive_at if is_awaited else retire_at, look_at))
         self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
-        distance_ms = min(round(1000 * facts.distance_s), old.distance_ms + is_calm(crowd))  # a crowd slows anybody
+        # A crowd slows anybody.
+        distance_ms = min(round(1000 * facts.serving_distance_s), old.distance_ms + is_calm(crowd))
         info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now, facts.known.waits_for_spares))
         info = replace(info, carried_percent=heard.carried_percent, deputy=self._deputy(heard, crowd, now))
         return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))

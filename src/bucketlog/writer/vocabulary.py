@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.replica.state import Known
+from bucketlog.writer.timing import ROUND_S
 
 
 class Errand:
@@ -62,6 +63,12 @@ class Facts(NamedTuple):
     is_outdated: bool = False  # the copy is damaged, or is not where `known` says
     starved_s: float = 0.0  # for how long its host has kept it from serving a crowd
     download_s: float = 0.0  # how long polls take, if they are bringing much
+    is_whole: bool = True  # its copy has every record
+
+    @property
+    def serving_distance_s(self) -> float:
+        """As a combiner. One on demand fetches old records before it swaps, so a full one beside it is the nearer."""
+        return self.distance_s if self.is_whole else 2 * self.distance_s + ROUND_S / 2
 
 
 class RequestResult(enum.Enum):
