@@ -176,9 +176,9 @@ class HoldsEdit:
             return False
         self._limits[name] = replace(limit, is_new=False)
         self._changes[keys.limit_key(name)] = ledger.encode(self._limits[name])
-        for key, _, _ in self._view.scan(keys.RUNNING, prefix_end(keys.RUNNING)):
-            entry = ledger.load(self._view, key.removeprefix(keys.RUNNING).decode())
-            if entry and entry.stored.name == name and self._get(key):
+        claims = self._view.scan(keys.RUNNING, prefix_end(keys.RUNNING))
+        for entry in ledger.load_all(self._view, (key.removeprefix(keys.RUNNING).decode() for key, _, _ in claims)):
+            if entry.stored.name == name and self._get(keys.running_key(entry.id)):
                 self._return_permit(entry.id)
                 self._give_permit(entry.id, limit.gate(entry.stored))
         return True
@@ -277,6 +277,7 @@ class HoldsEdit:
             return
         if job:
             self._rely_on(id, job)
+        ledger.fetch_together(self._view, filter(None, map(keys.waiting_id, ties)))
         for key in ties:
             if self.is_full:
                 return

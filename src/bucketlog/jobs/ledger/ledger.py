@@ -1,6 +1,6 @@
 """A job's records, and the commit that takes it from one state to the next. No I/O."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from operator import attrgetter
 from typing import Any, Final, TypeVar
@@ -16,6 +16,7 @@ from bucketlog.jobs.ledger import keys, states
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome, When
+from bucketlog.local.view import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
@@ -188,6 +189,18 @@ def decode(value: bytes, shape: type[T]) -> T:
 def load(state: records.State, id: str) -> JobEntry | None:
     found = state.get(keys.job_key(id))
     return found and entry_of(state, id, decode(found[0], JobRecord), found[1])
+
+
+def fetch_together(view: LocalView, ids: Iterable[str]) -> None:
+    """Before those jobs are read one by one, for each of which a checkout on demand would wait for the bucket."""
+    if not view.is_whole:
+        view.get_many(sorted(set(map(keys.job_key, ids))))
+
+
+def load_all(view: LocalView, ids: Iterable[str]) -> Iterator[JobEntry]:
+    """Those that the ledger holds."""
+    fetch_together(view, ids := list(ids))
+    return filter(None, (load(view, id) for id in ids))
 
 
 def entry_of(state: records.State, id: str, stored: JobRecord, version: int) -> JobEntry:

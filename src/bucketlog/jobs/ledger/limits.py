@@ -34,7 +34,7 @@ def enforcing(name: str, now: float, view: LocalView) -> Request | None:
     start, edit = keys.WAITING + name.encode() + b"\x01", HoldsEdit(view, now)
     waiting = sorted(view.scan(start, prefix_end(start)), key=lambda row: (row[2], len(row[1]), row[1]))
     if waiting and not edit.count_running(name):
-        ids = (keys.waiting_id(key) for key, _, _ in waiting)
+        ledger.fetch_together(view, ids := [keys.waiting_id(key) for key, _, _ in waiting])
         for id in islice((id for id in ids if leave_to_run(view, id) is None), _BATCH_JOBS):
             edit.recall(id)
     request = edit.request()

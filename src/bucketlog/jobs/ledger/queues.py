@@ -1,7 +1,7 @@
 """Where pending jobs wait and why, and the order that pauses a queue."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Final
 
@@ -67,7 +67,7 @@ class Survey:
     def held(self) -> Iterator[JobEntry]:
         """The pending jobs that runners cannot see. A hold may have outlived its job."""
         ids = {key.rpartition(b"\x00")[2].decode() for prefix in _HOLDS for key, _, _ in self._under(prefix)}
-        pending = (job for job in self._load(ids) if job.stored.state == "pending" and not job.claim)
+        pending = (job for job in ledger.load_all(self._view, ids) if job.stored.state == "pending" and not job.claim)
         return (job for job in pending if not self._view.get(keys.waiting_key(job.stored.lane, job.id)))
 
     def queues(self) -> list[Queue]:
@@ -79,11 +79,12 @@ class Survey:
             counts[self._queue_of(keys.parse_lane(lane))]["ready" if is_due else "held"] += 1
             if is_due and (lane not in oldest or version < oldest[lane][0]):
                 oldest[lane] = version, id.decode()
-        for kind, jobs in ("held", self.held()), ("running", self._load(self.claims)), ("failed", failures(self._view)):
+        running = ledger.load_all(self._view, self.claims)
+        for kind, jobs in ("held", self.held()), ("running", running), ("failed", failures(self._view)):
             for job in jobs:
                 counts[self._queue_of(job.stored.lane)][kind] += 1
         waits: dict[str, float] = defaultdict(float)
-        for job in self._load(id for _, id in oldest.values()):
+        for job in ledger.load_all(self._view, (id for _, id in oldest.values())):
             stored, queue = job.stored, self._queue_of(job.stored.lane)
             times = stored.submitted_at, stored.due_at, stored.ready_at, *(each.ended_at for each in stored.attempts)
             waits[queue] = max(waits[queue], round(self._now - max(filter(None, times)), 3))
@@ -127,9 +128,6 @@ class Survey:
     def _queue_of(self, lane: Lane) -> str:
         """One that was submitted without a queue has its name's."""
         return lane[1] or self.route_of(lane[0]) or DEFAULT_QUEUE
-
-    def _load(self, ids: Iterable[str]) -> Iterator[JobEntry]:
-        return (entry for id in ids if (entry := ledger.load(self._view, id)))
 
     def _under(self, prefix: bytes) -> Iterator[Row]:
         return ((key[len(prefix) :], value, at) for key, value, at in self._view.scan(prefix, prefix_end(prefix)))

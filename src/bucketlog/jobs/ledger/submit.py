@@ -1,7 +1,7 @@
 """Adds jobs to any commit. The same id is the same job, so one that the ledger holds is left alone."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
 from itertools import islice
 from typing import Any, Final, TypeVar, get_args
@@ -77,6 +77,7 @@ def adding(view: LocalView, jobs: NewJobs, latest: float) -> Request:
 
 def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
     """A dependency is in the ledger already or is one of `jobs`, so only those can form a cycle."""
+    ledger.fetch_together(view, _with_dependencies(jobs))
     sequences: dict[str, int] = {}
     for sequence, (id, job) in enumerate(jobs.items()):
         if (existing := ledger.load(view, id)) is None:
@@ -104,10 +105,15 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
         edit.add(id, jobs[id], sequences[id])
 
 
+def _with_dependencies(jobs: NewJobs) -> Iterator[str]:
+    return (each for id, job in jobs.items() for each in (id, *job.after))
+
+
 async def view_for(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | None) -> LocalView:
     """Only a current view can say that a dependency is unknown, that an id is still taken, or who is in line."""
 
     def unless_in_doubt(view: LocalView) -> LocalView | None:
+        ledger.fetch_together(view, _with_dependencies(jobs))
         limits = (limit_of(view, name) for name in {job.name for job in jobs.values()})
         doubts = (job.after or view.get(keys.job_key(id)) for id, job in jobs.items())
         return None if max_staleness_s != 0 and (any(limits) or any(doubts)) else view

@@ -17,8 +17,9 @@ from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.runner.delay_watch import Delay
 from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import Entry, prefix_end
+from bucketlog.protocol.records import SYSTEM, Entry, prefix_end
 
 LedgerChange = tuple[bytes, bytes | None, int]
 Waiting = tuple[Lane, int, float]  # lane, version, since when it has been due here
@@ -124,10 +125,10 @@ class Board:
             return
         frames = checkout.local.frames_after(before.round) if before else None
         if before and frames and frames[0].follows(before) and not any(frame.is_reset for frame in frames):
-            attachments = checkout.local.attachments(frames)
+            attachments = checkout.local.attachments(frame for frame in frames if _attaches_to_ledger(frame))
             if attachments is not None:
                 for frame in frames:
-                    changes = frame.changes(attachments)
+                    changes = frame.changes(attachments) if _attaches_to_ledger(frame) else frame.inline_changes()
                     rows = zip(changes.keys, changes.values, changes.versions, strict=True)
                     self._apply(sorted(rows, key=_line_order) if frame.has_attachments else rows, now)
                 self.holds.settle(checkout.local.view, now)
@@ -248,6 +249,11 @@ class Board:
             if self.is_open(lane):
                 self._places[start] = lane, self._priorities[name] if priority is None else priority
         return self._places[start]
+
+
+def _attaches_to_ledger(frame: Frame) -> bool:
+    """A checkout on demand does not hold other attachments."""
+    return frame.has_attachments and frame.may_attach_under(SYSTEM)
 
 
 def _line_order(change: LedgerChange) -> tuple[int, float]:

@@ -26,6 +26,7 @@ from bucketlog.jobs.runner.scheduler import Scheduler
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance import leftovers
 from bucketlog.maintenance.retention import time_to_age_by
+from bucketlog.maintenance.waiting import must_download
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
@@ -60,6 +61,7 @@ class Chores:
     ) -> None:
         self._checkout = checkout
         self._board = board
+        self._started_at = checkout.env.now()
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
     def upcoming(self, now: float) -> Iterator[JobChore]:
@@ -77,12 +79,16 @@ class Chores:
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
         earliest, _ = clock.proven_bounds()
-        yield JobChore(self.prune, now + pruned_at + self._checkout.env.tuning.job_prune_interval_s - earliest)
+        interval_s = self._checkout.env.tuning.job_prune_interval_s
+        prune_at = now + pruned_at + interval_s - earliest
+        if prune_at <= now and must_download(self._checkout, keys.JOB):  # then it is for one that has stayed a while
+            prune_at = max(prune_at + interval_s, self._started_at + interval_s / 60)
+        yield JobChore(self.prune, prune_at)
 
     async def requeue_orphans(self) -> None:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.clock.latest()
-        entries = await self._checkout.read(lambda view: [ledger.load(view, id) for id in ids], None)
-        if requests := [ledger.taking_back(job, now) for job in entries if job and job.claim and not job.is_held]:
+        entries = await self._checkout.read(lambda view: list(ledger.load_all(view, ids)), None)
+        if requests := [ledger.taking_back(job, now) for job in entries if job.claim and not job.is_held]:
             fitting = sum(size <= MOST_FURTHER_BYTES for size in accumulate(each.writes.size() for each in requests))
             await self._checkout.commit(ledger.joined(*requests[: max(fitting, 1)]))
 

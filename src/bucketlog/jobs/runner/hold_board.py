@@ -7,7 +7,8 @@ from typing import TypeVar
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import decode_limit
 from bucketlog.jobs.runner.delay_watch import Delay, DelayWatch
-from bucketlog.protocol.records import Entry, State
+from bucketlog.local.view import LocalView
+from bucketlog.protocol.records import Entry
 
 K = TypeVar("K")
 
@@ -67,9 +68,11 @@ class HoldBoard:
     def suspect_all(self) -> None:
         self._suspects = dict.fromkeys(self.ties)
 
-    def settle(self, read: Callable[[], State], now: float) -> None:
+    def settle(self, read: Callable[[], LocalView], now: float) -> None:
         """After a run of changes. `read` gives the records, which may be ahead of those."""
-        for key in filter(self.ties.__contains__, self._suspects):
+        if suspects := list(filter(self.ties.__contains__, self._suspects)):
+            ledger.fetch_together(read(), (key.removeprefix(keys.JOB).decode() for key in suspects))
+        for key in suspects:
             entry = ledger.load(read(), key.removeprefix(keys.JOB).decode())
             if entry is None or (entry.stored.state != "pending" and entry.claim is None):
                 self.ended.setdefault(key, now)
@@ -83,7 +86,9 @@ class HoldBoard:
             if not self._permits.get(gate):
                 self._permits.pop(gate, None)
         if self.next_due_at == -math.inf:
-            for key in [key for key, lane in self.delays.items() if lane is None]:
+            if unread := [key for key, lane in self.delays.items() if lane is None]:
+                ledger.fetch_together(read(), map(keys.waiting_id, unread))
+            for key in unread:
                 if (entry := ledger.load(read(), keys.waiting_id(key))) and entry.stored.state == "pending":
                     self.delays[key] = entry.stored.lane
                     if entry.stored.due_at == (due_at := keys.due_at_of(key)):

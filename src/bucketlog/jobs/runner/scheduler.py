@@ -109,6 +109,8 @@ class Scheduler:
         jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
+        firsts = ((each.entry.name, self._times[it][0]) for each, it in zip(self._followed, self._marked, strict=True))
+        ledger.fetch_together(view, (cron.slot_id(name, int(at)) for name, at in firsts if 0 < at <= due_time))
         for each, marked in zip(self._followed, self._marked, strict=True):
             entry, (due_at, moved_after) = each.entry.marked(marked[1]), self._times[marked]
             if (record := entry.record) is None or not (due_at <= due_time or moved_after > latest):
