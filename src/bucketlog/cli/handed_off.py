@@ -46,6 +46,8 @@ async def serve(checkout: Checkout, caller: Caller) -> None:
     if (folder, membership.url, membership.store_id) != (checkout.folder, checkout.url, checkout.store_id.hex()):
         raise _Declined
     session = _HandedOffSession(args, checkout, caller)
+    if session.is_offline and not checkout.is_whole:  # this process would fetch what the read lacks
+        raise _Declined
     if not checkout.bucket.has_current_keys(request.keys):
         _ask_for_keys(caller, session)
         raise _Declined

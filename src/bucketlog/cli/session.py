@@ -60,6 +60,7 @@ class Session:
         hosting = None
         try:
             self.checkout = checkout = checkout_of(db)
+            checkout.fetching.is_offline = self.is_offline
             hosting = self._host(checkout) if self._host else None
             with suppress(OSError):  # the file exists only where `follow` has run
                 os.utime(checkout.folder / LAST_READ)
