@@ -1,6 +1,7 @@
 """What a question says when it is mistaken, and how it behaves in transactions, on a loop and when workers fail."""
 
 import asyncio
+import json
 import sys
 import threading
 
@@ -12,7 +13,7 @@ import bucketlog
 from bucketlog import Corrupt, Error, InvalidInput, aio
 from bucketlog.local.table import Table
 from bucketlog.questions import parallel, passes
-from bucketlog.questions.conditions import parse_condition
+from bucketlog.questions.conditions import Condition, parse_condition
 from bucketlog.questions.filters import Filter
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -112,6 +113,20 @@ async def test_a_transaction_depends_on_the_records_that_its_filter_passed_over(
 
     await db.transact(count)
     assert len(counts) == runs
+
+
+@pytest.mark.parametrize("spelling", ['"ab"', r'"\u0061b"', r'"a\/b"', r'"\u00e9"', r'"a\nb"', r'"\""', '""', '","'])
+@pytest.mark.parametrize("every", [1, 4, 5, 50])
+def test_text_matches_however_an_import_spelled_it(spelling, every):
+    wanted, filter = list(range(0, 100, every)), Filter([Condition("t", "==", json.loads(spelling))])
+    others = ['{"t":"x"}', '{"t":"x","u":"y"}'] * 48 + [f'{{"u":{spelling}}}'] * 4
+    values = [
+        rf'{{"\u0074":{spelling}}}' if n == 0 else f'{{"t":{spelling}}}' if n in wanted else others[n]
+        for n in range(100)
+    ]
+    batch = list(range(100)), [value.encode() for value in values], [1] * 100
+    for first in 0, 0, 1:  # only once it has met the field does it pass over values by their bytes
+        assert filter.matches([column[first:] for column in batch])[0] == wanted[first:]
 
 
 @virtual

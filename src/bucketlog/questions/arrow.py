@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Final
+from weakref import WeakKeyDictionary
 
 from msgspec import UNSET
 
@@ -21,10 +22,12 @@ except ImportError as error:
 
 _ARROW_TYPES: Final = {"text": "string", "bool": "bool", "int": "int64", "float": "float64", "json": "string"}
 
+_shapes: WeakKeyDictionary[Source, Shape] = WeakKeyDictionary()  # DuckDB asks for a stream several times in a query
+
 
 def arrow_reader(source: Source, between_batches: Callable[[], object] = bool) -> Any:
     """A `RecordBatchReader`."""
-    shape = Shape.of(source, between_batches)
+    shape = _shapes[source] = _shapes.get(source) or Shape.of(source, between_batches)
     batches = (batch for batch in source.map(partial(_record_batch, shape)) if between_batches() or batch.num_rows)
     return pyarrow.RecordBatchReader.from_batches(_record_batch(shape, ([], [], [])).schema, batches)
 

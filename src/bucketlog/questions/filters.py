@@ -1,11 +1,16 @@
 """Picks the records that meet every condition, and explains a filter that can find none."""
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import compress
+from itertools import accumulate, compress, repeat
+from typing import Final
 
 from bucketlog.local.view import Columns
 from bucketlog.questions.conditions import Condition
 from bucketlog.questions.fields import ABSENT, read_columns, type_names
+
+_PLAIN_TEXT: Final = re.compile(r"[ !#-.0-\[\]-~]*")  # which JSON can spell only as it is, or with
+_ESCAPED_ASCII: Final = re.compile(rb"\\u00[2-7]")
 
 
 class Filter:
@@ -14,16 +19,20 @@ class Filter:
     def __init__(self, conditions: Sequence[Condition]) -> None:
         self.conditions = conditions
         self.met: dict[str, set[str]] = {each.field: set() for each in conditions}
+        texts = [each.values[0] for each in conditions if each.operator == "==" and each.types == {"text"}]
+        self._texts = [b'"%b"' % text.encode() for text in texts if _PLAIN_TEXT.fullmatch(text)]
 
     def matches(self, batch: Columns) -> Columns:
         """The first condition usually leaves few records, so only those have their other fields read."""
         conditions = self.conditions
         if any(each.types.isdisjoint(self.met[each.field]) for each in conditions):
             return self._meeting(conditions, batch)
+        for text in self._texts:
+            batch = _may_hold(text, batch)
         return self._meeting(conditions[1:], self._meeting(conditions[:1], batch))
 
     def _meeting(self, conditions: Sequence[Condition], batch: Columns) -> Columns:
-        keys, values, versions = batch
+        keys, values, _ = batch
         if not (conditions and keys):
             return batch
         places: Sequence[int] = range(len(keys))
@@ -33,9 +42,7 @@ class Filter:
             if len(places) < len(column):
                 column = [column[place] for place in places]
             places = list(compress(places, condition.test(column, type_names(column))))
-        if len(places) == len(keys):
-            return batch
-        return [keys[at] for at in places], [values[at] for at in places], [versions[at] for at in places]
+        return _picked(batch, places)
 
     def note(self, met: Mapping[str, Iterable[str]]) -> None:
         """What a worker or an index has met."""
@@ -46,6 +53,24 @@ class Filter:
         """One for each condition whose field never had its type. `records` says which were looked at."""
         problems = (mismatch(each.field, self.met[each.field], each.types, records) for each in self.conditions)
         return [f"Nothing matched: {problem}" for problem in problems if problem]
+
+
+def _may_hold(text: bytes, batch: Columns) -> Columns:
+    """Less the values whose bytes lack the quoted text, which is far quicker to see than to parse them."""
+    joined = b"\0".join(batch[1])  # no JSON has that byte
+    if b"\\" in joined and _ESCAPED_ASCII.search(joined):
+        return batch
+    *gaps, rest = joined.split(text, most := len(batch[1]) // 4)
+    if len(gaps) == most and text in rest:  # too common to be worth it
+        return batch
+    return _picked(batch, list(dict.fromkeys(accumulate(map(bytes.count, gaps, repeat(0))))))
+
+
+def _picked(batch: Columns, places: Sequence[int]) -> Columns:
+    keys, values, versions = batch
+    if len(places) == len(keys):
+        return batch
+    return [keys[at] for at in places], [values[at] for at in places], [versions[at] for at in places]
 
 
 def mismatch(field: str, met: set[str], wanted: set[str], records: str) -> str | None:
