@@ -138,7 +138,7 @@ class Copier:
 
         async def copy_manifest(ref: SnapshotRef) -> None:
             manifest = await self._copy(ref.key, ref.decode_manifest)
-            parts.update({part.key: part for part in manifest.tables if part.key not in self._sound})
+            parts.update({part.key: part for part in manifest.objects if part.key not in self._sound})
 
         await in_lanes(snapshots, copy_manifest)
         segments = [ref for ref in index.segments if ref.key not in self._sound]

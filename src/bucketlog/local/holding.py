@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
 from bucketlog.errors import NotFetched, NotRestored, Unavailable
 from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.manifest import LIVE_RANGES
 from bucketlog.protocol.records import END, SYSTEM, prefix_end
 
 if TYPE_CHECKING:
@@ -14,9 +15,6 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 Keep = tuple[bytes, ...]  # users' prefixes, sorted, of which none starts with another
 KeyRange = tuple[bytes, bytes]
-
-JOB_RECORDS: Final = SYSTEM + b"jobs/id/"  # the only system records that pile up
-_SYSTEM_RANGES: Final = [(SYSTEM, JOB_RECORDS), (prefix_end(JOB_RECORDS), END)]
 
 
 class Need(NamedTuple):
@@ -102,7 +100,7 @@ def not_whole(what: str) -> NotRestored:
 
 
 def kept_ranges(keep: Keep) -> list[KeyRange]:
-    return [(prefix, prefix_end(prefix)) for prefix in keep] + _SYSTEM_RANGES
+    return [(prefix, prefix_end(prefix)) for prefix in keep] + LIVE_RANGES
 
 
 def spared_attachments(keep: Keep | None, frames: Iterable[Frame]) -> set[str]:

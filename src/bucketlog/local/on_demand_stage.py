@@ -18,7 +18,8 @@ from bucketlog.local.table import Table
 from bucketlog.local.tail import Rounds
 from bucketlog.protocol.frames import require_chained
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.manifest import Manifest, reaching, total_digest
+from bucketlog.protocol.manifest import JOB_RECORDS, Manifest, PartRef, reaching, total_digest
+from bucketlog.protocol.records import SYSTEM
 
 
 class OnDemandStage:
@@ -37,8 +38,8 @@ class OnDemandStage:
             keep_from_git(local.folder)
         self._table_sets = local.files.new_table_set(), local.files.new_table_set()
         self._replaces: Keep | None = None
-        self._live: dict[bytes, Table] = {}
-        self.live_rounds = Rounds()  # from the snapshot to `head`, if the live copy has them all
+        self._held: dict[bytes, Table] = {}
+        self.held_rounds = Rounds()  # from the snapshot to `head`, if the live copy has them all
         with suppress(Corrupt):
             if (state := local.files.database.state()) and state.keep is not None:
                 self._take_from(state)
@@ -47,10 +48,10 @@ class OnDemandStage:
         files, after = self._local.files, self.snapshot.position
         self._replaces = state.keep
         tables = files.tables(state)
-        self._live = {table.ref.checksum: table for table in (*tables.parts, *tables.runs)}
+        self._held = {table.ref.checksum: table for table in (*tables.parts, *tables.runs)}
         if not self._repair:
             rounds = Rounds.joined(files.tail(after, self._head.position))
-            self.live_rounds = rounds if rounds.suffice_for(self._keep) else Rounds()
+            self.held_rounds = rounds if rounds.suffice_for(self._keep) else Rounds()
 
     def tables_to_fetch(self, manifest: Manifest) -> list[KeptTable]:
         """Those that reach into what is kept, unless the live copy already has that of them."""
@@ -59,13 +60,15 @@ class OnDemandStage:
             raise bad_snapshot()
         manifest = manifest.at_version(snapshot.reset_commit)
         self._refs = manifest.parts, manifest.layer_tables
+        if manifest.live is not None:
+            self._refs = _less_live_ranges(manifest.parts), _less_live_ranges(manifest.layer_tables) + manifest.live
         for table_set, refs, is_run in zip(self._table_sets, self._refs, (False, True), strict=True):
             for ref in {ref.checksum: ref for each in self.need.ranges for ref in reaching(refs, *each)}.values():
-                if live := self._live.get(ref.checksum):
-                    link_pieces([live], table_set)
-                if not live or self._repair or self._keep != self._replaces:
+                if held := self._held.get(ref.checksum):
+                    link_pieces([held], table_set)
+                if not held or held.ref != ref or self._repair or self._keep != self._replaces:
                     wanted.append(KeptTable(table_set, ref, self._cache, is_run))
-        self._live = {}
+        self._held = {}
         return wanted
 
     def publish(self, rounds: Rounds, confirmation: Confirmation | None) -> bool:
@@ -91,3 +94,14 @@ class OnDemandStage:
             fits = snapshot.position == self._head.position and not snapshot.reset_commit
         if not fits or any(frame.needs_snapshot for frame in frames[1:]):
             raise bad_snapshot()
+
+
+def _less_live_ranges(tables: list[PartRef]) -> list[PartRef]:
+    """No table has both users' and system records."""
+    first, last = JOB_RECORDS, JOB_RECORDS + b"\xfe"
+    of_jobs = set(reaching(tables, first, last))
+    return [
+        replace(ref, first=max(ref.first, first), last=min(ref.last, last)) if ref in of_jobs else ref
+        for ref in tables
+        if ref.first < SYSTEM or ref in of_jobs
+    ]

@@ -13,6 +13,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.local.disk import disk_errors, link
 from bucketlog.local.holding import Miss, Need
 from bucketlog.local.lazy import lazy
+from bucketlog.local.merge import Stream
 from bucketlog.local.pieces import Piece, PieceCache, Span, write_at
 from bucketlog.local.table import PASSES_ALL, Table
 from bucketlog.local.table_set import TableSet
@@ -42,6 +43,10 @@ class RemoteTable(Table):
 
     def listed_as(self, ref: PartRef) -> Table:
         return RemoteTable(self._table_set, ref, self._cache, self._is_run)
+
+    def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream:
+        """It may be listed with fewer keys than its file has."""
+        return super().stream(max(start, self.ref.first), min(end, self.ref.last + b"\0"), reverse)
 
     @lazy
     def filter(self) -> Words:

@@ -304,7 +304,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
 
     async def add_parts(snapshot: SnapshotRef) -> None:
-        needed.update([part.key for part in (await read_manifest(client, snapshot)).tables])
+        needed.update([part.key for part in (await read_manifest(client, snapshot)).objects])
 
     await in_lanes(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
+from typing import Final
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -10,7 +11,10 @@ from xxhash import xxh3_128_digest
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import SYSTEM, digest_bytes
+from bucketlog.protocol.records import END, SYSTEM, digest_bytes, prefix_end
+
+JOB_RECORDS: Final = SYSTEM + b"jobs/id/"  # the only system records that pile up
+LIVE_RANGES: Final = [(SYSTEM, JOB_RECORDS), (prefix_end(JOB_RECORDS), END)]  # the rest: settings, leases and queues
 
 
 class PartRef(Struct, frozen=True, array_like=True, gc=False):
@@ -74,6 +78,7 @@ class Manifest(Struct, frozen=True, array_like=True):
     position: Position  # where its builder stood; an import or rewind may land later
     parts: list[PartRef]  # in key order
     layers: list[Layer] = []  # oldest first
+    live: list[PartRef] | None = None  # the records in `LIVE_RANGES` once more, without the layers' deletions
 
     @property
     def layer_tables(self) -> list[PartRef]:
@@ -82,6 +87,11 @@ class Manifest(Struct, frozen=True, array_like=True):
     @property
     def tables(self) -> list[PartRef]:
         return self.parts + self.layer_tables
+
+    @property
+    def objects(self) -> list[PartRef]:
+        """All that it refers to."""
+        return self.tables + (self.live or [])
 
     @property
     def size(self) -> int:
@@ -94,7 +104,7 @@ class Manifest(Struct, frozen=True, array_like=True):
     def at_version(self, version: int) -> "Manifest":
         """Once the import that wrote it has its commit number. With 0 it stays as it is."""
         layers = [replace(layer, tables=[ref.at_version(version) for ref in layer.tables]) for layer in self.layers]
-        return Manifest(self.position, [ref.at_version(version) for ref in self.parts], layers)
+        return Manifest(self.position, [ref.at_version(version) for ref in self.parts], layers, self.live)
 
     def encode(self) -> bytes:
         return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, compress(pack(self)))
@@ -102,7 +112,9 @@ class Manifest(Struct, frozen=True, array_like=True):
 
 def decode_manifest(store_id: bytes, data: bytes) -> Manifest:
     manifest = unpack(expand(unwrap(Kind.MANIFEST, store_id, data)), Manifest)
-    in_order = all(map(_is_in_order, [manifest.parts, *(layer.tables for layer in manifest.layers)]))
+    in_order = all(
+        map(_is_in_order, [manifest.parts, manifest.live or [], *(layer.tables for layer in manifest.layers)])
+    )
     if not in_order or any(part.first < SYSTEM <= part.last for part in manifest.parts):
         raise Corrupt("the manifest's parts overlap")
     return manifest

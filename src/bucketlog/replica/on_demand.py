@@ -34,7 +34,7 @@ async def restore_on_demand(
     """Like `restore`, from the newest snapshot. It also replaces a copy on demand that has reached `head`."""
     offload, report = client.env.offload, progress or unreported
     stage = await offload(partial(OnDemandStage, local, head, keep, repair=repair))
-    rounds, ranges = stage.live_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
+    rounds, ranges = stage.held_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
 
     async def fetch_kept() -> None:
         tables = await offload(partial(stage.tables_to_fetch, await read_manifest(objects, stage.snapshot)))

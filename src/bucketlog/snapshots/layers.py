@@ -18,6 +18,7 @@ from bucketlog.protocol.manifest import Layer, Manifest, total_digest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, Changes, digest_bytes
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.snapshots.live_records import live_tables
 from bucketlog.snapshots.read_back import require_merge_of
 from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -36,6 +37,7 @@ async def upload_layered(
     scratch = ScratchTables(checkout)
     async with aclosing(changes_between(checkout, head, newest.position, at)) as rounds:  # segments are soon replaced
         runs = await scratch.sort(rounds, reads_back=True)
+    live = await live_tables(checkout, scratch, old, runs, own or ())
     runs = [*await scratch.open([ref for layer in merged for ref in layer.tables]), *runs]
     moved = digest_bytes(int.from_bytes(at.digest) - int.from_bytes(total_digest(kept.tables)))
 
@@ -46,13 +48,14 @@ async def upload_layered(
         return made
 
     tables = await in_thread(checkout, write)
-    refs = await uploader.upload_tables([*tables, *(own or ())], at, index.floor)
+    uploaded = await uploader.upload_tables([*(live or ()), *tables, *(own or ())], at, index.floor)
+    live_refs, refs = (None, uploaded) if live is None else (uploaded[: len(live)], uploaded[len(live) :])
     after_round = merged[0].after_round if merged else newest.position.round + bool(newest.reset_commit)
     merges = max((layer.merges + 1 for layer in merged), default=0)
     layers = [*kept.layers, Layer(refs[: len(tables)], after_round, at, index.attached_bytes, merges)]
     if own is not None:
         layers.append(Layer(refs[len(tables) :], at.round, None))
-    return await uploader.upload_manifest(Manifest(at, old.parts, layers), at, refs, [newest.key])
+    return await uploader.upload_manifest(Manifest(at, old.parts, layers, live_refs), at, uploaded, [newest.key])
 
 
 def first_to_merge(layers: Sequence[Layer], most: int) -> int:

@@ -19,9 +19,12 @@ def require_sorting_of(rounds: Iterable[Changes], made: Iterable[Changes]) -> No
     _require_same(sorted({row[0]: row for row in _rows(rounds)}.values(), key=_key), made)
 
 
-def require_merge_of(oldest_first: Sequence[Iterable[Changes]], made: Iterable[Changes]) -> None:
+def require_merge_of(
+    oldest_first: Sequence[Iterable[Changes]], made: Iterable[Changes], deletions: bool = True
+) -> None:
     merged = heapq.merge(*map(_rows, reversed(oldest_first)), key=_key)
-    _require_same((next(rows) for _, rows in groupby(merged, _key)), made)
+    newest = (next(rows) for _, rows in groupby(merged, _key))
+    _require_same(newest if deletions else (row for row in newest if row[1] is not None), made)
 
 
 def _rows(batches: Iterable[Changes]) -> Iterator[_Row]:

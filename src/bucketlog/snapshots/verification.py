@@ -14,6 +14,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_part
@@ -85,6 +86,7 @@ class _Inspection:
         if not self._problems:
             await self._noting("the log", partial(self._chain, head))
             await self._noting("the newest snapshot", partial(self._replay, head))
+            await self._noting("the newest snapshot", partial(self._live_records, index.snapshots[-1]))
         return sorted(self._problems)
 
     async def _noting(self, what: str, check: Callable[[], Awaitable[object]]) -> bool:
@@ -109,7 +111,7 @@ class _Inspection:
         manifest = await read_manifest(self._client, snapshot)
         if not snapshot.reset_commit and total_digest(manifest.tables) != snapshot.position.digest:
             raise Corrupt("its parts do not add up to the log's digest")
-        parts.update({part.key: part for part in manifest.tables})
+        parts.update({part.key: part for part in manifest.objects})
 
     async def _segment(self, head: Head, ref: SegmentRef) -> None:
         frames = await read_segment(self._client, self._checkout.store_id, ref)
@@ -144,3 +146,7 @@ class _Inspection:
         recount = partial(recounted_digest, checkout.local.scratch(), view.tables)
         if await in_thread(checkout, recount) != head.position.digest:
             raise Corrupt("with the rounds after it, its records do not add up to the log's digest")
+
+    async def _live_records(self, snapshot: SnapshotRef) -> None:
+        manifest = (await read_manifest(self._client, snapshot)).at_version(snapshot.reset_commit)
+        await require_live_records(self._checkout, manifest)

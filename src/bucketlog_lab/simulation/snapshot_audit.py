@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from bucketlog.protocol.encoding import expand, unpack
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.manifest import LIVE_RANGES, PartRef
 from bucketlog.protocol.records import Changes, digest_bytes, record_hash
 from bucketlog.protocol.tables import POINTER, IndexPage
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -34,6 +34,11 @@ class SnapshotAudit:
         newest = {row[0]: row for row in rows}
         if not snapshot.reset_commit and _digest(newest) != snapshot.position.digest:
             self._stage.fail("wrong snapshot", f"the records of {snapshot.key} are not those of the log")
+        if manifest.live is not None:
+            self._stage.reached["layer: live records listed"] += 1
+            live = sorted(row for row in newest.values() if row[1] and any(a <= row[0] < z for a, z in LIVE_RANGES))
+            if live != [row for ref in manifest.live for row in _rows(ref, place.objects[ref.key].body)]:
+                self._stage.fail("wrong snapshot", f"the live records of {snapshot.key} are not those of its tables")
         if manifest.layers:
             kind = "a reset's" if snapshot.reset_commit else "merged" if manifest.layers[-1].merges else "added"
             self._stage.reached[f"layer: {kind}"] += 1
