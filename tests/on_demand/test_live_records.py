@@ -29,11 +29,11 @@ async def add_layer(node):
     await checkout.commit(Request(edit=uploaded.edit(head.position, head.index, checkout.clock.time())))
 
 
-async def churned_store(world):
+async def churned_store(world, lasting="jobs/id/"):
     full = await varied_store(world)
     for turn in range(3):
         passing = [f"{kind}/{id}" for kind in ("a", "z") for id in rows("", range(500), turn).values()]
-        await write(full, [*passing, f"a/{turn}", f"jobs/id/{turn}", f"z/{turn}"], b"1")
+        await write(full, [*passing, f"a/{turn}", f"{lasting}{turn}", f"z/{turn}"], b"1")
         await write(full, [*passing, f"z/{turn - 1}"], None)
         await add_layer(full)
     await write(full, ["z/last"], b"1")
@@ -57,7 +57,7 @@ async def test_a_join_fetches_no_deletions_and_has_every_system_record():
 @virtual
 async def test_they_outlast_a_collection_and_a_move():
     with World(tuning=replace(TUNING, collect_grace_s=0)) as world:
-        full = await churned_store(world)
+        full = await churned_store(world, lasting="b/")
         await full.db.gc()
         await full.db.move("s3://elsewhere/store")
         await full.db.verify(bucket=True)

@@ -83,6 +83,25 @@ async def test_a_view_whose_parts_were_collected_gives_its_own_records_or_an_err
 
 
 @virtual
+async def test_a_scan_goes_on_at_its_commit_if_a_snapshot_from_before_that_has_replaced_its_parts():
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        checkout = checkout_of((runner := await on_demand(world, follow=False)).db)
+        await checkout.read(lambda view: list(view.scan(b"k/2000", b"k/3000")), None)  # which has all attachments
+        await full.db.commit(put=rows("k/", range(0, 4000, 400), 8), delete=["k/3010"])
+        await full.db.snapshot(full=True)
+        await runner.db.sync((await full.db.put("k/3020", "before")).commit)
+        batches, expected = checkout.fetching.each(checkout.local.view().batches(b"", b"\xff")), await scanned(full.db)
+        found = [await anext(batches)]
+        await full.db.put("k/3030", "after")
+        await full.db.gc(keep_history=0)
+        found += [batch async for batch in batches]
+        assert checkout._local.files.state().snapshot == head_of(world).index.snapshots[-1].key
+        versions = [(key.decode(), version) for keys, _, some in found for key, version in zip(keys, some, strict=True)]
+        assert versions == [(key, version) for key, _, version in expected]
+
+
+@virtual
 async def test_a_full_tail_gives_way_to_a_newer_snapshot():
     with World(tuning=replace(TUNING, tail_rounds=30)) as world:
         full = await varied_store(world)

@@ -5,6 +5,7 @@ from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
 from bucketlog.replica.bulletin import Interest as Interest
+from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.calls import note_only_commit as note_only_commit

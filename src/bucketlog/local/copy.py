@@ -123,6 +123,21 @@ class LocalCopy:
         self._newest, self._layers, self._appended = (state, view), (state, layers), None
         return view
 
+    def renew_tables_of(self, view: LocalView) -> bool:
+        """Give an older view of a copy on demand the copy's tables, if they stand at one of the rounds of its tail."""
+
+        def tables_for(state: CopyState) -> Tables | None:
+            if not (holding := view.tables.holding) or not holding.snapshot_round <= state.base.round <= at.round:
+                return None
+            frames = Rounds.joined(self.files.tail(state.base, state.position)).frames
+            is_in_log = at.chain == state.base.chain or any(frame.chain == at.chain for frame in frames)
+            return self.files.tables(state) if is_in_log and not (frames and frames[0].is_reset) else None
+
+        at = view.position
+        if tables := self.files.consistently(tables_for):
+            view.tables, view.was_renewed = tables, True
+        return tables is not None
+
     def _layers_for(self, state: CopyState) -> tuple[CopyState, Sequence[AnyLayer]] | None:
         """Layers stay true over runs that were made of their rounds. They go once what is left is cheap to index."""
         if (held := self._layers) and held[0].table_sets != state.table_sets:

@@ -68,7 +68,8 @@ class Files:
         self._open = {state.parts: parts, state.runs: runs}
         if state.keep is None:
             return Tables(parts, runs)
-        return Tables(parts, runs, holding=Holding(state.keep, state.snapshot, self.piece_cache(state), self.waiting))
+        holding = Holding(state.keep, state.snapshot, state.base.round, self.piece_cache(state), self.waiting)
+        return Tables(parts, runs, holding=holding)
 
     def _open_set(self, state: CopyState, name: str) -> list[Table]:
         if state.keep is None:

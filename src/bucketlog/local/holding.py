@@ -11,6 +11,7 @@ from bucketlog.protocol.records import END, SYSTEM, prefix_end
 
 if TYPE_CHECKING:
     from bucketlog.local.pieces import Piece, PieceCache, Span
+    from bucketlog.local.view import LocalView
 
 T = TypeVar("T")
 Keep = tuple[bytes, ...]  # users' prefixes, sorted, of which none starts with another
@@ -53,7 +54,8 @@ class Miss(NotFetched):
         self.source, self.piece = source, piece
         self.sources: Sequence[Remote] = [source]
         self.need = Need(ranges=[(b"", END)])
-        self.snapshot = ""  # that the view rests on
+        self.view: LocalView | None = None
+        self.snapshot = ""  # that the view rested on
 
     @property
     def what(self) -> object:
@@ -78,6 +80,7 @@ class Holding(NamedTuple):
 
     keep: Keep
     snapshot: str
+    snapshot_round: int
     cache: "PieceCache"
     waiting: Waiting | None  # None in a copy that no checkout has open
 

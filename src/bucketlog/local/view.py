@@ -131,6 +131,7 @@ class LocalView:
     One that is not whole fetches what a read lacks, or raises `Miss` on a thread that must not wait.
     """
 
+    was_renewed = False  # its first tables were collected
     _unread: list[Error] | None = None
 
     def __init__(self, status: CopyStatus, tables: Tables, layers: Sequence[AnyLayer] = ()) -> None:
@@ -174,7 +175,7 @@ class LocalView:
         miss.sources = list(
             dict.fromkeys([miss.source, *cast(list[Remote], self.tables.needed_for(need)), *attachments])
         )
-        miss.need, miss.snapshot = need, holding.snapshot
+        miss.need, miss.view, miss.snapshot = need, self, holding.snapshot
         try:
             if holding.waiting and holding.waiting.wait_for(miss):
                 return True

@@ -54,7 +54,11 @@ class Fetcher:
                 return await self._ranges.fetch_missed(miss)
             except (Missing, DamagedObject) as error:
                 await self.move_on()
-                if self._local.files.state().snapshot != miss.snapshot or self._local.keep_prefixes is None:
+                state, view = self._local.files.state(), miss.view
+                has_moved = state.snapshot != miss.snapshot or state.keep is None
+                if has_moved and view and self._local.renew_tables_of(view):
+                    return
+                if has_moved or (view and view.was_renewed):  # then its tail may be older than the history
                     raise Collected(miss.snapshot) from error
                 if self._client.bucket is bucket:
                     raise Unavailable(error.problem, advice="Run `bucketlog verify --bucket`.") from error

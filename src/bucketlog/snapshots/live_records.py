@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing
 from bucketlog.checkout import Checkout
+from bucketlog.errors import Corrupt
 from bucketlog.local.holding import Need
 from bucketlog.local.merge import Stream, merge, without_deletions
 from bucketlog.local.remote_table import RemoteTable
