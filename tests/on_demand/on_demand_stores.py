@@ -53,7 +53,4 @@ def fetches(world, node):
 
 
 async def scanned(db, *arguments, **options):
-    async def scan():
-        return [(record.key, record.value, record.version) for record in await db.scan(*arguments, **options)]
-
-    return await db._checkout.fetching.run(scan)
+    return [(record.key, record.value, record.version) for record in await db.scan(*arguments, **options)]

@@ -86,8 +86,7 @@ async def test_a_view_whose_parts_were_collected_gives_its_own_records_or_an_err
 async def test_a_scan_goes_on_at_its_commit_if_a_snapshot_from_before_that_has_replaced_its_parts():
     with World(tuning=TUNING) as world:
         full = await varied_store(world)
-        checkout = checkout_of((runner := await on_demand(world, follow=False)).db)
-        await checkout.read(lambda view: list(view.scan(b"k/2000", b"k/3000")), None)  # which has all attachments
+        checkout = checkout_of((runner := await on_demand(world, keep=["flags/", "k/2"], follow=False)).db)
         await full.db.commit(put=rows("k/", range(0, 4000, 400), 8), delete=["k/3010"])
         await full.db.snapshot(full=True)
         await runner.db.sync((await full.db.put("k/3020", "before")).commit)

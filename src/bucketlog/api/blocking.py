@@ -25,6 +25,7 @@ from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWrites
+from bucketlog.checkout import Collected
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import running_jobs
@@ -316,7 +317,10 @@ class Database(Writes):
                 call_on(self._thread.loop, checkout.poller.wake)
             with checkout.noting_damage():
                 if view := checkout.fresh_view(max_staleness):
-                    return reader(view)
+                    try:
+                        return reader(view)
+                    except Collected:
+                        pass
         return self._thread.run(checkout.read(reader, max_staleness))
 
     def __enter__(self) -> Self:

@@ -614,7 +614,7 @@ class AsyncDatabase(AsyncAdministration):
         else:
             if at is None and self._max_staleness:
                 await checkout.sync()
-            scan = await self.scan(prefix, at=at, where=where, fields=fields)
+            scan = await self.scan(prefix, at=at, where=where, fields=fields)._begun()
 
         def write_to(stream: IO[bytes], stop: threading.Event) -> int:
             if format == "jsonl":  # a filter's empty batches let it see `stop`

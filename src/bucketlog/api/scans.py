@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from functools import cached_property, partial
 from itertools import chain, islice, repeat
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -86,6 +86,7 @@ class Scan:
         self.lineage = lineage
         self._search = search
         self._may_be_slow = may_be_slow
+        self._fetch: Callable[[], Awaitable[None]] | None = None  # all of its records, in a checkout on demand
         self._ahead = _Lookahead(batches)
         if not may_be_slow:
             self._ahead.has_more()  # so that damage in a short range is met here, where the read can be retried

@@ -1,6 +1,7 @@
 """The records at one commit."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
 from itertools import chain
@@ -10,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import Group, Names, Record
 from bucketlog.api.scans import Scan
+from bucketlog.checkout import Collected
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.local.view import Columns, LocalView
@@ -24,7 +26,10 @@ At = int | datetime | timedelta  # a commit, or the newest as of a date or of so
 
 
 class View:
-    """Shows one commit, however long it is read. Its reads are local and never wait."""
+    """Shows one commit, however long it is read. Its reads are local and never wait.
+
+    In a checkout on demand they fetch what they lack. On the database's own event loop they raise `NotFetched` instead.
+    """
 
     def __init__(
         self,
@@ -74,9 +79,28 @@ class View:
         require_limit(limit)
         keys = key_range(prefix, start, end)
         search = partial(self._search, keys, reverse, limit, where, fields)
+        may_fetch = not self._view.always_holds(*keys)
         if where is None and fields is None:
-            return Scan(self._batches(*keys, reverse, limit), self.commit, self.lineage, search, type=type)
-        return self._scan_of(search(), type)
+            scan = Scan(
+                self._batches(*keys, reverse, limit),
+                self.commit,
+                self.lineage,
+                search,
+                may_be_slow=may_fetch,
+                type=type,
+            )
+        else:
+            scan = self._scan_of(search(), type)
+        if may_fetch:
+            next(self._batches(*keys, reverse, 1), None)  # here, where the read can be tried again
+            scan._fetch = partial(self._view.fetch, *keys, reverse, None if where else limit)
+        return scan
+
+    async def fetch(self, *keys: str, prefix: str | None = None) -> None:
+        """For an async view of a checkout on demand: fetch those records, so that reading them needs no wait."""
+        await self._view.fetching(partial(self._view.get_many, sorted(map(encode_key, keys))))
+        if prefix is not None:
+            await self._view.fetch(*key_range(prefix), False, None)
 
     def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
         """The next level of names under the prefix: each key, or its start up to and including the next slash."""
@@ -156,6 +180,24 @@ class PendingRead(Generic[T]):
 class PendingScan(PendingRead[Scan]):
     """Read it with `async for`, or `await` it for a `Scan`."""
 
+    def __await__(self) -> Generator[Any, None, Scan]:
+        return self._fetched().__await__()
+
+    async def _fetched(self) -> Scan:
+        """With its records at hand, since a plain `for` cannot wait for them."""
+        with suppress(Collected):
+            return await self._fetched_once()
+        return await self._fetched_once()
+
+    async def _fetched_once(self) -> Scan:
+        if (scan := await self._begun())._fetch:
+            await scan._fetch()
+        return scan
+
+    def _begun(self) -> Awaitable[Scan]:
+        """For a reader that fetches as it goes."""
+        return self._run(self._read, self._at)
+
     def __aiter__(self) -> AsyncIterator[Record]:
         return _ScanOnceRead(self)
 
@@ -169,7 +211,7 @@ class PendingScan(PendingRead[Scan]):
 
     async def group_by(self, *fields: str, sum: str | Iterable[str] = ()) -> list[Group]:
         """`Scan.group_by`, without holding up the event loop."""
-        return await (await self)._group_by_aside(fields, sum)
+        return await (await self._begun())._group_by_aside(fields, sum)
 
 
 class _ScanOnceRead(AsyncIterator[Record]):
@@ -181,7 +223,7 @@ class _ScanOnceRead(AsyncIterator[Record]):
 
     async def __anext__(self) -> Record:
         if self._scan is None:
-            self._scan = await self._pending
+            self._scan = await self._pending._begun()
         return await anext(self._scan)
 
     async def aclose(self) -> None:

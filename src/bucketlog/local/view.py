@@ -1,11 +1,14 @@
 """Reads records through the stack: the tail's layers, then runs, then parts."""
 
+import asyncio
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
+from functools import partial
 from itertools import chain, pairwise, starmap
-from typing import cast
+from typing import TypeVar, cast
 
 from bucketlog.errors import Error
 from bucketlog.local.disk import damaged
@@ -16,13 +19,15 @@ from bucketlog.local.table import Kept, Table
 from bucketlog.local.table_writer import records_digest
 from bucketlog.local.tail import AnyLayer
 from bucketlog.protocol.manifest import total_digest
-from bucketlog.protocol.records import END, Changes, Entry, Row, digest_bytes, record_hash
+from bucketlog.protocol.records import END, Changes, Entry, Row, Writes, digest_bytes, record_hash
 from bucketlog.protocol.tables import passing
 
+T = TypeVar("T")
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
 
 _LONG_FRONT = 256
 _MOST_FRONTS = 1024
+_MOST_PASSES = 4
 _KEYS_PER_FETCH = 20_000
 _RECORDS_PER_STEP, _MOST_STEPS = 128, 400  # a scan fetches further ahead, in steps, the more it has given
 
@@ -144,6 +149,32 @@ class LocalView:
     def is_whole(self) -> bool:
         return self.tables.holding is None
 
+    def always_holds(self, start: bytes, end: bytes) -> bool:
+        return (holding := self.tables.holding) is None or holding.covers(start, end)
+
+    async def fetching(self, read: Callable[[], T]) -> T:
+        """On its checkout's loop: run a read of it until that misses nothing."""
+
+        async def work() -> T:
+            return read()
+
+        holding = self.tables.holding
+        return await holding.waiting.run(work) if holding and holding.waiting else read()
+
+    async def fetch(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> None:
+        """All that such a scan reads, unless the cache would drop its first records to make room for more."""
+        if (holding := self.tables.holding) is None or holding.covers(start, end):
+            return
+        for _ in range(_MOST_PASSES):
+            stream = _ResumingStream(self, holding, start, end, reverse)
+            records_left, bytes_left = math.inf if limit is None else limit, holding.cache.env.tuning.fetched_bytes // 2
+            while records_left > 0 and bytes_left > 0 and (batch := await self.fetching(partial(next, stream, None))):
+                records_left -= len(batch.keys)
+                bytes_left -= Writes(batch.keys, batch.values).size()
+                await asyncio.sleep(0)
+            if records_left > 0 or not stream.was_resumed:  # an unbroken one may read further past the limit
+                return
+
     def get(
         self, key: bytes, last_blocks: dict[Table, Changes] | None = None, among: Sequence[bytes] = ()
     ) -> Entry | None:
@@ -250,6 +281,7 @@ class _ResumingStream(Iterator[Changes]):
         self._batches: Stream | None = None
         self._step_bytes = holding.cache.env.tuning.fetch_ahead_bytes
         self._given = 0
+        self.was_resumed = False
 
     def __next__(self) -> Changes:
         (start, end), reverse = self._unread, self._reverse
@@ -258,6 +290,7 @@ class _ResumingStream(Iterator[Changes]):
             try:
                 batch = next(batches)
             except Miss as miss:
+                self.was_resumed = True
                 size = self._step_bytes * min(_MOST_STEPS, 1 + self._given // _RECORDS_PER_STEP)
                 if not self._view._wait_for(miss, Need((), [self._unread], reverse, size), self._unread):
                     raise

@@ -10,6 +10,7 @@ from functools import partial
 from types import MappingProxyType
 from typing import Any
 
+from bucketlog.errors import NotFetched
 from bucketlog_lab.checker.events import (
     Event,
     Failed,
@@ -163,7 +164,11 @@ class Recorder:
         with self.operation("view") as began:
             view = await self.db.view()
             self._read(began, view, [], self._max_staleness)
-            await function(reader := Reader(view))
+            try:
+                await function(reader := Reader(view))
+            except NotFetched:
+                await view.fetch(prefix="")
+                await function(reader)
         self._read(began, view, reader.seen, None)
 
     async def sync(self) -> Any:

@@ -110,7 +110,7 @@ async def scan(session: Session) -> None:
             at=args.at,
             where=args.where,
             fields=args.fields,
-        )
+        )._begun()
         if is_totalled:
             groups = await found._group_by_aside(args.group_by or (), args.sum or ())
             if console.is_json:

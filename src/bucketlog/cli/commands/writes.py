@@ -92,8 +92,8 @@ async def delete(session: Session) -> None:
 async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> None:
     args, console = session.args, session.console
     documents.build_request(delete_prefix=[prefix])  # refuse a bad one before asking about it
-    found = await db.scan(prefix, limit=None if args.dry_run or session.would_ask else 1)
-    count = found.count()
+    found = await db.scan(prefix, limit=None if args.dry_run or session.would_ask else 1)._begun()
+    count = (await found._group_by_aside((), ()))[0].count
     doomed = f"{text.counted(count, 'record')} under {prefix!r}"
     result = {"commit": found.commit, "lineage": found.lineage, "deleted": count, "dry_run": args.dry_run}
     if args.dry_run:

@@ -1,0 +1,105 @@
+"""The command and both Python APIs on a checkout on demand, with real threads."""
+
+import asyncio
+import json
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from on_demand.on_demand_stores import rows
+
+import bucketlog
+from bucketlog import NotFetched, aio
+
+RECORDS = rows("k/", range(9000))
+
+
+@pytest.fixture
+def runner(url, tmp_path):
+    bucketlog.init(url, tmp_path / "full")
+    with bucketlog.open(tmp_path / "full", follow=False) as db:
+        db.commit(put=RECORDS | {"flags/on": True})
+        db.snapshot(full=True)
+    bucketlog.join(url, tmp_path / "runner", on_demand=True, keep=["flags/"])
+    return tmp_path / "runner"
+
+
+def test_the_blocking_api_fetches_as_it_reads(runner):
+    runs = []
+
+    def copy(transaction):
+        runs.append(transaction.put("copy", [transaction.get(key).value for key in ("k/2000", "k/3000")]))
+
+    with bucketlog.open(runner) as db, ThreadPoolExecutor(8) as threads:
+        view = db.view()
+        db.transact(copy)
+        db.delete("k/4000")
+        assert len(runs) == 1 and db.get("copy").value == [RECORDS["k/2000"], RECORDS["k/3000"]]
+        keys = list(RECORDS)[::200]
+        assert [record.value for record in threads.map(view.get, keys)] == [RECORDS[key] for key in keys]
+        assert {record.key: record.value for record in view.scan("k/")} == RECORDS
+
+
+def test_a_view_that_outlives_its_database_fetches_no_more(runner):
+    with bucketlog.open(runner) as db:
+        view = db.view()
+        assert view.get("k/2000").exists
+    assert view.get("k/2000").exists and view.get("flags/on").exists
+    with pytest.raises(NotFetched, match="closed"):
+        view.get("k/5000")
+
+
+@pytest.mark.parametrize("way", ["async for", "await", "count", "filter"])
+async def test_an_async_scan_fetches_all_its_records(runner, way):
+    async with aio.open(runner) as db:
+        if way == "async for":
+            assert {record.key: record.value async for record in db.scan("k/")} == RECORDS
+        elif way == "await":
+            assert list((await db.scan("k/", reverse=True)).keys()) == list(RECORDS)[::-1]
+        elif way == "count":
+            assert await db.scan("k/").count() == len(RECORDS)
+        else:
+            await db.put("k/7777", {"a": 1})
+            assert [record.key for record in await db.scan("k/", where=[("a", "==", 1)], limit=1)] == ["k/7777"]
+
+
+async def test_an_async_view_raises_until_it_is_told_to_fetch(runner):
+    async with aio.open(runner) as db, db.view() as view:
+        with pytest.raises(NotFetched) as raised:
+            view.get("k/2000")
+        assert type(pickle.loads(pickle.dumps(raised.value))) is NotFetched
+        await view.fetch("k/2000", prefix="k/5")
+        assert view.get("k/2000").value == RECORDS["k/2000"] and view.scan("k/5").count() == 1000
+        records = iter(view.scan(start="k/5"))
+        with pytest.raises(NotFetched):
+            list(records)
+        with pytest.raises(bucketlog.Error, match="interrupted"):
+            list(records)
+        assert (await asyncio.to_thread(view.get, "k/0500")).exists
+
+
+async def test_a_transaction_cannot_take_a_miss_for_an_absence(runner):
+    def create_if_absent(transaction):
+        with suppress(Exception):
+            if transaction.get("k/2000").exists:
+                return "found"
+        return transaction.put("k/2000", "created")
+
+    async with aio.open(runner) as db:
+        assert (await db.transact(create_if_absent)).value == "found"
+        assert (await db.get("k/2000")).value == RECORDS["k/2000"]
+
+
+def test_the_command(runner, url, tmp_path):
+    def run(*arguments):
+        command = [sys.executable, "-m", "bucketlog", "-C", str(tmp_path / "shell"), *arguments]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+    run("join", url, "--on-demand", "--keep", "flags/", "--keep", "k/1")
+    assert json.loads(run("get", "k/2000", "--json"))["value"] == RECORDS["k/2000"]
+    assert json.loads(run("del", "--prefix", "k/3", "--dry-run", "--json"))["deleted"] == 1000
+    assert len(run("export", "k/4").splitlines()) == 1000
+    assert run("scan", "k/", "--keys").split() == list(RECORDS)
