@@ -54,7 +54,7 @@ class Uploader:
         self._sent -= unused
         with suppress(Unavailable, Corrupt):  # the next collection takes them
             for snapshot in index.snapshots if unused else ():
-                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).tables)}
+                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).objects)}
             await self._client.delete(sorted(unused))
 
     async def upload(
