@@ -22,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     seeds.add_argument("--seed", type=int, help="replay one seed")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="default: one a core")
     parser.add_argument("--mirror", action="store_true", help="give each store a mirror, with faults of its own")
+    parser.add_argument("--on-demand", action="store_true", help="have some or all checkouts fetch records on demand")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
 
@@ -33,17 +34,19 @@ def _seed_range(text: str) -> range:
     return range(int(first), int(end))
 
 
-def simulate_all(seeds: range, processes: int, has_mirror: bool = False) -> Iterator[Result]:
+def simulate_all(
+    seeds: range, processes: int, has_mirror: bool = False, has_on_demand: bool = False
+) -> Iterator[Result]:
     with multiprocessing.get_context("spawn").Pool(max(1, processes), gc.freeze, (), _SEEDS_PER_WORKER) as pool:
-        yield from pool.imap_unordered(partial(simulate, has_mirror=has_mirror), seeds)
+        yield from pool.imap_unordered(partial(simulate, has_mirror=has_mirror, has_on_demand=has_on_demand), seeds)
 
 
 def run(args: argparse.Namespace) -> int:
     if args.seed is not None:
-        result = simulate(args.seed, verbose=args.verbose, has_mirror=args.mirror)
+        result = simulate(args.seed, verbose=args.verbose, has_mirror=args.mirror, has_on_demand=args.on_demand)
         print(*result.trace, Report(result.violations, result.endings), f"fingerprint {result.fingerprint}", sep="\n")
         return 1 if result.violations else 0
-    results = simulate_all(args.seeds, args.processes, args.mirror)
+    results = simulate_all(args.seeds, args.processes, args.mirror, args.on_demand)
     if args.fingerprints:
         for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in results):
             print(seed, fingerprint)

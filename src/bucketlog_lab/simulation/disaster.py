@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from random import Random
 
+from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import recover_async
 from bucketlog.errors import Conflict, NotRestored
 from bucketlog.protocol import names
@@ -25,13 +26,14 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     backup = dict(bucket.objects)
     await asyncio.sleep(rng.uniform(0, plan.fault_phase_s / 3))
     sound = [each for each in fleet.members if not each.must_join and each.machine.name not in stage.damaged]
-    if not sound:
+    if not (sound := [each for each in sound if each.keep is None]):
         return
     operator = Member("operator", rng.choice(sound).machine.clone("operator"))
     try:
         async with await operator.machine.new_node().open(follow=False) as db:
             keeps = db.position.commit
-    except NotRestored:  # it was cloned from a disk that was still joining
+            checkout_of(db).require_whole("A recovery")
+    except NotRestored:  # it was cloned from a disk that was still joining, or had joined on demand
         return
     # A rollback that no checkout in hand is ahead of cannot be told from a healthy bucket.
     is_rolled_back = rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps

@@ -26,6 +26,7 @@ class Member:
     def __init__(self, name: str, machine: Machine) -> None:
         self.name = name
         self.machine = machine
+        self.keep: tuple[str, ...] | None = None  # if it joins on demand
         self.disks = 1
         self.must_join = True
         self.must_set_aside = False
@@ -45,6 +46,8 @@ class Fleet:
             Member(name, stage.world.machine(name, self._rng.choice(_CLOCK_RATES)))
             for name in "abcdefgh"[: len(plan.processes)]
         ]
+        for number, member in enumerate(self.members):
+            member.keep = plan.keep_of(number)
         for member in self.members[: plan.neighbours]:
             first = self.members[0].machine.with_cache()
             if member.machine is not first:
@@ -137,7 +140,8 @@ class Fleet:
         with self.tolerating_errors(member, node):
             # In the fault phase, some do not wait for a join that has failed or is still under way.
             if member.must_join and not (self._stage.is_fault_phase and self._rng.random() < 0.25):
-                await node.join(timeout=timeout_s, set_aside=node.machine.sets_aside)
+                holding = {"on_demand": member.keep is not None, "keep": member.keep or ()}
+                await node.join(timeout=timeout_s, set_aside=node.machine.sets_aside, **holding)
                 member.must_join &= member.machine is not node.machine
             await node.open(timeout=timeout_s, max_staleness=max_staleness, follow=follow)
             return Client(self._stage, node, max_staleness, timeout_s)

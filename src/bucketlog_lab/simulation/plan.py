@@ -123,6 +123,7 @@ class Plan:
     waits_for_spares: bool = False
     is_versioned: bool = False
     mirror_copies: int = 0  # none if the store has no mirror
+    keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
     is_like_minio: bool = False
     holds_a_swap: bool = False  # until `head` is lost, which makes a rival round on such a server
     errands: int = 8  # of the operator who does that, roughly
@@ -181,6 +182,22 @@ class Plan:
             tuning=msgspec.structs.replace(self.tuning, mirror_check_s=rng.choice((1.0, 3.0))),  # as in a larger fleet
             stalenesses_s=(0, 0.5, 2.0, 5.0, None),
         )
+
+    def with_on_demand(self, seed: int, faults: Iterable[str], only: Collection[str]) -> "Plan":
+        """Some or all of its members join on demand. Their faults are drawn too, unless `only` names them."""
+        rng = Random(f"on demand {seed}")
+        kinds: list[tuple[str, ...] | None] = [(), (), ("key/",), ("bulk/1", "count/"), *[None] * rng.choice((0, 4))]
+        fearing = {name: 1.0 for name in faults if name in only} if only else _some(faults, seed, 0.8)
+        return replace(
+            self,
+            faults=self.faults | ({} if self.theme in STRICT_THEMES and not only else fearing),
+            keeps=[rng.choice(kinds), rng.choice(kinds[:4]), *rng.choices(kinds, k=4)],
+            tuning=msgspec.structs.replace(self.tuning, fetch_ahead_bytes=rng.choice((1, 30, 200, 32 << 10))),
+        )
+
+    def keep_of(self, member: int) -> tuple[str, ...] | None:
+        """A recovery needs a full checkout."""
+        return None if not member and (self.loses_bucket or self.relocates) else self.keeps[member % len(self.keeps)]
 
     def fixing(self, **settings: Any) -> "Plan":
         """With these values, of its own fields or its tuning's, in place of those that were drawn."""

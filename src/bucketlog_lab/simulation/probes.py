@@ -12,12 +12,17 @@ from bucketlog.jobs.runner.chores import Chores
 from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import staging as stage
+from bucketlog.local.on_demand_stage import OnDemandStage
+from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead
 from bucketlog.protocol.sealed_names import Seal
+from bucketlog.replica.fetcher import Collected
+from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.writer.old_records import OldRecords
 from bucketlog.writer.pending import PendingWrites
 from bucketlog.writer.read_ahead import ReadAhead
 
@@ -31,6 +36,11 @@ _CALLS = {
     "local: layer laid on": (stage.StagedCopy, "overlay"),
     "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
+    "on demand: fetched": (RangeReader, "fetch_missed"),
+    "on demand: attachment fetched": (RemoteAttachment, "store"),
+    "on demand: snapshot taken up": (OnDemandStage, "publish"),
+    "on demand: collected under a view": (Collected, "__init__"),
+    "on demand: write held back": (OldRecords, "fetch"),
     "poll: aimed by a glance": (HeadRead, "aim_by"),
     "poll: part of a segment read": (SharedObjects, "read_range"),
     "write: answered ahead of the copy": (Answer, "decision"),

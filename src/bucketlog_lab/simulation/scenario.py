@@ -21,7 +21,7 @@ from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
-from bucketlog_lab.simulation import holding, mirror, pipelines, records, schedules, upkeep
+from bucketlog_lab.simulation import holding, mirror, on_demand, pipelines, records, schedules, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
@@ -52,10 +52,17 @@ class Result:
 
 
 def simulate(
-    seed: int, *, verbose: bool = False, only: Collection[str] = (), has_mirror: bool = False, **settings: Any
+    seed: int,
+    *,
+    verbose: bool = False,
+    only: Collection[str] = (),
+    has_mirror: bool = False,
+    has_on_demand: bool = False,
+    **settings: Any,
 ) -> Result:
     """`only` names the activities and faults, and `settings` any more of the plan, in place of what the seed draws."""
     plan = Plan.of(seed, ACTIVITIES, FAULTS, only)
+    plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
@@ -104,12 +111,14 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
         await node.run(_set_mirror(stage, node, plan.mirror_copies))
     node.crash()
     founder.must_join = False
+    if founder.keep is not None:
+        fleet.replace_disk(founder, None, must_join=True)
     working = [asyncio.create_task(fleet.run())]
     if plan.loses_bucket:
         working.append(asyncio.create_task(lose_and_recover(stage, plan, fleet)))
     if plan.relocates:
         working.append(asyncio.create_task(Relocator(stage, plan, fleet).run()))
-    await FaultPhase(stage, plan, fleet).run(FAULTS | mirror.FAULTS)
+    await FaultPhase(stage, plan, fleet).run(FAULTS | mirror.FAULTS | on_demand.FAULTS)
     stage.is_fault_phase = False
     stage.note("the fault phase is over")
     await asyncio.gather(*working)

@@ -1,0 +1,97 @@
+"""The simulation with checkouts on demand keeps every promise, and catches each way to take a miss for the truth."""
+
+import os
+from contextlib import nullcontext
+
+import pytest
+from lab.planted.plants import Plant
+
+from bucketlog import Unavailable
+from bucketlog.checkout.fetching import Fetching
+from bucketlog.local import view
+from bucketlog.local.holding import Miss
+from bucketlog.local.remote_attachments import RemoteAttachment
+from bucketlog.local.remote_table import RemoteTable
+from bucketlog.protocol.judge import Judge
+from bucketlog_lab.simulation.command import simulate_all
+
+SEEDS = range(200 if os.environ.get("CI") == "true" else 20)
+MOST_SEEDS = 60
+COLD = {"empty disk", "spoilt pieces", "snapshot"}
+
+
+async def a_failed_fetch_shows_an_empty_table(fetch, fetcher, miss):
+    try:
+        await fetch(fetcher, miss)
+    except Unavailable:
+        miss.source.block_for = lambda *_: None
+        miss.source.filter = memoryview(bytes(4)).cast("I")
+
+
+def a_miss_is_an_absence(find, *args):
+    try:
+        return find(*args)
+    except Miss:
+        return None
+
+
+def a_miss_ends_a_scan(step, stream):
+    try:
+        return step(stream)
+    except Miss:
+        if stream._given:
+            raise StopIteration from None
+        raise
+
+
+def a_precondition_on_a_fetched_record_holds(first_unmet, judge, expectations):
+    held = getattr(judge._state, "view", judge._state).always_holds
+    return first_unmet(judge, [(key, version) for key, version in expectations if held(key, key + b"\0")])
+
+
+def planted(owner, function, bug, breaks, needs, **settings):
+    settings = {"has_on_demand": True, "keeps": [None, (), (), ()], "fetch_ahead_bytes": 1} | settings
+    return Plant(owner, function, bug, breaks, COLD | needs, settings | {"fault_phase_s": 15}, nullcontext)
+
+
+PLANTS = {
+    "a false absence after a failed fetch": planted(
+        Fetching,
+        "fetch",
+        a_failed_fetch_shows_an_empty_table,
+        {"wrong read"},
+        {"put", "get", "failed fetches"},
+        fault_gap_s=1,
+        timeouts_s=[2],
+    ),
+    "a false absence in a table": planted(
+        RemoteTable, "block_for", a_miss_is_an_absence, {"wrong read"}, {"put", "get"}
+    ),
+    "a false absence in an attachment": planted(
+        RemoteAttachment, "find", a_miss_is_an_absence, {"wrong read"}, {"put", "get"}, attachment_bytes=20
+    ),
+    "a short scan": planted(
+        view._ResumingStream, "__next__", a_miss_ends_a_scan, {"wrong read"}, {"put many", "scan"}, block_records=2
+    ),
+    "a precondition that wrongly holds": planted(
+        Judge,
+        "_first_unmet",
+        a_precondition_on_a_fetched_record_holds,
+        {"precondition ignored", "not serializable"},
+        {"put", "swap", "increment"},
+    ),
+}
+
+
+def test_no_seed_breaks_a_promise():
+    results = simulate_all(SEEDS, len(os.sched_getaffinity(0)), has_on_demand=True)
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+
+
+@pytest.mark.parametrize("name", PLANTS)
+def test_the_simulation_catches(name):
+    plant = PLANTS[name]
+    with plant.planted():
+        seed = next((seed for seed in range(MOST_SEEDS) if plant.broken_rules(seed) & plant.breaks), None)
+    print(f"{name}: seed {seed}")
+    assert seed is not None and plant.broken_rules(seed) == set()
