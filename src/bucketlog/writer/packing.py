@@ -66,6 +66,12 @@ class Packer:
         """The copy must have reached `at`."""
         if route is Route.PLAIN:
             return await self._attach_and_announce(request, request.writes, at)
+        ahead = partial(self._pack_ahead, request, at, route, patched, untouched)
+        return await fetching(ahead, self._log.fetcher.fetch)  # once more, if its view's parts are collected
+
+    async def _pack_ahead(
+        self, request: Request, at: Position, route: Route, patched: PatchedAhead, untouched: Untouched | None
+    ) -> Packed:
         env, tuning, view = self._env, self._env.tuning, self._local.view()
         if untouched:
             await untouched.require(self._log, view.position)
