@@ -4,12 +4,17 @@ import argparse
 import asyncio
 import math
 import sys
+import tempfile
 from collections import Counter
+from functools import partial
+from pathlib import Path
 
 import msgspec
 
-from bucketlog_lab.bench import command
+from bucketlog import aio
+from bucketlog_lab.bench import cold_client, command
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.footprint import run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.harness import add_arguments as add_harness_arguments
 from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs, result_key
@@ -17,8 +22,8 @@ from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.trial import Members, Scenario, run_trial
-from bucketlog_lab.fleet import FleetError
-from bucketlog_lab.fleet.harness import count, explaining_failure
+from bucketlog_lab.fleet import FleetError, Link
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, count, explaining_failure
 from bucketlog_lab.store import Fault
 
 JOBS_A_RUNNER = 4
@@ -120,6 +125,27 @@ def make_trouble(harness: BenchHarness, members: Members) -> None:
         members[runner].resume()
 
 
+def join(harness: BenchHarness) -> int:
+    """Every other checkout fetches its records on demand."""
+    commit = harness.join(harness.members[::2])
+    launches = [((harness.url, str(harness.checkout(n))), harness.environ("harness")) for n in harness.members[1::2]]
+    return max([commit, *harness.fleet.map(_join_on_demand, launches, CORES, SET_UP_TIMEOUT_S)])
+
+
+async def _join_on_demand(_: Link, task: tuple[str, str]) -> int:
+    return (await aio.join(*task, on_demand=True)).commit
+
+
+def start_cold(harness: BenchHarness) -> None:
+    """As a CI runner would, a new process on an empty disk reads the first job's result."""
+    key, before = result_key(job_ids(harness.run, harness.args.checkouts)[0]), harness.store.stats("cold")
+    with tempfile.TemporaryDirectory(dir=harness.folder) as disk:
+        line = [harness.args.python, "-P", cold_client.__file__, "read", harness.url, key, "", disk, "--on-demand"]
+        used = run_measured(line, harness.environ("cold", Path(disk, "cache")))
+    size = (harness.store.stats("cold") - before).bytes_out()
+    harness.record.notes["cold"] = used.seconds, size, msgspec.json.decode(used.output)
+
+
 def measure(harness: BenchHarness) -> None:
     if harness.args.checkouts < MIN_CHECKOUTS:
         raise FleetError(f"The demo kills and pauses runners, so it needs --checkouts {MIN_CHECKOUTS} or more.")
@@ -130,7 +156,9 @@ def measure(harness: BenchHarness) -> None:
         layout=Layout.reference(harness.args.checkouts),
         prepare=prepare,
         act=act,
+        join=partial(join, harness),
         during=make_trouble,
+        after=partial(start_cold, harness),
         give_up_s=GIVE_UP_S,
     )
     run_trial(harness, scenario)
@@ -151,6 +179,11 @@ def report(results: Results) -> Report:
     report.add_outcomes()
     report.add_waits(results.writes)
     report.add_visibility(results.writes)
+    seconds, size, generation = results.lead.notes["cold"]
+    text = f"a new process on an empty disk joined and read a result in {seconds:.2f} s, with {size / 1e3:,.0f} kB"
+    report.add("cold start", text, cold_start_s=seconds)
+    if not any((start.job, start.generation) == (ids[0], generation) for start in starts):
+        report.problems.append(f"the cold start read {generation!r} as the result of {ids[0]}")
     report.add_traffic()
     report.add_cpu()
     add_checks_with_jobs(report, ids, starts)

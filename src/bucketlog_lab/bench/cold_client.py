@@ -1,6 +1,6 @@
-"""A user's program on an empty disk: `python cold_client.py CASE URL FOLDER KEY VALUE`. It prints its answer as JSON.
+"""A user's program on an empty disk: `python cold_client.py CASE URL KEY VALUE FOLDER [--on-demand]`.
 
-It is timed from start to exit, so it imports nothing of the lab.
+It prints its answer as JSON. It is timed from start to exit, so it imports nothing of the lab.
 """
 
 import json
@@ -9,13 +9,11 @@ import sys
 import bucketlog
 
 
-def join(url: str, folder: str) -> None:
-    """It will read only a few records. Change this when there is a better way."""
-    bucketlog.join(url, folder)
-
-
-def main(case: str, url: str, folder: str, key: str, value: str) -> object:
-    join(url, folder)
+def main(case: str, url: str, key: str, value: str, folder: str, *options: str) -> object:
+    if "--on-demand" in options:
+        bucketlog.join(url, folder, on_demand=True)
+    else:  # as in a release that has no such option
+        bucketlog.join(url, folder)
     with bucketlog.open(folder) as db:
         if case == "read":
             return db.get(key).value

@@ -82,6 +82,11 @@ def test_a_cold_start_fails_a_write_that_saved_something_else(tmp_path):
     assert "than this run wrote" in problem
 
 
+def test_a_follower_on_demand_is_measured_beside_a_full_one():
+    run = figures("bench", "on-demand", "--batches=2", "--records-a-day=1000000000", *SMALL)
+    assert run["passed"] and run["reads_checked"] == 2500 and run["on_demand_mb"] > 0 and run["full_reread_us"] > 0
+
+
 def test_recovery_is_timed_from_the_end_of_each_fault():
     run = figures(*RECOVERY)
     assert run["passed"] and run["slow_down_refused_per_s"] > 0 and run["expired_token_refused_per_s"] > 0

@@ -9,12 +9,12 @@ from bucketlog_lab.bench.records import Write
 
 async def join_laptop(url: str, checkout: Path) -> int:
     """It needs only the prefixes that it uses. Returns the commit that it shows."""
-    return (await aio.join(url, checkout)).commit
+    return (await aio.join(url, checkout, on_demand=True, keep=["flags/"])).commit
 
 
 async def join_runner(url: str, checkout: Path) -> None:
     """It will read only a few records."""
-    await aio.join(url, checkout)
+    await aio.join(url, checkout, on_demand=True)
 
 
 async def count_failures(db: aio.Database, prefix: str, since: int) -> tuple[int, int]:

@@ -1,6 +1,8 @@
 """A new process on an empty disk does one thing, in a store that has been taking writes. It is timed to its exit."""
 
 import argparse
+import asyncio
+import itertools
 import json
 import random
 import tempfile
@@ -19,12 +21,16 @@ from bucketlog_lab.bench.footprint import run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.history import History
 from bucketlog_lab.bench.layout import CLOUD, FAR
+from bucketlog_lab.bench.peers import cold_client as peers_client
+from bucketlog_lab.bench.peers import cold_stores
+from bucketlog_lab.bench.peers.race import PEERS
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
-from bucketlog_lab.fleet import Link
-from bucketlog_lab.fleet.harness import count
+from bucketlog_lab.fleet import FleetError, Link
+from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S, count
 
 SITES = CLOUD, FAR
+ON_DEMAND = "on demand"
 CASES = {  # with the writes that each must make in a row
     "read": ("join and read a record", 0),
     "write": ("join and save a write", 1),
@@ -46,6 +52,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hours", type=count, default=24, help="of writes since the store was seeded (%(default)s)")
     parser.add_argument("--commits", type=count, default=history.COMMITS_AN_HOUR, help="an hour (%(default)s)")
     parser.add_argument("--ended-jobs", type=count, help="in the ledger, written as by `ledger` (none)")
+    parser.add_argument("--beside", choices=["full", *cold_stores.CASES], nargs="+", default=[], help="to run in turn")
+    parser.add_argument("--rate", type=float, default=0, help="of another checkout's commits a second meanwhile (0)")
 
 
 def measure(harness: BenchHarness) -> None:
@@ -62,14 +70,16 @@ def measure(harness: BenchHarness) -> None:
         for _ in range(args.hours):
             past.write_commits(args.commits)
             past.pass_an_hour()
-        harness.say("starting cold")
+        past.write_commits(max(1, args.commits // 4))  # since the last upkeep
         starts = _Starts(harness, seed, writer)
+        other = harness.fleet.spawn(_keep_committing, (str(writer), args.rate), past.environ)
+        harness.fleet.hear([other], SET_UP_TIMEOUT_S)
+        harness.say("starting cold")
         for case in args.only:
-            harness.set_profile(timed=False)
-            starts.take(case, CLOUD)  # which compiles the modules that it needs
-            harness.set_profile(timed=True)
-            notes[case] = {site: [starts.take(case, site) for _ in range(args.repeats)] for site in SITES}
+            notes[case] = starts.take_in_turn(case)
         harness.set_profile(timed=False)
+        harness.fleet.tell([other], None)
+        harness.fleet.hear([other], SET_UP_TIMEOUT_S)
         written = past.written().checksum
         for key, value in starts.saved.items():
             written.add(key, value)
@@ -81,30 +91,52 @@ class _Starts:
         self.saved: dict[str, str] = {}  # the records that the store must end with
         self._harness, self._seed, self._writer = harness, seed, writer
         self._random = random.Random(harness.options["seed"])
+        self._systems = [ON_DEMAND]
+        for system in harness.args.beside:
+            if system in PEERS:
+                if not harness.members_have(PEERS[system].package):
+                    raise FleetError(f"{system} is not installed. Run pip install 'bucketlog[peers]'.")
+                harness.call(cold_stores.create, (system, self._url_of(system), str(writer)))
+            self._systems.append(system)
 
-    def take(self, case: str, site: str) -> Taken:
-        harness, client = self._harness, f"{site}.cold"
+    def take_in_turn(self, case: str) -> dict[str, dict[str, list[Taken]]]:
+        """By site and system."""
+        systems = [system for system in self._systems if case in cold_stores.CASES.get(system, CASES)]
+        self._harness.set_profile(timed=False)
+        for system in systems:
+            self._take(system, case, CLOUD)  # which compiles the modules that it needs
+        self._harness.set_profile(timed=True)
+        taken = {site: {system: list[Taken]() for system in systems} for site in SITES}
+        for site, _, system in itertools.product(SITES, range(self._harness.args.repeats), systems):
+            taken[site][system].append(self._take(system, case, site))
+        return taken
+
+    def _url_of(self, peer: str) -> str:
+        return f"{self._harness.url}-lab/peers/{peer}"
+
+    def _lines(self, system: str, case: str, key: str, value: str, checkout: Path) -> list[list[Any]]:
+        harness, options = self._harness, ["--on-demand"] * (system == ON_DEMAND)
+        if system in PEERS:
+            return [[harness.args.python, "-m", peers_client.__name__, system, case, self._url_of(system), key, value]]
+        if case == "commands":
+            commands = ["join", harness.url, *options], ["put", key, json.dumps(value)]
+            return [[harness.command, "-C", checkout, *words] for words in commands]
+        return [[harness.args.python, "-P", cold_client.__file__, case, harness.url, key, value, checkout, *options]]
+
+    def _take(self, system: str, case: str, site: str) -> Taken:
+        harness, client, value = self._harness, f"{site}.cold", self._random.randbytes(8).hex()
         if case == "read":
             key, expected = self._seed.record(self._random.randrange(self._seed.records))
         else:
             key = run_key(f"cold.{harness.run}", len(self.saved))
-            self.saved[key] = self._random.randbytes(8).hex()
-        value = self.saved.get(key, "")
+            self.saved |= {} if system in PEERS else {key: value}
         if case == "job":
             harness.call(_submit, (str(self._writer), key, value))
         with tempfile.TemporaryDirectory(dir=harness.folder) as disk:
             (checkout := Path(disk, "checkout")).mkdir()
             environ = harness.environ(client, Path(disk, "cache")) | harness.keeping_bytecode()
-            lines: list[list[Any]] = [
-                [harness.args.python, "-P", cold_client.__file__, case, harness.url, checkout, key, value]
-            ]
-            if case == "commands":
-                lines = [
-                    [harness.command, "-C", checkout, *words]
-                    for words in (_join(harness.url), ["put", key, json.dumps(value)])
-                ]
             before = harness.store.stats(client)
-            used = [run_measured(line, environ) for line in lines]
+            used = [run_measured(line, environ) for line in self._lines(system, case, key, value, checkout)]
             traffic = harness.store.stats(client) - before
         if case == "read" and json.loads(used[0].output) != expected:
             churn.note_problem(harness, f"the first read of {key} gave {used[0].output!r}")
@@ -112,9 +144,13 @@ class _Starts:
         return Taken(seconds, cpu_s, traffic.requests(), traffic.bytes_out())
 
 
-def _join(url: str) -> list[str]:
-    """As `cold_client.join`, for the command."""
-    return ["join", url]
+async def _keep_committing(link: Link, task: tuple[str, float]) -> None:
+    """It deletes an absent key, so the store's records stay as they are."""
+    (checkout, rate), rng = task, random.Random(0)
+    async with aio.open(checkout, follow=rate > 0) as db:
+        told = asyncio.ensure_future(link.ask())
+        while not (await asyncio.wait([told], timeout=rng.expovariate(rate) if rate else None))[0]:
+            await db.commit(delete=["absent"])
 
 
 async def _submit(_: Link, task: tuple[str, str, str]) -> None:
@@ -130,15 +166,21 @@ def report(results: Results) -> Report:
     report = Report(results, title, [f"{site}_{case}_s" for case in options["only"] for site in SITES])
     for case in options["only"]:
         label, writes = CASES[case]
-        for site, taken in msgspec.convert(results.lead.notes[case], dict[str, list[Taken]]).items():
-            seconds, cpu_s, requests, size = map(median, zip(*map(msgspec.structs.astuple, taken), strict=True))
-            name, most_s = f"{site}_{case}", max(each.seconds for each in taken)
-            text = f"{seconds:.3f} s (most {most_s:.3f}), {cpu_s:.2f} s of CPU, "
-            text += f"{requests:.0f} requests, {size / 1e6:,.2f} MB down"
-            figures = {"s": seconds, "max_s": most_s, "cpu_s": cpu_s, "requests": requests, "mb": size / 1e6}
-            report.add(f"{label}, {site}", text, **{f"{name}_{unit}": figure for unit, figure in figures.items()})
+        for site, by_system in msgspec.convert(results.lead.notes[case], dict[str, dict[str, list[Taken]]]).items():
+            _add_row(report, f"{label}, {site}", name := f"{site}_{case}", by_system.pop(ON_DEMAND))
             if setting:
                 floor_s = PYTHON_START_S + cold_start_s(setting, site, writes)
                 report.add_floor(f"{name}_s", floor_s, "modelled floor {:.3f} s")
+            for system, taken in by_system.items():
+                _add_row(report, f"  {system}", f"{system}_{name}", taken)
     churn.add_checks(report)
     return report
+
+
+def _add_row(report: Report, label: str, name: str, taken: list[Taken]) -> None:
+    seconds, cpu_s, requests, size = map(median, zip(*map(msgspec.structs.astuple, taken), strict=True))
+    most_s = max(each.seconds for each in taken)
+    text = f"{seconds:.3f} s (most {most_s:.3f}), {cpu_s:.2f} s of CPU, "
+    text += f"{requests:.0f} requests, {size / 1e6:,.2f} MB down"
+    figures = {"s": seconds, "max_s": most_s, "cpu_s": cpu_s, "requests": requests, "mb": size / 1e6}
+    report.add(label, text, **{f"{name}_{unit}": figure for unit, figure in figures.items()})
