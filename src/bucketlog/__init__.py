@@ -6,9 +6,9 @@ if TYPE_CHECKING:
     from bucketlog import aio as aio
     from bucketlog.api.blocking import Database as Database
     from bucketlog.api.blocking import Lease as Lease
+    from bucketlog.api.joining import join as join
     from bucketlog.api.names import *  # noqa: F403
     from bucketlog.api.opening import init as init
-    from bucketlog.api.opening import join as join
     from bucketlog.api.opening import open as open
     from bucketlog.api.opening import recover as recover
 else:
@@ -17,14 +17,19 @@ else:
         """At the first use of any name. The command starts in this package too, and may need none."""
         if "__all__" not in globals():
             import bucketlog.aio  # noqa: F401
-            from bucketlog.api import blocking, names, opening
+            from bucketlog.api import blocking, joining, names, opening
 
-            own = {blocking: ["Database", "Lease"], opening: ["init", "join", "open", "recover"], names: names.__all__}
+            own = {blocking: ["Database", "Lease"], joining: ["join"], opening: ["init", "open", "recover"]}
+            own[names] = names.__all__
             found = {name: getattr(module, name) for module in own for name in own[module]}
             globals().update(found, __all__=[*found, *names.LAZY, "aio"])
         return globals()
 
     def __getattr__(name: str) -> object:
+        if name == "join":  # it loads the rest while its first requests are under way
+            from bucketlog.api.joining import join
+
+            return join
         from bucketlog.api import names
 
         return _load()[name] if name in _load() else names.load(name)

@@ -2,13 +2,13 @@
 
 from typing import TYPE_CHECKING
 
-from bucketlog.api import database, leases, names, opening
+from bucketlog.api import database, joining, leases, names, opening
 from bucketlog.api.names import *  # noqa: F403
 
 Database = database.AsyncDatabase
 Lease = leases.AsyncLease
 init = opening.init_async
-join = opening.join_async
+join = joining.join_async
 open = opening.open_async
 recover = opening.recover_async
 

@@ -28,6 +28,7 @@ from bucketlog.api.results import (
     Imported,
     LeaseInfo,
     Names,
+    OnDemandStatus,
     Position,
     Record,
     Status,
@@ -283,6 +284,7 @@ class AsyncDatabase(AsyncAdministration):
             kept_copies=list(map(str, kept_copies(checkout.folder))),
             copy_of=copy_of,
             mirror=mirror,
+            on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep),
             **ages._asdict(),
         )
 
@@ -643,6 +645,11 @@ def with_max_staleness(database: AsyncDatabase, max_staleness: float | None) -> 
     twin = copy(database)
     twin._max_staleness = max_staleness
     return twin
+
+
+async def _on_demand_status(checkout: Checkout, keep: Sequence[bytes]) -> OnDemandStatus:
+    cached_bytes = await checkout.env.offload(checkout.local.fetched_bytes)
+    return OnDemandStatus([prefix.decode() for prefix in keep], cached_bytes, checkout.env.tuning.fetched_bytes)
 
 
 async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:

@@ -1,37 +1,31 @@
-"""Creating, joining, opening and recovering checkouts: the calls that need no open database."""
+"""Creating, opening and recovering checkouts, which need no open database."""
 
-import math
-import os
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from contextlib import aclosing, closing, nullcontext
 from functools import wraps
-from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
 from bucketlog.api.administration import client_at
+from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, located, new_client
+from bucketlog.api.arguments import require_positive as require_positive
 from bucketlog.api.blocking import Database
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
-from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
-from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits
-from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout
-from bucketlog.environment import Environment, allow_open_files
+from bucketlog.checkout import Checkout
+from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.holders_above import announce
-from bucketlog.local.folder import FOLDER_NAME, open_folder, shadow_outer_checkout
-from bucketlog.local.holding import Keep
-from bucketlog.protocol.documents import encode_text, is_number, require_message
+from bucketlog.local.folder import open_folder, shadow_outer_checkout
+from bucketlog.places.finding import Search
+from bucketlog.protocol.documents import require_message
 from bucketlog.snapshots.reports import Recovery
-from bucketlog.standard_streams import fill_closed_streams
-from bucketlog.tasks import Progress
 
 T = TypeVar("T")
 P = ParamSpec("P")
-Location = str | os.PathLike[str]
 
 
 async def init_async(
@@ -50,60 +44,16 @@ async def init_async(
     """
     from bucketlog.checkout.join import create_store, join_store
 
-    shadow_outer_checkout(folder := _folder(path))
-    async with aclosing(_client(url, timeout, environment, bucket)) as client:
+    shadow_outer_checkout(folder := folder_at(path))
+    async with aclosing(new_client(url, timeout, environment, bucket)) as client:
         if (traits := Traits(sse, sse_kms_key_id)).sse:
             client.bucket.traits.choose(traits)
         await create_store(client, folder)
         try:
-            return Position.of(await join_store(client, folder))
+            return Position.of(await join_store(Search(client), folder))
         except Error as error:
             advice = f"Run `bucketlog join {url}` to finish."
             raise Unfinished(f"The store was created, but not its checkout: {error.problem}. {advice}") from error
-
-
-async def join_async(
-    url: str,
-    path: Location | None = None,
-    *,
-    on_demand: bool = False,
-    keep: Iterable[str] = (),
-    set_aside: bool = False,
-    progress: Progress | None = None,
-    limit_download: float | None = None,
-    timeout: float = DEFAULT_TIMEOUT_S,
-    environment: Environment | None = None,
-    bucket: Bucket | None = None,
-) -> Position:
-    """Make `path` a current checkout of the store. Run again, it resumes.
-
-    With `on_demand` it holds only the prefixes in `keep`, and fetches other records when they are needed. Joining
-    again changes those prefixes, or without `on_demand` fetches the rest.
-    `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
-    with the bytes restored so far, and in all. `limit_download` is in bytes a second.
-    """
-    from bucketlog.checkout.join import join_store
-
-    shadow_outer_checkout(folder := _folder(path))
-    if limit_download is not None:
-        require_positive(limit_download, "limit_download")
-    kept = _kept_prefixes(on_demand, keep)
-    async with aclosing(_client(url, timeout, environment, bucket)) as client:
-        joining = join_store(
-            client, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download, keep=kept
-        )
-        return Position.of(await joining)
-
-
-def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:
-    from bucketlog.protocol.judge import Prefixes
-
-    if isinstance(keep, str | bytes) or not isinstance(keep, Iterable):
-        raise InvalidInput(f"`keep` must be a list of prefixes, not {keep!r}.")
-    prefixes = [encode_text(prefix, "prefix") for prefix in keep]
-    if prefixes and not on_demand:
-        raise InvalidInput("A full checkout keeps every prefix. Add --on-demand, or on_demand=True.")
-    return tuple(Prefixes(prefixes).outermost) if on_demand else None
 
 
 class Opening:
@@ -148,9 +98,10 @@ def open_async(
             require_positive(max_staleness, "max_staleness")
         if poll_interval is not None:
             require_positive(poll_interval, "poll_interval")
-        folder, membership = open_folder(opened_at := _located(path))
-        client = _client(membership.url, timeout, environment, bucket)
+        folder, membership = open_folder(opened_at := located(path))
+        client = new_client(membership.url, timeout, environment, bucket)
         client.bucket.traits.recall(folder)
+        client.bucket.traffic.will_fan_out = membership.keep is not None
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
         announce()
         return AsyncDatabase(checkout, max_staleness, follow, opened_at)
@@ -197,15 +148,10 @@ async def recover_async(
             )
 
 
-def _new_thread() -> LoopThread:
-    fill_closed_streams()
-    return LoopThread()
-
-
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     @wraps(function)
     def call(*args: P.args, **kwargs: P.kwargs) -> T:
-        with closing(_new_thread()) as thread:
+        with closing(LoopThread()) as thread:
             return thread.run(function(*args, **kwargs))
 
     call.__name__ = call.__qualname__ = function.__name__.removesuffix("_async")
@@ -215,7 +161,7 @@ def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
 def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
     @wraps(function)
     def open(*args: P.args, **kwargs: P.kwargs) -> Database:
-        opening, thread = function(*args, **kwargs), _new_thread()
+        opening, thread = function(*args, **kwargs), LoopThread()
         try:
             return Database(thread.run(opening), thread)
         except BaseException:
@@ -227,28 +173,5 @@ def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
 
 
 init = _blocking(init_async)
-join = _blocking(join_async)
 recover = _blocking(recover_async)
 open = _blocking_open(open_async)
-
-
-def require_positive(number: object, name: str) -> None:
-    if not is_number(number) or not 0 < number < math.inf:
-        raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
-
-
-def _client(url: str, timeout: float, env: Environment | None, bucket: Bucket | None) -> BucketClient:
-    require_positive(timeout, "timeout")
-    env = env or Environment()
-    env.author()  # a bad one is refused before anything is written
-    allow_open_files()
-    fill_closed_streams()
-    return BucketClient(bucket or S3Bucket(url, env), env, timeout)
-
-
-def _located(path: Location | None) -> Path:
-    return Path(os.environ.get("BUCKETLOG_DIR", "") if path is None else path).resolve()
-
-
-def _folder(path: Location | None) -> Path:
-    return _located(path) / FOLDER_NAME

@@ -208,6 +208,14 @@ class BucketStatus(Struct, frozen=True):
         )
 
 
+class OnDemandStatus(Struct, frozen=True):
+    """What a checkout on demand holds."""
+
+    keep: list[str]  # the prefixes that it holds in full
+    cached_bytes: int  # of other records, which the machine's checkouts have fetched
+    cache_limit_bytes: int
+
+
 class Status(Struct, frozen=True):
     """A checkout's position and health."""
 
@@ -231,6 +239,7 @@ class Status(Struct, frozen=True):
     oldest_lease_s: float = 0.0
     overdue_schedules: dict[str, float] = {}  # for how long each has had a slot that no runner has submitted
     mirror: MirrorStatus | None = None  # None if the store has none, or the state is not "current"
+    on_demand: OnDemandStatus | None = None  # None if it holds every record
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

@@ -11,12 +11,13 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
-from bucketlog.bucket.forks import FORKED, hold_during_forks
+from bucketlog.api.running_loop import RunningLoop
+from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error
 from bucketlog.job_clock import on_clock
 from bucketlog.leases.fences import borrowed_clock
-from bucketlog.tasks import call_on, stop
+from bucketlog.tasks import call_on
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -31,15 +32,12 @@ class LoopThread:
     It never runs again once Python is finalizing, though a `__del__` or a suspended generator may still call in.
     """
 
-    def __init__(self) -> None:
-        self.loop = asyncio.new_event_loop()
-        hold_during_forks(self.loop)
+    def __init__(self, running: RunningLoop | None = None) -> None:
+        running = running or RunningLoop()
+        self.loop, self._thread, self._ended = running.loop, running.thread, running.ended
         self._pid = os.getpid()
         self._is_closed = False
         self._starting, self._closing = threading.RLock(), threading.RLock()  # a signal handler may call in
-        self._ended = threading.Event()  # not `is_alive`, which stays false once a signal has interrupted it
-        self._thread = threading.Thread(target=_run_loop, args=(self.loop, self._ended), name="bucketlog", daemon=True)
-        self._thread.start()
 
     def run(self, work: Awaitable[T]) -> T:
         return self._finish(_Call(self.loop), work)
@@ -172,21 +170,3 @@ def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
     """Call a blocking caller's function on its own thread, to its end even if it is async."""
     result = function(argument)
     return asyncio.run(result) if inspect.iscoroutine(result) else result
-
-
-def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
-    """It closes the loop itself, since a database that was dropped has no caller left to."""
-    try:
-        while True:
-            with suppress(SystemExit, KeyboardInterrupt):  # from a callback, whose task passes it on to the caller
-                loop.run_forever()
-                break
-        loop.run_until_complete(_end_other_tasks())
-    finally:
-        ended.set()
-        loop.close()
-
-
-async def _end_other_tasks() -> None:
-    await stop(*asyncio.all_tasks() - {asyncio.current_task()})
-    await asyncio.get_running_loop().shutdown_asyncgens()

@@ -35,6 +35,7 @@ _ERRORS_BEFORE_MOVING = 3
 _DISTANT_S = 0.03  # no reply is quicker than this, so a handshake costs about as much as a request
 _STEADY_REQUESTS, _STEADY_GAP_S = 8, 2.5
 _WARM_CONNECTIONS = 5  # a post, a ring and three polls
+_SLOW_FIRST_REPLY_S, _FAN_OUT_CONNECTIONS = 0.1, 16
 _WELL_MANNERED = b"AmazonS3", b"bucketlog-lab"  # servers that say so when they are about to close
 
 
@@ -264,6 +265,8 @@ class Pool:
         self._dialer = dialer
         self._pid = os.getpid()
         self._now = now
+        self._traffic = traffic
+        self._dialling_ahead: asyncio.TimerHandle | None = None
         self._new_connection = partial(Connection, now, memoryview(bytearray(_SCRATCH_BYTES)), traffic)
         self._idle: dict[Connection, float] = {}  # oldest first, each with the loop's time at which it is closed
         self._expiry: asyncio.TimerHandle | None = None
@@ -280,6 +283,10 @@ class Pool:
     ) -> Reply | Unknown:
         if os.getpid() != self._pid:  # on its parent's sockets it could be handed the reply to another's swap
             return Unknown(Hint.UNSENT, FORKED)
+        if self._traffic.will_fan_out and not self._dialling_ahead:
+            self._dialling_ahead = asyncio.get_running_loop().call_later(
+                _SLOW_FIRST_REPLY_S, self._dial_ahead, timeout_s
+            )
         connection = self._take_idle() or await self._dial(timeout_s)
         if isinstance(connection, Unknown):
             return connection
@@ -349,6 +356,12 @@ class Pool:
         self._quickest_s = min(self._quickest_s, reply.received_at - reply.sent_at)
         if self._wanted > max(2, len(self._idle) + len(self._dials) + self._in_use) and not self._closed:
             self._start_dialling(timeout_s).cancel()
+
+    def _dial_ahead(self, timeout_s: float) -> None:
+        """The server seems distant, so the requests after its first reply must not each wait for a handshake."""
+        if self._answered_at == -math.inf and not self._closed:
+            for _ in range(_FAN_OUT_CONNECTIONS - len(self._dials) - self._in_use):
+                self._start_dialling(timeout_s).cancel()
 
     def _start_dialling(self, timeout_s: float) -> asyncio.Future[Connection | Unknown]:
         dial = asyncio.create_task(self._dialer.connect(self._new_connection, timeout_s))

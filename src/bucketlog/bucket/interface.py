@@ -97,6 +97,7 @@ class Traffic(Struct):
     moved_bytes: int = 0
     under_way: int = 0
     ended: int = 0
+    will_fan_out: bool = False  # its first reply will lead to many requests at once
     first_sent_at: float = 0.0  # of any request. The wait for keys and a connection before it says nothing of distance
     keys_expired_s: float = (
         0.0  # for how long keys that nothing can renew have been refused as expired, with no success

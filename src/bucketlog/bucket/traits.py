@@ -92,24 +92,23 @@ class TraitSource:
         """A PUT was denied. The bucket may have a new policy, and the store new traits to meet it."""
         self._is_doubted = not self._is_chosen
 
-    @asynccontextmanager
-    async def reading_ahead(self, timeout_s: float) -> AsyncIterator[None]:
+    def read_ahead(self, timeout_s: float) -> None:
         """For a join, which tries once to read them while it looks for the store. It must then be `confirming`."""
-        if self.known is not None:
-            yield
-            return
 
         async def read() -> None:
-            if not isinstance(found := await self._read(timeout_s, listing), Unknown):
-                self.known = found or Traits()
+            listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
+            try:
+                if not isinstance(found := await self._read(timeout_s, listing), Unknown):
+                    self.known = found or Traits()
+            finally:
+                await stop(listing)
 
-        listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
-        self._reading_ahead = asyncio.create_task(read())
-        try:
-            yield
-        finally:
-            reading, self._reading_ahead = self._reading_ahead, None
-            await stop(reading, listing)
+        if self.known is None:
+            self._reading_ahead = asyncio.create_task(read())
+
+    async def stop_reading_ahead(self) -> None:
+        reading, self._reading_ahead = self._reading_ahead, None
+        await stop(reading)
 
     @asynccontextmanager
     async def confirming(self, timeout_s: float) -> AsyncIterator[None]:

@@ -1,6 +1,5 @@
 """The one door to a checkout's replica and writer, with the names that callers need to describe a write."""
 
-from bucketlog.checkout.checkout import DEFAULT_TIMEOUT_S as DEFAULT_TIMEOUT_S
 from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes

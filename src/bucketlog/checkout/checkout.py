@@ -53,7 +53,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-DEFAULT_TIMEOUT_S = 30.0
 _FROZEN_S = 2.0
 
 borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this process's checkouts, with their fences

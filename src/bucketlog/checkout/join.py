@@ -1,7 +1,7 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 import asyncio
-from contextlib import closing
+from contextlib import aclosing, closing
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +24,7 @@ from bucketlog.local.folder import (
     write_membership,
 )
 from bucketlog.local.holding import Keep
-from bucketlog.places.finding import FoundStore, find_store, look_for_store
+from bucketlog.places.finding import FoundStore, Search, look_for_store
 from bucketlog.places.residence import has_remains, new_home
 from bucketlog.places.whereabouts import note_whereabouts
 from bucketlog.protocol import divergence, names
@@ -71,7 +71,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
 
 
 async def join_store(
-    client: BucketClient,
+    search: Search,
     folder: Path,
     *,
     set_aside: bool = False,
@@ -83,10 +83,10 @@ async def join_store(
 
     With `keep` it holds only those prefixes, and fetches the rest on demand.
     """
-    require_owner(folder)
-    keep_private(folder)
-    async with client.bucket.traits.reading_ahead(client.request_timeout_s):
-        join = partial(_join, client, folder, await find_store(client), progress, limit_bytes_per_s, keep)
+    async with aclosing(search):
+        require_owner(folder)
+        keep_private(folder)
+        join = partial(_join, search.client, folder, await search.found(), progress, limit_bytes_per_s, keep)
         try:
             return await join()
         except Diverged as error:

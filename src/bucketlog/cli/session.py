@@ -7,10 +7,11 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
 from typing import TypeVar
 
+from bucketlog.api.arguments import DEFAULT_TIMEOUT_S
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.api.results import Position, Record
-from bucketlog.checkout import DEFAULT_TIMEOUT_S, Checkout, left_in_doubt
+from bucketlog.checkout import Checkout, left_in_doubt
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN, Console
 from bucketlog.errors import Error, Unavailable

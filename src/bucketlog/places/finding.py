@@ -1,5 +1,6 @@
 """The first read of `head` at a URL, before it is known which store is there."""
 
+import asyncio
 from typing import NamedTuple
 
 from bucketlog.bucket.client import Action, BucketClient, Missing
@@ -10,6 +11,7 @@ from bucketlog.places.moves import find_moved
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.places import Closed
+from bucketlog.tasks import stop
 
 
 class FoundStore(NamedTuple):
@@ -18,22 +20,43 @@ class FoundStore(NamedTuple):
     asked: Moment
 
 
-async def find_store(client: BucketClient) -> FoundStore:
-    """The client follows a store that has moved."""
-    misses = 0
+class Search:
+    """For the store at a client's URL. The client follows one that has moved."""
 
-    async def attempt() -> FoundStore | Unknown:
-        nonlocal misses
-        found = await look_for_store(client, follows=True)
-        misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
-        if misses >= 5:
-            raise Missing(
-                f"Could not find a store at {client.bucket.url}. Check the URL; `bucketlog init` creates a store, "
-                "and `bucketlog recover` restarts one that has lost its head."
-            )
-        return found
+    def __init__(self, client: BucketClient) -> None:
+        self.client = client
+        self._traits = client.bucket.traits
+        self._has_begun = False
+        self._first_look: asyncio.Task[FoundStore | Unknown] | None = None
 
-    return await client.until_answered(Action.READ, f"read {client.bucket.url}", attempt)
+    def begin(self) -> None:
+        """Send the first requests, if they are not under way."""
+        if not self._has_begun:
+            self._has_begun, self._first_look = True, asyncio.create_task(look_for_store(self.client, follows=True))
+            self.client.bucket.traffic.will_fan_out = True
+            self._traits.read_ahead(self.client.request_timeout_s)
+
+    async def found(self) -> FoundStore:
+        client, misses = self.client, 0
+
+        async def attempt() -> FoundStore | Unknown:
+            nonlocal misses
+            first_look, self._first_look = self._first_look, None
+            found = await (first_look or look_for_store(client, follows=True))
+            misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
+            if misses >= 5:
+                raise Missing(
+                    f"Could not find a store at {client.bucket.url}. Check the URL; `bucketlog init` creates a store, "
+                    "and `bucketlog recover` restarts one that has lost its head."
+                )
+            return found
+
+        self.begin()
+        return await client.until_answered(Action.READ, f"read {client.bucket.url}", attempt)
+
+    async def aclose(self) -> None:
+        await stop(self._first_look)
+        await self._traits.stop_reading_ahead()
 
 
 async def look_for_store(client: BucketClient, follows: bool = False) -> FoundStore | Unknown:

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bucketlog.api.database import checkout_of
-from bucketlog.api.opening import init_async, join_async
+from bucketlog.api.joining import join_async
+from bucketlog.api.opening import init_async
 from bucketlog.api.results import Status
 from bucketlog.cli import text
 from bucketlog.cli.ages import age_rows
@@ -135,6 +136,9 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         state = f"{mirror.state.upper()}: {mirror.problem}" if mirror.problem else f"polled every {mirror.poll_s:g} s"
         yield "mirror", f"{mirror.url}, {state}"
     yield from age_rows(status)
+    if held := status.on_demand:
+        yield "records", f"on demand; it keeps {', '.join(map(repr, held.keep)) or 'no prefix'}"
+        yield "cache", f"{text.size(held.cached_bytes)} of at most {text.size(held.cache_limit_bytes)}"
     yield "disk", text.size(status.disk_bytes)
     for path in status.kept_copies:
         yield "earlier copy", path

@@ -1,0 +1,106 @@
+"""Joining a store. This imports little, so a new process's first requests are under way while it loads the rest."""
+
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import aclosing, closing
+from functools import wraps
+from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
+
+from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_client, require_positive
+from bucketlog.api.running_loop import RunningLoop
+from bucketlog.bucket.interface import Bucket
+from bucketlog.environment import Environment
+from bucketlog.errors import InvalidInput
+from bucketlog.local.folder import shadow_outer_checkout
+from bucketlog.local.holding import Keep
+from bucketlog.places.finding import Search
+from bucketlog.protocol.documents import encode_text
+from bucketlog.tasks import Progress, call_on
+
+if TYPE_CHECKING:
+    from bucketlog.api.results import Position
+
+P = ParamSpec("P")
+
+
+class _Joining(NamedTuple):
+    search: Search
+    run: Callable[[], Awaitable["Position"]]
+
+
+def _plan(
+    url: str,
+    path: Location | None = None,
+    *,
+    on_demand: bool = False,
+    keep: Iterable[str] = (),
+    set_aside: bool = False,
+    progress: Progress | None = None,
+    limit_download: float | None = None,
+    timeout: float = DEFAULT_TIMEOUT_S,
+    environment: Environment | None = None,
+    bucket: Bucket | None = None,
+) -> _Joining:
+    """Make `path` a current checkout of the store. Run again, it resumes.
+
+    With `on_demand` it holds only the prefixes in `keep`, and fetches other records when they are needed. Joining
+    again changes those prefixes, or without `on_demand` fetches the rest.
+    `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
+    with the bytes restored so far, and in all. `limit_download` is in bytes a second.
+    """
+    shadow_outer_checkout(folder := folder_at(path))
+    if limit_download is not None:
+        require_positive(limit_download, "limit_download")
+    kept = _kept_prefixes(on_demand, keep)
+    search = Search(new_client(url, timeout, environment, bucket))
+
+    async def run() -> "Position":
+        from bucketlog.api.results import Position
+        from bucketlog.checkout.join import join_store
+
+        async with aclosing(search.client):
+            joining = join_store(
+                search, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download, keep=kept
+            )
+            return Position.of(await joining)
+
+    return _Joining(search, run)
+
+
+def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:
+    from bucketlog.protocol.judge import Prefixes
+
+    if isinstance(keep, str | bytes) or not isinstance(keep, Iterable):
+        raise InvalidInput(f"`keep` must be a list of prefixes, not {keep!r}.")
+    prefixes = [encode_text(prefix, "prefix") for prefix in keep]
+    if prefixes and not on_demand:
+        raise InvalidInput("A full checkout keeps every prefix. Add --on-demand, or on_demand=True.")
+    return tuple(Prefixes(prefixes).outermost) if on_demand else None
+
+
+def _awaitable(plan: Callable[P, _Joining]) -> Callable[P, Coroutine[Any, Any, "Position"]]:
+    @wraps(plan, assigned=["__doc__"])
+    async def join(*args: P.args, **kwargs: P.kwargs) -> "Position":
+        return await plan(*args, **kwargs).run()
+
+    return join
+
+
+def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
+    @wraps(plan, assigned=["__doc__"])
+    def join(*args: P.args, **kwargs: P.kwargs) -> "Position":
+        joining, running = plan(*args, **kwargs), RunningLoop()
+        try:
+            call_on(running.loop, joining.search.begin)
+            import bucketlog.api.opening  # noqa: F401  # the caller's next need, and the requests leave time for it
+            from bucketlog.api.thread import LoopThread
+        except BaseException:
+            call_on(running.loop, running.loop.stop)
+            raise
+        with closing(LoopThread(running)) as thread:
+            return thread.run(joining.run())
+
+    return join
+
+
+join, join_async = _blocking(_plan), _awaitable(_plan)
+join.__qualname__, join_async.__qualname__ = "join", "join_async"  # by which they are pickled

@@ -1,0 +1,39 @@
+"""An event loop on a thread of its own."""
+
+import asyncio
+import threading
+from contextlib import suppress
+
+from bucketlog.bucket.forks import hold_during_forks
+from bucketlog.standard_streams import fill_closed_streams
+from bucketlog.tasks import stop
+
+
+class RunningLoop:
+    """It runs until it is stopped."""
+
+    def __init__(self) -> None:
+        fill_closed_streams()
+        self.loop = asyncio.new_event_loop()
+        hold_during_forks(self.loop)
+        self.ended = threading.Event()  # not `is_alive`, which stays false once a signal has interrupted it
+        self.thread = threading.Thread(target=_run_loop, args=(self.loop, self.ended), name="bucketlog", daemon=True)
+        self.thread.start()
+
+
+def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
+    """It closes the loop itself, since a database that was dropped has no caller left to."""
+    try:
+        while True:
+            with suppress(SystemExit, KeyboardInterrupt):  # from a callback, whose task passes it on to the caller
+                loop.run_forever()
+                break
+        loop.run_until_complete(_end_other_tasks())
+    finally:
+        ended.set()
+        loop.close()
+
+
+async def _end_other_tasks() -> None:
+    await stop(*asyncio.all_tasks() - {asyncio.current_task()})
+    await asyncio.get_running_loop().shutdown_asyncgens()
