@@ -73,6 +73,28 @@ async def test_a_lost_mirror_holds_up_no_write_and_a_short_commands_end_only_bri
         assert true_time() - began < 0.4
 
 
+@virtual
+async def test_a_round_leaves_for_the_mirror_before_its_maker_applies_it():
+    with World() as world:
+        owner, mirror = await founder(world, follow=False)
+        shown = []
+        mirror.on_request = lambda _, method, key: method == "PUT" and shown.append(owner.db.position.commit)
+        world.bucket.inject("latency", "PUT", "head", seconds=0.05)  # in which it finds the version to replace
+        saved = await owner.run(owner.db.put("key", 1))
+        assert shown == [saved.commit - 1]
+
+
+@virtual
+async def test_a_poll_that_fails_is_tried_once_more_at_once():
+    with World() as world:
+        await founder(world, follow=False)
+        await fleet(world, 1)
+        world.bucket.inject("internal", "GET", EXPRESS, count=3)
+        await asyncio.sleep(1)
+        first, second, third = (sent.time for sent in world.bucket.requests if sent.fault)
+        assert second - first < 0.02 < third - second
+
+
 @pytest.mark.parametrize("commits_per_s", [0, 2, 12])
 @virtual
 async def test_vouches_keep_reads_local_for_a_machine_that_never_reads_head(commits_per_s):

@@ -14,6 +14,7 @@ from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
+from bucketlog.replica.replica import ConfirmSwap
 from bucketlog.tasks import Flag
 from bucketlog.writer.pending import Exposure, PendingWrites, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
@@ -94,14 +95,13 @@ class Rounds:
             return Made(RequestResult.HELD_BACK)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
-        confirm = self._log.confirmer.confirm_swap
-        copy_to_mirror = mirror.expect_swap() if (mirror := self._log.mirror.current()) else None
+        confirm: ConfirmSwap = self._log.confirmer.confirm_swap
+        if mirror := self._log.mirror.current():
+            confirm = mirror.copying_after(confirm)
         reply = await self._replica.swap(new_head, etag, attachments, exposure.may_send, confirm)
         if guest:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):
-            if copy_to_mirror:
-                copy_to_mirror(new_head, reply.etag)
             self._large_round = new_head.position.round if guest else self._large_round
             return Made(RequestResult.DONE, agenda.proposals)
         if reply.hint is Hint.UNSENT:

@@ -25,7 +25,7 @@ from bucketlog.protocol.mirroring import copy_key
 from bucketlog.replica.mirror.copier import Copier
 from bucketlog.replica.mirror.trust import TRUST_S, VOUCH_AFTER_S, MirrorTrust, is_recent
 from bucketlog.replica.reader import OUT_OF_RANGE
-from bucketlog.replica.replica import Replica
+from bucketlog.replica.replica import ConfirmSwap, Replica
 from bucketlog.tasks import Children
 
 _SILENCE_S: Final = 0.4  # beyond a round trip, for one poll; and beyond two polls, for the mirror
@@ -88,7 +88,9 @@ class Mirror:
     async def poll(self) -> None:
         """In place of a poll of `head`."""
         polled_s = min(self._pace_s, self._env.now() - self._trust.heard_at)  # writers' looks come more often
-        await self._read(_SILENCE_S + self._store.distance_s)
+        retry_by, timeout_s = self._env.now() + self._pace_s / 2, _SILENCE_S + self._store.distance_s
+        if not await self._read(timeout_s) and self._env.now() < retry_by:  # or the next poll is nearly as soon
+            await self._read(timeout_s)
         if self._is_turn(polled_s):
             self._children.ensure(self._check)
 
@@ -218,11 +220,18 @@ class Mirror:
 
     # Copying
 
-    def expect_swap(self) -> Callable[[Head, str], None]:
-        """Call it before sending a swap. Give the result the new `head` and its ETag, once its round is saved."""
+    def copying_after(self, confirm: ConfirmSwap) -> ConfirmSwap:
+        """Call it before sending a swap. The result also copies the new `head`, once its round is saved."""
         for copier in self._copiers:
             copier.prepare()
-        return self._offering(self._copiers)
+        offer = self._offering(self._copiers)
+
+        async def confirm_and_copy(head: Head, etag: str, sent: Moment) -> None:
+            await confirm(head, etag, sent)
+            offer(head, etag)
+            await asyncio.sleep(0)  # so that it leaves before this round is applied, and the next is judged
+
+        return confirm_and_copy
 
     def _offering(self, copiers: list[Copier]) -> Callable[[Head, str], None]:
         asked, seen = self._asking(), [(copier, copier.version) for copier in copiers]
