@@ -1,12 +1,14 @@
 """Writers post to the mirror while they and the combiner can reach it, and to the store otherwise."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from mirror.mirror_world import fleet, founder
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
+from bucketlog.writer import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
 from bucketlog_lab.simulation.loop import true_time
@@ -75,6 +77,21 @@ async def test_writes_go_on_promptly_through_the_stores_inbox(victim, fault):
         world.bucket.heal(lost)
         await longest_wait_s(writers, 80)
         assert await inboxes_used(world, writers) == {"mirror"}
+
+
+@virtual
+async def test_a_crowd_at_the_mirror_spares_most_listings_of_the_stores_inbox_until_someone_posts_there():
+    async def stores_share_of_listings():
+        before = [world.bucket.count("LIST", prefix) for prefix in (names.INBOX, EXPRESS)]
+        await longest_wait_s(writers, 10)
+        return (world.bucket.count("LIST", names.INBOX) - before[0]) / (world.bucket.count("LIST", EXPRESS) - before[1])
+
+    with world_of_s3() as world, patch.multiple(timing, _RINGING_CROWD=4, _SHARDED_CROWD=4):
+        await founder(world, follow=False)
+        _, writers = await combiner_and_writers(world, 10)
+        assert await stores_share_of_listings() < 0.4
+        world.bucket.inject("outage", "PUT", EXPRESS + names.INBOX)
+        assert await stores_share_of_listings() > 0.7
 
 
 @virtual

@@ -68,7 +68,7 @@ _DETOUR_S = 300.0
 _REPEATED_S = 10.0  # a quiet store's polls are all alike, and S3 takes a signature for 15 minutes
 _VERSIONS_A_PAGE = 1000
 _NOT_IN_XML = "[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]"
-_XML_ESCAPES = {ord(character): f"&#{ord(character)};" for character in "&<>\t\n\r"}
+_ESCAPED_IN_XML = "[&<>\t\n\r]"
 
 
 _Request = tuple[str, str | None, dict[str, str], dict[str, str], tuple[Settings, Credentials]]
@@ -246,7 +246,7 @@ class S3Bucket:
             return Unknown(Hint.UNSENT, f"a delete takes at most {MAX_DELETE_KEYS} valid keys")
         if len(keys) < 2 or re.search(_NOT_IN_XML, "".join(keys)):
             return await self._delete_singly(keys, timeout_s)
-        escaped = ((self.location.prefix + key).translate(_XML_ESCAPES) for key in keys)
+        escaped = (re.sub(_ESCAPED_IN_XML, lambda it: f"&#{ord(it[0])};", self.location.prefix + key) for key in keys)
         objects = "".join(f"<Object><Key>{key}</Key></Object>" for key in escaped)
         body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
         return await self._request("POST", None, {"delete": ""}, {}, body, timeout_s, replies.read_batch_delete)

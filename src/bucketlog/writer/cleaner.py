@@ -20,11 +20,12 @@ _MOST_DELETES = 4  # under way at once
 
 
 class Cleaner:
-    def __init__(self, inbox: Inbox, is_finished: Callable[[str], bool]) -> None:
+    def __init__(self, inbox: Inbox, is_finished: Callable[[str], bool], round: Callable[[], int]) -> None:
         self._inbox = inbox
-        self._is_finished = is_finished
+        self._is_finished, self._round = is_finished, round
         self._keys: deque[str] = deque(maxlen=_MOST_KEPT)
-        self._arrivals = self._deletes = 0
+        self._unfinished: list[str] = []  # taken out of those, until the log has passed this round
+        self._unfinished_round = self._arrivals = self._deletes = 0
         self._has_failed = False
         self.is_combiners = False  # a deputy's only forgets them
 
@@ -48,11 +49,12 @@ class Cleaner:
 
     def _take(self, most: int) -> list[str]:
         taken: list[str] = []
-        for _ in range(len(self._keys)):
-            if len(taken) >= most:
-                break
+        if self._unfinished_round != self._round():
+            self._keys += self._unfinished
+            self._unfinished, self._unfinished_round = [], self._round()
+        while self._keys and len(taken) < most:
             if not self._is_finished(key := self._keys.popleft()):
-                self._keys.append(key)
+                self._unfinished.append(key)
             elif names.round_of(key) is not None:  # or it is not ours to delete
                 taken.append(key)
         return taken

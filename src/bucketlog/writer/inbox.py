@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Deleted, Fetched, MaySend, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.interface import WHATEVER, Deleted, Fetched, MaySend, NotModified, Page, Stored, Unknown
 
 REQUEST_TIMEOUT_S = 1.0
 _MIRROR_TIMEOUT_S = 0.25
@@ -14,14 +14,14 @@ _DELETE_TIMEOUT_S = 10.0
 class Inbox:
     """In the client's bucket, which may be a directory bucket. Each call is one try."""
 
-    def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S) -> None:
-        self._client, self.timeout_s = client, timeout_s
+    def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S, is_mirrors: bool = False) -> None:
+        self._client, self.timeout_s, self.is_mirrors = client, timeout_s, is_mirrors
         self.note_failure = client.note_failure
 
     @classmethod
     def of_mirror(cls, mirror: BucketClient, store: BucketClient) -> "Inbox":
         """Its requests are given up sooner, since it is quicker and there is another inbox to turn to."""
-        return cls(mirror, _MIRROR_TIMEOUT_S + 2 * store.distance_s)
+        return cls(mirror, _MIRROR_TIMEOUT_S + 2 * store.distance_s, is_mirrors=True)
 
     @property
     def url(self) -> str:
@@ -33,6 +33,8 @@ class Inbox:
         return self._client.bucket.capabilities.sorted_listings
 
     async def put(self, key: str, body: bytes, replaces: str, may_send: MaySend) -> Stored | Unknown:
+        if self.is_mirrors:  # a condition is slower there, and a session's rights cannot demand one
+            replaces = WHATEVER
         put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=may_send)
         return await self._client.with_short_timeout(self.timeout_s, lambda s: put(timeout_s=s))
 

@@ -27,6 +27,7 @@ _SHALLOW_LOOKBACK_S = 0.2
 _DEEP_LISTING_EVERY = 8
 _LISTINGS_A_BEAT = 4
 _LONE_SWEEP_S = 0.4
+_FALLBACK_RESTS_S = 0.5  # after the last post
 _MOST_BELL_READS, _MOST_LISTINGS, _MOST_FETCHES = 10, 2, 128  # under way at once; listings for each shard
 _FIRST_FETCHES = 16  # until a crowd is announced, which a hundred new connections would put off
 _PAGE_KEYS, _GLANCED_KEYS = 1000, 100
@@ -75,7 +76,7 @@ class Listener:
         arrived: Flag,
     ) -> None:
         self._client, self._inbox = client, inbox
-        self._cleaner = Cleaner(inbox, self._is_finished)
+        self._cleaner = Cleaner(inbox, self._is_finished, lambda: self.recent.last_round if self.recent else 0)
         self._env = client.env
         self._store_id = store_id
         self._own_posts = own_posts
@@ -85,12 +86,13 @@ class Listener:
         self.on_post: Callable[[Post], None] = lambda _: None
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
+        self.is_fallback = False  # writers prefer another inbox, so this one is listed less while it has no posts
         self._inbox_mode = InboxMode.DEAF
         self._is_putting_off = self._is_deputys = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
         self._listing_until = self._sharded_until = -math.inf
         self._shards: list[_Shard] = []
-        self._sweep_at = self._listed_at = -math.inf
+        self._sweep_at = self._listed_at = self._found_at = -math.inf
         self._listing_s = 0.0  # how long they have been taking
         self._unanswered_since = -math.inf
         self._known: dict[str, None] = {}
@@ -236,7 +238,8 @@ class Listener:
         if not any(shard.flying for shard in self._shards):
             self._unanswered_since = now
         ready = [shard for shard in shards if shard.flying < _MOST_LISTINGS + timing.is_calm(self._crowd)]
-        for shard in sorted(ready, key=lambda shard: shard.listed_at)[:_LISTINGS_A_BEAT]:
+        most = 1 if self.is_fallback and now > self._found_at + _FALLBACK_RESTS_S else _LISTINGS_A_BEAT
+        for shard in sorted(ready, key=lambda shard: shard.listed_at)[:most]:
             shard.flying, shard.listed_at, self._sweep_at, self._listed_at = shard.flying + 1, now, math.inf, now
             self._children.start(self._list(shard, now, round))
 
@@ -346,7 +349,8 @@ class Listener:
 
     def _admit(self, post: Post, is_carried: bool = False) -> None:
         if post.expires > self._client.time():
-            self.room.admit(post, self._env.now(), is_carried)
+            self._found_at = self._env.now()
+            self.room.admit(post, self._found_at, is_carried)
             self.on_post(post)
             if not self._is_deputys:
                 self._arrived.set()

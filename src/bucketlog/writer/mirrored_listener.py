@@ -33,6 +33,7 @@ class MirroredListener(Listener):
         self._second_lasts: asyncio.Task[None] | None = None
 
     def listen(self, inbox_mode: InboxMode, info: CombinerInfo) -> None:
+        self.is_fallback = info.hears_mirror and self.hears_mirror
         super().listen(inbox_mode, info)
         if self.is_serving and (mirror := self._mirror()) is not self._heard_mirror:
             self._turn_to(mirror)
