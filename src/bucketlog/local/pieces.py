@@ -32,7 +32,7 @@ class Piece(NamedTuple):
 
     @classmethod
     def at(cls, pointers: bytes, number: int = 0) -> "Piece":
-        return cls(*POINTER.unpack_from(pointers, number * POINTER.size))
+        return tuple.__new__(cls, POINTER.unpack_from(pointers, number * POINTER.size))
 
     @property
     def end(self) -> int:
@@ -44,11 +44,16 @@ class Piece(NamedTuple):
 
     def read(self, paths: Iterable[str | Path]) -> bytes | None:
         for path in paths:
-            with suppress(OSError):
-                file = Descriptor(path)
-                if xxh3_64_intdigest(data := os.pread(file.number, self.size, self.offset)) == self.checksum:
+            try:
+                if data := self.read_from(Descriptor(path)):
                     return data
+            except OSError:
+                pass
         return None
+
+    def read_from(self, file: Descriptor) -> bytes | None:
+        offset, size, checksum = self
+        return data if xxh3_64_intdigest(data := os.pread(file.number, size, offset)) == checksum else None
 
 
 class Span(NamedTuple):

@@ -9,7 +9,6 @@ from itertools import groupby
 from pathlib import Path
 from typing import Final
 
-from bucketlog.errors import Corrupt
 from bucketlog.local.disk import disk_errors, link
 from bucketlog.local.holding import Miss, Need
 from bucketlog.local.lazy import lazy
@@ -20,7 +19,7 @@ from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.tables import Words, filter_bytes, passing
 
-_LOOK_UP_BYTES: Final = 8 << 10  # a page and a block
+_REQUEST_BYTES: Final = 8 << 10  # what a small request counts for
 _MOST_SHARED_BYTES: Final = 1 << 20  # a longer span of kept records would only crowd the cache
 
 
@@ -36,6 +35,7 @@ class RemoteTable(Table):
         self._table_set = table_set
         self._cache = cache
         self._is_run = is_run
+        self._stored_bytes = 0
 
     @property
     def path(self) -> Path:
@@ -63,12 +63,16 @@ class RemoteTable(Table):
         return self._cache is None or self.path.exists()
 
     def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
-        if self._may_have_file:
-            try:
-                return super()._follow(pointers, number)
-            except Corrupt:
-                pass
-        return Piece.at(pointers, number).read(self._cached_paths)
+        piece = Piece.at(pointers, number)
+        return (self._may_have_file and self._in_own_file(piece)) or piece.read(self._cached_paths)
+
+    def _in_own_file(self, piece: Piece) -> bytes | None:
+        try:
+            return piece.read_from(self._file or self._open())
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            raise self.failure(error) from error
 
     def _follow(self, pointers: bytes, number: int = 0) -> bytes:
         if (data := self._held(pointers, number)) is None:
@@ -82,6 +86,9 @@ class RemoteTable(Table):
         return self.ref.verified(whole)
 
     def store(self, start: int, data: bytes) -> None:
+        self._stored_bytes += max(len(data), _REQUEST_BYTES)
+        if vars(self).get("filter") is PASSES_ALL:
+            del self.filter
         if self._cache:
             self._cache.write(self.ref.checksum.hex(), start, data)
         else:
@@ -93,9 +100,11 @@ class RemoteTable(Table):
         ranges = [(start, end) for start, end in need.ranges if start <= ref.last and ref.first < end]
         if not (keys or ranges):
             return []
+        need = need._replace(ranges=ranges)
         if not self._held(ref.root):
-            return self._first_spans(need._replace(ranges=ranges))
-        if self.root.filter and self._is_filter_worth(len(keys), need) and (spans := self._unheld(self.root.filter)):
+            return self._first_spans(need)
+        lacks_filter = self.root.filter and self.filter is PASSES_ALL
+        if lacks_filter and self._is_filter_worth(len(keys), need) and (spans := self._unheld(self.root.filter)):
             return spans
         return [*self._lacking_for(keys), *(span for each in ranges for span in self._lacking_in(*each, need))]
 
@@ -113,10 +122,12 @@ class RemoteTable(Table):
         return [root.span(lead)] + [Span(0, cheap)] * ((True, False) in ends)
 
     def _is_filter_worth(self, key_count: int, need: Need) -> bool:
-        ranges = need.ranges if need.size == math.inf else ()
-        read_bytes = sum(self._blocks_bytes(page) for each in ranges for page in self.root.children(*each)[1:])
+        """Once doing without it has cost as much, or if much of the table is kept."""
+        pages = [page for each in need.ranges if need.size == math.inf for page in self.root.children(*each)]
+        read_bytes = sum(map(self._blocks_bytes, pages)) if len(set(pages)) > len(need.ranges) else 0
+        read_bytes += key_count and self._stored_bytes + key_count * _REQUEST_BYTES
         cheap = self._table_set.env.tuning.fetch_ahead_bytes
-        return Piece.at(self.root.filter).size <= max(cheap, key_count * _LOOK_UP_BYTES, read_bytes)
+        return Piece.at(self.root.filter).size <= max(cheap, read_bytes)
 
     def _blocks_bytes(self, page: int) -> int:
         pointers = self.root.pointers
@@ -156,9 +167,8 @@ class KeptTable(RemoteTable):
     """It gathers pieces in its own file, where no trimming reaches them. It holds only those that are there."""
 
     def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
-        with suppress(Corrupt):
-            return Table._follow(self, pointers, number)
-        piece = Piece.at(pointers, number)
+        if data := self._in_own_file(piece := Piece.at(pointers, number)):
+            return data
         if data := piece.read(self._cached_paths):
             write_at(self._table_set.env, self.path, piece.offset, data)
         return data
