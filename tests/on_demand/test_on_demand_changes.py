@@ -1,5 +1,6 @@
 """The store is collected, rewound, recovered and moved under a checkout on demand, and that joins again."""
 
+import asyncio
 import io
 
 import pytest
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 from on_demand.on_demand_stores import TUNING, fetches, join_again, on_demand, rows, scanned, varied_store
 from upkeep_helpers import Scribbler, bulk_import, fill, head_of, recover, until
 
-from bucketlog import InvalidInput, NotRestored, Unavailable
+from bucketlog import InvalidInput, NotRestored, Unavailable, Unfinished
 from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -152,6 +153,25 @@ async def test_it_never_passes_for_a_whole_copy():
         with pytest.raises(NotRestored, match="on demand"):
             await recover(runner)
         assert "head" not in world.bucket.objects
+
+
+@pytest.mark.parametrize("loss", ["head", "rollback"])
+@virtual
+async def test_a_fleet_with_no_full_checkout_can_make_one_for_a_recovery(loss):
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        runner, backup = await on_demand(world, follow=False), dict(world.bucket.objects)
+        await full.db.sync((await runner.db.put("k/0010", "last")).commit)
+        expected = await scanned(full.db)
+        await asyncio.gather(full.db.close(), runner.db.close())
+        if loss == "head":
+            del world.bucket.objects["head"]
+        else:
+            world.bucket.objects = backup
+        with pytest.raises(Unfinished, match="now holds every record"):
+            await join_again(runner, on_demand=False)
+        await recover(runner)
+        assert await scanned((await world.start("newcomer")).db) == expected
 
 
 @pytest.mark.parametrize("keep", [["k/"], None])

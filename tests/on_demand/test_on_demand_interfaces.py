@@ -81,6 +81,12 @@ async def test_an_async_view_raises_until_it_is_told_to_fetch(runner):
         assert (await asyncio.to_thread(view.get, "k/0500")).exists
 
 
+async def test_a_thread_does_not_wait_for_ever_on_a_loop_that_waits_for_it(runner):
+    async with aio.open(runner, max_staleness=None, follow=False, timeout=0.1) as db, db.view() as view:
+        with ThreadPoolExecutor(1) as thread, pytest.raises(NotFetched, match="blocked"):
+            thread.submit(view.get, "k/2000").result()
+
+
 async def test_a_transaction_cannot_take_a_miss_for_an_absence(runner):
     def create_if_absent(transaction):
         with suppress(Exception):

@@ -124,7 +124,7 @@ class Checkout:
         self.poller: PollControl = log.poller
         self.clock = client.clock
         self.rebuilder = Rebuilder(client, local, log.replica)
-        self.fetching = Fetching(local, log, self.while_progressing)
+        self.fetching = Fetching(local, log, self.while_progressing, client.patience_s)
         self.changed, self.residence = log.replica.changed, log.replica.residence
 
     @cached_property
@@ -560,7 +560,7 @@ class Checkout:
                 if self._replica.is_damaged:
                     await self.sync()
                 elif self._replica.known.confirmed_by:
-                    await self.fetching.move_on_if_due()
+                    await self.fetching.move_on_in_parting()
                     if self._local.needs_compacting():
                         await self.env.offload(lambda: self._local.compact(quick=True))
         finally:

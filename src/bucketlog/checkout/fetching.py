@@ -4,7 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from concurrent.futures import CancelledError
+from concurrent.futures import wait
 from contextlib import suppress
 from typing import Final, Protocol, TypeVar
 
@@ -15,7 +15,7 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.local.holding import Miss
 from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
-from bucketlog.tasks import SHORTAGES
+from bucketlog.tasks import SHORTAGES, call_on
 from bucketlog.writer.pending import CLOSED
 
 T = TypeVar("T")
@@ -31,7 +31,8 @@ class TimeLimit(Protocol):
 class Fetching:
     """Make it on the checkout's loop."""
 
-    def __init__(self, local: LocalCopy, log: Log, while_progressing: TimeLimit) -> None:
+    def __init__(self, local: LocalCopy, log: Log, while_progressing: TimeLimit, patience_s: float) -> None:
+        self._patience_s = patience_s
         self._local, self._log = local, log
         self._while_progressing = while_progressing
         self._loop, self._thread, self._pid = asyncio.get_running_loop(), threading.get_ident(), os.getpid()
@@ -62,22 +63,35 @@ class Fetching:
             raise Error(FORKED)
         if threading.get_ident() == self._thread and self._loop.is_running():
             return False
-        if self._loop.is_running():
-            fetched = asyncio.run_coroutine_threadsafe(self.fetch(miss), self._loop)
-            try:
-                while self._loop.is_running() and not fetched.cancelled():
-                    with suppress(TimeoutError, CancelledError):
-                        fetched.result(_CHECK_S)
-                        return True
-            finally:
-                fetched.cancel()
-        raise NotFetched(miss.problem, advice=CLOSED)
+        if not self._loop.is_running():
+            raise NotFetched(miss.problem, advice=CLOSED)
+        began, left_s = threading.Event(), self._local.env.patience(self._patience_s)
+        call_on(self._loop, began.set)
+        fetched = asyncio.run_coroutine_threadsafe(self.fetch(miss), self._loop)
+        try:
+            while not fetched.done() and self._loop.is_running():
+                if not (began.is_set() or left_s()):
+                    raise NotFetched(miss.problem, advice="The database's event loop is blocked, so it cannot fetch.")
+                wait([fetched], _CHECK_S)
+        finally:
+            is_cut_short = fetched.cancel()
+        if is_cut_short:
+            raise NotFetched(miss.problem, advice=CLOSED)
+        fetched.result()
+        return True
 
     async def move_on_if_due(self) -> None:
         """To a newer snapshot, which is how a copy on demand shortens its tail, and erases."""
         if self._local.needs_newer_snapshot():
             await self._while_progressing(self._log.fetcher.move_on())
             self._log.replica.advanced.notify()
+
+    async def move_on_in_parting(self) -> None:
+        """What it has fetched in the time stays in the cache, so a few short commands finish it between them."""
+        if self._local.needs_newer_snapshot():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._local.env.tuning.parting_upkeep_s):
+                    await self.move_on_if_due()
 
     async def keep_moving_on(self) -> None:
         replica, tried_round = self._log.replica, -1

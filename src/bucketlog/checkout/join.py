@@ -1,7 +1,8 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 import asyncio
-from contextlib import aclosing, closing
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import LacksFile
 from bucketlog.local.folder import (
@@ -30,6 +31,7 @@ from bucketlog.places.whereabouts import note_whereabouts
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.position import Position, genesis
+from bucketlog.replica.restore import make_whole
 from bucketlog.tasks import Progress
 
 
@@ -86,17 +88,38 @@ async def join_store(
     async with aclosing(search):
         require_owner(folder)
         keep_private(folder)
-        join = partial(_join, search.client, folder, await search.found(), progress, limit_bytes_per_s, keep)
         try:
-            return await join()
-        except Diverged as error:
-            if not set_aside:
-                raise JoinRefused(str(error)) from error
-        aside = set_folder_aside(folder)
-        try:
-            return await join()
-        except Unavailable as error:
-            raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
+            join = partial(_join, search.client, folder, await search.found(), progress, limit_bytes_per_s, keep)
+            return await _join_or_set_aside(join, folder, set_aside)
+        except (Unavailable, JoinRefused, NotLive) as error:
+            if keep is None and (held := await _fetch_the_rest(search.client, folder, progress)):
+                done = f"This checkout now holds every record at commit {held.commit}, but could not catch up"
+                raise Unfinished(f"{done}. {error}") from error
+            raise
+
+
+async def _join_or_set_aside(join: Callable[[], Awaitable[Position]], folder: Path, set_aside: bool) -> Position:
+    try:
+        return await join()
+    except Diverged as error:
+        if not set_aside:
+            raise JoinRefused(str(error)) from error
+    aside = set_folder_aside(folder)
+    try:
+        return await join()
+    except Unavailable as error:
+        raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
+
+
+async def _fetch_the_rest(client: BucketClient, folder: Path, progress: Progress | None) -> Position | None:
+    """Of a checkout on demand whose store has lost `head`: a recovery needs a full one, and there may be none."""
+    with suppress(Error), closing(LocalCopy(folder, client.env)) as local:
+        if (note := read_membership(folder)) and local.files.state().keep is not None:
+            await make_whole(client, local, progress)
+            if (state := local.files.state()).keep is None:
+                write_membership(folder, replace(note, keep=None), client.env.random.randbytes(4).hex())
+                return state.position
+    return None
 
 
 async def _join(

@@ -20,7 +20,6 @@ from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.tables import Words, filter_bytes, passing
 
 _REQUEST_BYTES: Final = 8 << 10  # what a small request counts for
-_MOST_SHARED_BYTES: Final = 1 << 20  # a longer span of kept records would only crowd the cache
 
 
 class RemoteTable(Table):
@@ -175,8 +174,7 @@ class KeptTable(RemoteTable):
 
     def store(self, start: int, data: bytes) -> None:
         write_at(self._table_set.env, self.path, start, data)
-        if len(data) <= _MOST_SHARED_BYTES:
-            super().store(start, data)
+        super().store(start, data)  # for the machine's other checkouts, and for a join that has to resume
 
 
 def link_pieces(tables: Iterable[Table], table_set: TableSet) -> None:

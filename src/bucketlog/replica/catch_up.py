@@ -120,7 +120,7 @@ class CatchUp:
     ) -> None:
         from bucketlog.replica.on_demand import restore_on_demand
 
-        run = partial(restore_on_demand, self._client, self._local, self._objects, head, confirmation, keep)
+        run = partial(restore_on_demand, self._client, self._local, head, confirmation, keep)
         await run(repair, self.progress, self.limit_bytes_per_s, self.before_switching)
 
     async def _restore_whole(

@@ -12,7 +12,6 @@ from bucketlog.protocol.head import Head
 from bucketlog.replica.restore import Pacer, switch
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.rounds import list_rounds, read_attachments
-from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress, in_lanes, run_all, unreported
 
@@ -22,7 +21,6 @@ _TABLES_AT_ONCE = 32
 async def restore_on_demand(
     client: BucketClient,
     local: LocalCopy,
-    objects: SharedObjects,
     head: Head,
     confirmation: Confirmation | None,
     keep: Keep,
@@ -37,7 +35,7 @@ async def restore_on_demand(
     rounds, ranges = stage.held_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
 
     async def fetch_kept() -> None:
-        tables = await offload(partial(stage.tables_to_fetch, await read_manifest(objects, stage.snapshot)))
+        tables = await offload(partial(stage.tables_to_fetch, await read_manifest(client, stage.snapshot)))
         done_bytes, total_bytes = 0, sum(table.ref.size for table in tables)
 
         async def fetch(table: KeptTable) -> None:
@@ -49,8 +47,8 @@ async def restore_on_demand(
 
     async def fetch_rounds() -> None:
         if not rounds.frames:
-            rounds.frames = await list_rounds(objects, head, stage.snapshot.position.round, head.position.round)
-            rounds.attachments = await read_attachments(objects, head.position.store_id, rounds.frames, keep=keep)
+            rounds.frames = await list_rounds(client, head, stage.snapshot.position.round, head.position.round)
+            rounds.attachments = await read_attachments(client, head.position.store_id, rounds.frames, keep=keep)
 
     await run_all([fetch_kept(), fetch_rounds()])
     publish = partial(stage.publish, rounds, confirmation)

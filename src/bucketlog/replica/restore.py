@@ -10,6 +10,8 @@ from bucketlog.bucket.client import BucketClient, Missing
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
 from bucketlog.local.staging import StagedCopy
+from bucketlog.local.tail import Rounds
+from bucketlog.protocol.frames import attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest
@@ -17,7 +19,7 @@ from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import download_once
 from bucketlog.stored_log.snapshots import read_manifest, read_part
-from bucketlog.tasks import Progress, run_all, to_the_end, unreported
+from bucketlog.tasks import Progress, in_lanes, run_all, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
 _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
@@ -76,6 +78,24 @@ async def switch(
     client.forget_progress()
     await offload(release)
     await offload(local.sweep)
+
+
+async def make_whole(client: BucketClient, local: LocalCopy, progress: Progress | None) -> None:
+    """Turn a copy on demand into a full one at its own position. It needs no `head`."""
+    offload, state = client.env.offload, local.files.state()
+    rounds = Rounds.joined(local.files.tail(state.base, state.position))
+    reset_commit = next((frame.commit for frame in rounds.frames[:1] if frame.is_reset), 0)
+    stage = await stage_of(client, local, SnapshotRef(state.snapshot, state.base, 0, reset_commit))
+
+    async def fetch(key: str) -> None:
+        rounds.attachments[key] = await client.read(key, partial(attachment_payload, state.position.store_id))
+
+    await offload(stage.require_room)
+    await run_all([*_Download(client, stage, progress, None).lanes(), in_lanes(sorted(rounds.spared), fetch)])
+    await offload(partial(stage.apply, rounds.frames, rounds.attachments))
+    await switch(
+        client, local, partial(stage.publish, None, [], repair=False), None, False, None, stage.release_downloads
+    )
 
 
 async def stage_of(client: BucketClient, local: LocalCopy, snapshot: SnapshotRef) -> StagedCopy:

@@ -3,10 +3,9 @@
 from bucketlog.bucket.client import BucketClient
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
-from bucketlog.stored_log.rounds import Reader
 
 
-async def read_manifest(client: Reader, snapshot: SnapshotRef) -> Manifest:
+async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
     if not snapshot.key:
         return Manifest(snapshot.position, [])
     return await client.read(snapshot.key, snapshot.decode_manifest)

@@ -77,6 +77,7 @@ async def sync(session: Session) -> None:
         position = await db.sync(session.args.to, lineage=session.args.lineage)
         session.console.done(position, f"At commit {position.commit}.")
         with checkout.noting_damage(), optional:  # closing repairs it
+            await checkout.fetching.move_on_if_due()
             await checkout.env.offload(checkout.local.compact_and_purge)  # other short commands do only the quick part
 
 
