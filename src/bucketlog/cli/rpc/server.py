@@ -5,8 +5,9 @@ import os
 import socket
 import stat
 import threading
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
+from io import FileIO
 from typing import Final
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
@@ -16,6 +17,8 @@ from bucketlog.cli.rpc.messages import MOST_BYTES
 from bucketlog.environment import read_some, write_all
 from bucketlog.errors import InvalidInput
 from bucketlog.tasks import call_on, stop
+
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 _CHUNK_BYTES: Final = 1 << 16
 
@@ -45,34 +48,23 @@ class Server:
 
     @asynccontextmanager
     async def on_standard_streams(self) -> AsyncIterator[None]:
-        """Threads copy them to and from a socket, since they may be files, or be shared with other programs."""
-        ours, theirs = socket.socketpair()
-        loop, is_flushed = asyncio.get_running_loop(), asyncio.Event()
+        is_flushed = asyncio.Event()
 
-        def copy_input() -> None:
-            with suppress(OSError), open(STDIN, "rb", buffering=0, closefd=False) as stream:
-                while data := read_some(stream, _CHUNK_BYTES):
-                    theirs.sendall(data)
-            with suppress(OSError):
-                theirs.shutdown(socket.SHUT_WR)
+        def on_output_closed() -> None:
+            is_flushed.set()
+            self.ending.set()
 
-        def copy_output() -> None:
-            with suppress(OSError):
-                while data := theirs.recv(_CHUNK_BYTES):
-                    try:
-                        write_all(STDOUT, data)
-                    except OSError:  # the client has gone
-                        call_on(loop, self.ending.set)
-            call_on(loop, is_flushed.set)
-            call_on(loop, self.ending.set)
-
-        self.accept(*await asyncio.open_unix_connection(sock=ours, limit=MOST_BYTES))
-        for copy in copy_input, copy_output:
-            threading.Thread(target=copy, name=f"bucketlog {copy.__name__}", daemon=True).start()
+        ends = os.fstat(STDIN), os.fstat(STDOUT)
+        are_pipes = all(stat.S_ISFIFO(end.st_mode) or stat.S_ISSOCK(end.st_mode) for end in ends)
+        connect = _connect_pipes if are_pipes and not os.path.samestat(*ends) else _connect_through_threads
+        were_blocking = {stream: os.get_blocking(stream) for stream in (STDIN, STDOUT)}
+        self.accept(*await connect(on_output_closed))
         try:
             yield
         finally:
             await self._finish(asyncio.create_task(is_flushed.wait()))
+            for stream, was_blocking in were_blocking.items():  # a script's next command may share them
+                os.set_blocking(stream, was_blocking)
 
     async def _finish(self, *flushing: asyncio.Task[object]) -> None:
         for connection in self._connections.values():
@@ -82,6 +74,42 @@ class Server:
                 await asyncio.wait(tasks, timeout=checkout_of(self._db).timeout_s)
             finally:
                 await stop(*tasks)
+
+
+async def _connect_pipes(on_output_closed: Callable[[], None]) -> Streams:
+    class Output(asyncio.StreamReaderProtocol):
+        def connection_lost(self, error: Exception | None) -> None:
+            super().connection_lost(None)
+            on_output_closed()
+
+    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(MOST_BYTES)
+    await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), FileIO(STDIN, closefd=False))
+    output = await loop.connect_write_pipe(lambda: Output(asyncio.StreamReader()), FileIO(STDOUT, "w", closefd=False))
+    return reader, asyncio.StreamWriter(*output, None, loop)
+
+
+async def _connect_through_threads(on_output_closed: Callable[[], None]) -> Streams:
+    """For a file or a terminal, which an event loop cannot wait on, or must leave blocking. It is slower."""
+    loop, (ours, theirs) = asyncio.get_running_loop(), socket.socketpair()
+
+    def copy_input() -> None:
+        with suppress(OSError), FileIO(STDIN, closefd=False) as stream:
+            while data := read_some(stream, _CHUNK_BYTES):
+                theirs.sendall(data)
+        with suppress(OSError):
+            theirs.shutdown(socket.SHUT_WR)
+
+    def copy_output() -> None:
+        with suppress(OSError):
+            while data := theirs.recv(_CHUNK_BYTES):
+                write_all(STDOUT, data)
+        with suppress(OSError):
+            theirs.shutdown(socket.SHUT_RDWR)
+        call_on(loop, on_output_closed)
+
+    for copy in copy_input, copy_output:
+        threading.Thread(target=copy, name=f"bucketlog {copy.__name__}", daemon=True).start()
+    return await asyncio.open_unix_connection(sock=ours, limit=MOST_BYTES)
 
 
 @contextmanager
