@@ -18,6 +18,8 @@ from bucketlog_lab.simulation.world import World
 class Client:
     """It is also the connection's `StreamWriter`."""
 
+    has_gone = False
+
     def __init__(self, node):
         self.input, self.lines, self.ids = asyncio.StreamReader(MOST_BYTES), asyncio.Queue(), count(1)
         self.is_reading = asyncio.Event()
@@ -48,7 +50,7 @@ class Client:
     wait_closed = drain
 
     def is_closing(self):
-        return False
+        return self.has_gone
 
     close = is_closing
 
@@ -184,6 +186,32 @@ async def test_a_client_that_does_not_read_holds_up_only_itself_and_misses_nothi
     assert client.lines.qsize() < 5
     client.is_reading.set()
     assert sum(["result" in await client.lines.get() for _ in range(2500)]) == 2000
+
+
+@with_a_client
+async def test_a_client_that_has_gone_gets_its_writes_but_costs_no_reads(client, node, other):
+    client.send("put", key="a", value=1)
+    for _ in range(100):
+        client.send("sync")
+    client.has_gone = True
+    client.input.feed_eof()
+    await client.serving
+    assert node.machine.world.bucket.count("GET", "head") < 50 and await node.db.get("a")
+
+
+@with_a_client
+async def test_a_checkout_on_demand_fetches_or_fails(client, node, other):
+    await other.commit(put={f"t/{n:03}": {"n": n} for n in range(900)})
+    await other.snapshot()
+    await (thin := node.machine.world.machine("thin").new_node()).join(on_demand=True)
+    await thin.open()
+    client, keys = Client(thin), [f"t/{n:03}" for n in range(300)]
+    assert [it["value"]["n"] for it in await client.call("get_many", keys=keys)] == list(range(300))
+    node.machine.world.bucket.inject("internal", "GET", "lineages/")
+    assert await client.call("get_many", keys=["t/500"]) == await client.call("scan") == "Unavailable"
+    node.machine.world.bucket.heal()
+    assert len(await client.call("scan", end="t/600")) == 600
+    assert (await client.call("scan", where=[["n", ">", 9]], count=True))["count"] == 890
 
 
 @with_a_client

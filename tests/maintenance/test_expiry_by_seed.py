@@ -29,7 +29,7 @@ class RemovedEarly(AssertionError):
 
 
 class Story:
-    """One user acts, and knows when each record was written by the true time. Two other machines do the upkeep."""
+    """A user acts, and knows the true time of each write. Two others, one on demand, do the upkeep."""
 
     def __init__(self, world):
         self.world, self.random, self.place = world, Random(world.seed), world.bucket
@@ -56,7 +56,7 @@ class Story:
         node = self.world.machine(name).new_node()
         node.bucket = self.place.client(node.name)
         if not any(node.machine.path.iterdir()):
-            await node.run(node.join() if self.place.objects else node.init())
+            await node.run(node.join(on_demand=name == "b") if self.place.objects else node.init())
         await node.run(node.open(**options))
         return node
 

@@ -25,7 +25,7 @@ _EVENTS_BETWEEN_PAUSES: Final = 64
 
 class Connection:
     def __init__(self, db: AsyncDatabase, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+        self._reader, self._writer, self._env = reader, writer, checkout_of(db).env
         self._client = Client(db, ClientLeases(checkout_of(db)), self._cancel)
         self._calls: dict[asyncio.Task[None], tuple[list[Call], int]] = {}  # by message, with its size
         self._waits: dict[asyncio.Task[None], Call] = {}
@@ -51,8 +51,9 @@ class Connection:
     async def _read(self) -> None:
         with suppress(EOFError, OSError):
             while True:
-                self._start(*await messages.read_message(self._reader))
-                await asyncio.sleep(0)  # for other clients, since the next line may be here already
+                self._start(*await messages.read_message(self._reader, self._env))
+                if len(self._calls) > 1:
+                    await asyncio.sleep(0)  # for other clients, since the next line may be here already
                 await self._writer.drain()
                 while len(self._calls) >= _MOST_CALLS or sum(size for _, size in self._calls.values()) > MOST_BYTES:
                     await asyncio.wait(self._calls, return_when=asyncio.FIRST_COMPLETED)
@@ -107,6 +108,8 @@ class Connection:
                 await asyncio.wait(earlier)
                 earlier.clear()
                 await self._room_to_send()
+            if call.kind is Kind.READ and self._writer.is_closing():
+                return b""
             if not isinstance(result := await call.run(self._client), AsyncWatch):
                 return result_reply(call.id, result)
             async with aclosing(result) as feed:

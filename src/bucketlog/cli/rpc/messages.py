@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import AsyncIterable
 from contextlib import suppress
+from functools import partial
 from typing import Any, Final, Literal
 
 import msgspec
@@ -11,12 +12,14 @@ from msgspec import UNSET, Raw, Struct, UnsetType
 
 from bucketlog.cli.console import error_document
 from bucketlog.cli.text import to_json
+from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.protocol.documents import is_number, parse_json
 
 MOST_BYTES: Final = 16 << 20
 INVALID_PARAMS: Final = -32602
 
+_PARSED_ON_THE_LOOP: Final = 1 << 18
 _ITEMS_BETWEEN_PAUSES: Final = 256
 
 
@@ -58,17 +61,22 @@ class Noted(Struct):
     note: dict[str, Any]
 
 
-async def read_message(reader: asyncio.StreamReader) -> tuple[object, int]:
+async def read_message(reader: asyncio.StreamReader, env: Environment) -> tuple[object, int]:
     """With its size. A line that is no message gives its error. Raises `EOFError` after the last."""
-    line, size = b"", 0
-    while not line.strip() and size <= MOST_BYTES:
+    line, size = await _read_line(reader)
+    while line.isspace() and size <= MOST_BYTES:
+        await asyncio.sleep(0)
         line, size = await _read_line(reader)
     if size > MOST_BYTES:
         return InvalidRequest(f"A message has at most {MOST_BYTES >> 20} MiB. Split it, or use `bucketlog import`."), 0
+    return _parse(line) if size < _PARSED_ON_THE_LOOP else await env.offload(partial(_parse, line)), size
+
+
+def _parse(line: bytes) -> object:
     try:
-        return parse_json(line, "The message"), size
+        return parse_json(line, "The message")
     except InvalidInput as error:
-        return ParseError(str(error), line), 0
+        return ParseError(str(error), line)
 
 
 async def _read_line(reader: asyncio.StreamReader) -> tuple[bytes, int]:

@@ -32,6 +32,7 @@ class Server:
         self.ending = asyncio.Event()
 
     def accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        _read_in_chunks(writer.transport)
         connection = Connection(self._db, reader, writer)
         self._connections[task := asyncio.create_task(connection.run())] = connection
         task.add_done_callback(self._connections.pop)
@@ -76,6 +77,11 @@ class Server:
                 await stop(*tasks)
 
 
+def _read_in_chunks(transport: asyncio.BaseTransport) -> None:
+    """asyncio's own 256 KiB is mapped and unmapped for each message."""
+    vars(transport)["max_size"] = _CHUNK_BYTES
+
+
 async def _connect_pipes(on_output_closed: Callable[[], None]) -> Streams:
     class Output(asyncio.StreamReaderProtocol):
         def connection_lost(self, error: Exception | None) -> None:
@@ -83,7 +89,8 @@ async def _connect_pipes(on_output_closed: Callable[[], None]) -> Streams:
             on_output_closed()
 
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(MOST_BYTES)
-    await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), FileIO(STDIN, closefd=False))
+    pipe, _ = await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), FileIO(STDIN, closefd=False))
+    _read_in_chunks(pipe)
     output = await loop.connect_write_pipe(lambda: Output(asyncio.StreamReader()), FileIO(STDOUT, "w", closefd=False))
     return reader, asyncio.StreamWriter(*output, None, loop)
 
