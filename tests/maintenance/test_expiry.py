@@ -147,9 +147,9 @@ async def test_a_paused_sweep_deletes_nothing_that_has_since_been_given_longer(m
         await asyncio.sleep(110)
         find = Expired.batch_from
 
-        async def find_and_pause(self, start):
+        async def find_and_pause(*arguments):
             monkeypatch.undo()
-            batch = await find(self, start)
+            batch = await find(*arguments)
             if meanwhile == "put":
                 await b.db.put("t/a", 2)
             elif meanwhile == "rewind":
@@ -163,6 +163,19 @@ async def test_a_paused_sweep_deletes_nothing_that_has_since_been_given_longer(m
         monkeypatch.setattr(Expired, "batch_from", find_and_pause)
         assert (await a.db.gc()).expired == 0
         assert await keys_of(b.db) == ["t/a"]
+
+
+@virtual
+async def test_writes_to_some_old_records_do_not_keep_the_rest():
+    with World() as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        await set_keeps(a, {"t/": "100s"})
+        await a.db.commit(put={f"t/{n:04}": 0 for n in range(4000)})
+        await asyncio.sleep(110)
+        collecting, rewritten = a.spawn(a.db.gc()), 0
+        while not collecting.done():
+            await b.db.put(f"t/{(rewritten := rewritten + 1) * 337 % 4000:04}", 1)
+        assert len(await keys_of(b.db)) == rewritten < 2000
 
 
 @pytest.mark.parametrize("wrong", ["machine", "bucket"])

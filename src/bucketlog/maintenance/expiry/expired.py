@@ -4,6 +4,7 @@ A record's version is the commit that wrote it. Its age counts from the later of
 machine's, to the earlier of two now. So no record looks old unless both clocks were wrong at one moment.
 """
 
+import math
 import threading
 from collections.abc import Iterator
 from functools import partial
@@ -45,15 +46,15 @@ class Expired:
             count += len(found)
         return count
 
-    async def batch_from(self, start: bytes) -> Batch:
+    async def batch_from(self, start: bytes, most: float = math.inf) -> Batch:
         async def look() -> Batch:
             view = await self._checkout.read(lambda view: view, None)
-            return await in_thread(self._checkout, partial(self._find, view, start))
+            return await in_thread(self._checkout, partial(self._find, view, start, most))
 
         return await self._checkout.repairing(look)
 
-    def _find(self, view: LocalView, start: bytes, stop: threading.Event) -> Batch:
-        horizon, most = self._horizon, self._checkout.env.tuning.expiry_records
+    def _find(self, view: LocalView, start: bytes, most: float, stop: threading.Event) -> Batch:
+        horizon, most = self._horizon, min(most, self._checkout.env.tuning.expiry_records)
         restored = restored_since(view, horizon, self._prefix)
         found: list[Expectation] = []
         size = passed = 0

@@ -5,6 +5,7 @@ be paused for any time. The prefix's due time only spares them duplicate work.
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -58,19 +59,20 @@ class Sweep:
         expired, lineage = await Expired.by(checkout, head, rules, self._prefix, keep_s), head.position.lineage
         message = f"expire records under {self._prefix[:200]!r}, which are kept for {spell_span(keep_s)}"
         start: bytes | None = b""
-        self._last_commit = head.position.commit
+        self._last_commit, most = head.position.commit, math.inf
         while start is not None:
             if checkout.env.now() >= self._claim_at:
                 await self._put_off(checkout.clock.time() + CLAIM_S)
                 self._claim_at = checkout.env.now() + CLAIM_S / 2
-            found, after = await expired.batch_from(start)
+            found, after = await expired.batch_from(start, most)
             try:
                 if found:
                     await self._commit(deleting(found, version, lineage, message), is_last=after is None)
-                start, self.deleted = after, self.deleted + len(found)
+                start, most, self.deleted = after, most * 2, self.deleted + len(found)
             except Conflict:
                 if await checkout.read(_terms, 0) != (lineage, version):
                     return False
+                most = max(1.0, len(found) / 4)  # or steady writes to old records could refuse every batch
         await self._put_off(began_at + interval_s(keep_s))
         return True
 
@@ -81,6 +83,7 @@ class Sweep:
         self._last_commit = (await self._checkout.commit(request, self._fences)).commit
         if self._last_commit > before + 1 and not is_last:
             await asyncio.sleep(min((env.now() - began_at) * env.tuning.expiry_rest_factor, CLAIM_S / 4))
+            await self._checkout.sync()  # or what they wrote meanwhile would refuse the next batch
 
     async def _put_off(self, time: float) -> None:
         if self._takes_turns:
