@@ -1,5 +1,6 @@
 """Random questions get a plain loop's answers, as records move through the tail, runs, layers, folds and rewinds."""
 
+import asyncio
 from random import Random
 
 import plain_loop
@@ -8,6 +9,8 @@ from msgspec.structs import replace
 from plain_loop import answer, exact, random_key, random_question, random_value, rows_of, spelling
 from upkeep_helpers import ON_REQUEST, bulk_import
 
+import bucketlog
+from bucketlog.environment import Environment
 from bucketlog.questions import parallel, passes
 from bucketlog.questions.indexes.lookup import Lookup
 from bucketlog_lab.simulation import virtual
@@ -112,3 +115,48 @@ async def test_in_a_transaction_with_its_own_writes(seed):
         (node.machine.path / "bucketlog.toml").write_text(INDEXES)
         await bulk_import(node.db, {random_key(random): random_value(random) for _ in range(150)})
         assert (await node.db.transact(ask)).commit == 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+@virtual
+async def test_as_records_expire(seed):
+    random, expired = Random(seed), 0
+    with World(tuning=TUNING) as world:
+        db = (node := await world.start("a")).db
+        (node.machine.path / "bucketlog.toml").write_text(INDEXES + 'prefixes."a/".keep = "100s"')
+        await db.apply(allow_expiry=True)
+        for _ in range(8):
+            await db.commit(put={random_key(random): random_value(random) for _ in range(60)})
+            await asyncio.sleep(45)
+            expired += (await db.gc()).expired
+            rows = rows_of((view := await db.view()).scan())
+            for _ in range(8):
+                check(view, rows, random)
+    assert expired > 20
+
+
+@pytest.mark.parametrize("keep", [[], ["a/"]])
+def test_in_a_checkout_on_demand(url, tmp_path, monkeypatch, keep):
+    """Offline, it lacks most records, and must then refuse rather than give a short answer."""
+    random, refusals, options = Random(len(keep)), 0, {"environment": Environment(replace(TUNING, block_records=16))}
+    monkeypatch.setenv("BUCKETLOG_CACHE", "off")
+    bucketlog.init(url, tmp_path / "full")
+    with bucketlog.open(tmp_path / "full", follow=False, timeout=300, **options) as full:
+        for _ in range(3):
+            full.snapshot()
+            values = {random_key(random): random_value(random) for _ in range(100)}
+            full.commit(put=values, delete={random_key(random) for _ in range(20)} - values.keys())
+        rows, names = rows_of(full.scan()), full.ls("b/")
+    bucketlog.join(url, thin := tmp_path / "thin", on_demand=True, keep=keep, timeout=300)
+    (thin / "bucketlog.toml").write_text(INDEXES)
+    with bucketlog.open(thin, max_staleness=None, follow=False, timeout=300) as db:
+        for is_offline in [True] * 10 + [False, True] * 10:
+            db._inner._checkout.fetching.is_offline = is_offline
+            try:
+                check(db, rows, random)
+            except bucketlog.Unavailable:
+                assert is_offline
+                refusals += 1
+        db._inner._checkout.fetching.is_offline = False
+        db.transact(lambda transaction: [check(transaction, rows, random), transaction.put("z", 1)])
+        assert refusals and db.ls("b/") == names

@@ -46,7 +46,7 @@ class Record(Struct, frozen=True, gc=False):
         return self
 
 
-class Group(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class Group(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """The totals of the records that have the same values in some fields."""
 
     group: dict[str, Any] = {}  # those values, by field

@@ -35,7 +35,7 @@ def pass_over(
     def read_here(keys: KeyRange) -> Iterator[T]:
         return map(step, map(filter.matches, view.batches(*keys, reverse)))
 
-    if not is_whole(view):  # only this process can fetch what the copy lacks
+    if not view.is_whole:  # only this process can fetch what the copy lacks
         yield from read_here(keys)
         return
     slices = slices_of(view, keys)[:: -1 if reverse else 1]
@@ -53,10 +53,6 @@ def pass_over(
                     filter.note(reply[1])
                 yield from map(pickle.loads, reply[0]) if reply else read_here(each)
                 yield step(([], [], []))
-
-
-def is_whole(view: LocalView) -> bool:
-    return getattr(view, "is_whole", True)
 
 
 def _slice_of(view: LocalView, keys: KeyRange, reverse: bool) -> _Slice:

@@ -17,7 +17,7 @@ from bucketlog.questions.conditions import Condition, require_conditions
 from bucketlog.questions.fields import only_fields, require_fields
 from bucketlog.questions.filters import Filter
 from bucketlog.questions.indexes.definitions import indexes_in
-from bucketlog.questions.passes import Step, is_whole, pass_over
+from bucketlog.questions.passes import Step, pass_over
 from bucketlog.questions.slices import KeyRange
 
 T = TypeVar("T")
@@ -115,7 +115,7 @@ class Search(Source):
         if (
             question.conditions
             and self._folder
-            and is_whole(self._view)
+            and self._view.is_whole
             and (indexes := indexes_in(self._folder.parent / CONFIG_NAME))
         ):
             from bucketlog.questions.indexes.lookup import Lookup

@@ -1,7 +1,7 @@
 """Counts and exact sums for each group of records. Those of separate batches add up, in any order."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from decimal import Decimal, localcontext
 from functools import partial
 from operator import add
@@ -10,15 +10,14 @@ from typing import Any
 from msgspec import UNSET
 
 from bucketlog.local.view import Columns
-from bucketlog.protocol.json_text import decode_value
 from bucketlog.protocol.numbers import ExactFloat
 from bucketlog.questions.conditions import hashable
-from bucketlog.questions.fields import EXACT, encode_decimally, read_columns, require_fields, type_names
+from bucketlog.questions.fields import EXACT, TYPE_NAMES, read_columns, require_fields, type_names
 from bucketlog.questions.filters import mismatch
 from bucketlog.questions.search import Source
 
-# For each group: its value of each field that it is grouped by, and then its count and its sums.
-_Groups = dict[Hashable, tuple[list[Any], list[Any]]]
+# A count and then each sum, by label. Plain tuples, which the garbage collector ignores, since there may be millions.
+_Groups = dict[Any, tuple[Any, ...]]
 _Types = dict[str, set[str]]  # that each field had
 
 _NUMBERS = {int, Decimal}
@@ -34,24 +33,27 @@ class Tally:
     def __init__(self, source: Source, by: object, summed: object) -> None:
         self._source = source
         self._by, self._summed = require_fields(by, "group_by"), require_fields(summed, "sum")
-        self._groups: _Groups = {} if self._by else {(): ([], [0] * (1 + len(self._summed)))}
+        self._groups: _Groups = {} if self._by else {(): (0,) * (1 + len(self._summed))}
         self._met: _Types = defaultdict(set)
         self.steps = map(
             partial(_add, self._groups, self._met), source.map(partial(_totals_of, self._by, self._summed))
         )
 
-    def groups(self) -> list[tuple[dict[str, Any], int, dict[str, Any]]]:
+    def groups(self) -> Iterator[tuple[dict[str, Any], int, dict[str, Any]]]:
         """The values, count and sums of each, sorted by the values."""
         for field, met in self._met.items():
             wanted = {"a number"} if field in self._summed else met
             if problem := mismatch(field, met, wanted, "the records counted"):
                 self._source.warn(f"Nothing was {'added up' if field in self._summed else 'grouped'}: {problem}")
-        groups = sorted(self._groups.values(), key=lambda group: list(map(hashable, group[0])))
-        as_read = decode_value(encode_decimally([values for values, _ in groups]))
-        return [
-            (dict(zip(self._by, values, strict=True)), count, dict(zip(self._summed, map(_as_read, sums), strict=True)))
-            for values, (_, (count, *sums)) in zip(as_read, groups, strict=True)
-        ]
+        by, summed, labels = self._by, self._summed, list(self._groups)
+        try:
+            labels.sort()
+        except TypeError:  # a field has several types
+            labels.sort(key=lambda label: [it if type(it) is tuple else hashable(it) for it in _each_in(label, by)])
+        for label in labels:
+            count, *sums = self._groups[label]
+            values = dict(zip(by, map(_value_of, _each_in(label, by)), strict=True))
+            yield values, count, dict(zip(summed, map(_value_of, sums), strict=True))
 
 
 def _totals_of(by: Sequence[str], summed: Sequence[str], batch: Columns) -> tuple[_Groups, _Types]:
@@ -62,33 +64,22 @@ def _totals_of(by: Sequence[str], summed: Sequence[str], batch: Columns) -> tupl
     amounts = [_as_numbers(column, met[field]) for field, column in zip(summed, columns[len(by) :], strict=True)]
     with localcontext(EXACT):
         if not by:
-            return {(): ([], [len(keys), *map(sum, amounts)])}, met
+            return {(): (len(keys), *map(sum, amounts))}, met
         labels = list(map(_labels, grouping, map(met.__getitem__, by)))
         members: defaultdict[Hashable, list[int]] = defaultdict(list)
         for place, label in enumerate(zip(*labels, strict=True) if labels[1:] else labels[0]):
             members[label].append(place)
-        return {
-            label: (
-                [_or_null(column[places[0]]) for column in grouping],
-                [len(places), *[sum(map(column.__getitem__, places)) for column in amounts]],
-            )
-            for label, places in members.items()
-        }, met
+        sums = ([sum(map(column.__getitem__, places)) for places in members.values()] for column in amounts)
+        return dict(zip(members, zip(map(len, members.values()), *sums, strict=True), strict=True)), met
 
 
 def _add(groups: _Groups, met: _Types, more: tuple[_Groups, _Types]) -> None:
     with localcontext(EXACT):
         for label, group in more[0].items():
             if (known := groups.setdefault(label, group)) is not group:
-                known[1][:] = map(add, known[1], group[1])
+                groups[label] = tuple(map(add, known, group))
     for field, types in more[1].items():
         met[field] |= types
-
-
-def _as_read(number: int | Decimal) -> float:
-    if isinstance(number, int):
-        return number
-    return rounded if Decimal(repr(rounded := float(number))) == number else ExactFloat(number)
 
 
 def _as_numbers(column: list[Any], types: set[str]) -> list[Any]:
@@ -96,10 +87,24 @@ def _as_numbers(column: list[Any], types: set[str]) -> list[Any]:
 
 
 def _labels(column: list[Any], types: set[str]) -> list[Any]:
+    """Text and numbers stand for themselves. A group of several fields has a tuple of their labels."""
     if types <= {"text", "a number"}:
         return column
-    return [it if type(it) in _OWN_LABELS else hashable(_or_null(it)) for it in column]
+    return [it if type(it) in _OWN_LABELS else hashable(None if it is UNSET else it) for it in column]
 
 
-def _or_null(value: Any) -> Any:
-    return None if value is UNSET else value
+def _each_in(label: Any, by: Sequence[str]) -> Any:
+    return (label,) if len(by) == 1 else label
+
+
+def _value_of(label: Any) -> Any:
+    """As a read would give it."""
+    if type(label) is tuple:
+        kind, label = label
+        if kind == TYPE_NAMES[dict]:
+            return {name: _value_of(each) for name, each in label}
+        if kind == TYPE_NAMES[list]:
+            return list(map(_value_of, label))
+    if type(label) is Decimal:
+        return rounded if Decimal(repr(rounded := float(label))) == label else ExactFloat(label)
+    return label
