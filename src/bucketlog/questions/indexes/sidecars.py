@@ -20,12 +20,13 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, disk_errors, link
 from bucketlog.local.machine_cache import machine_cache
+from bucketlog.local.merge import Stream, merge
 from bucketlog.local.table import Kept, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes, prefix_end
+from bucketlog.protocol.records import END, Changes, prefix_end
 from bucketlog.questions.indexes.definitions import Index
 from bucketlog.questions.indexes.entries import Entries
 from bucketlog.questions.slices import KeyRange, TableFile
@@ -91,11 +92,13 @@ def discard_sidecar(table: Table, index: Index, env: Environment) -> None:
 
 def build_sidecar(table: Table, index: Index, env: Environment) -> None:
     """It is not synced, since whatever a power cut leaves of it fails a checksum."""
-    path, gathered = _path_of(table, index), _gather(table, index)
-    entries = sorted(gathered.entries)
-    batches = (entries[at : at + _BATCH_ENTRIES] for at in range(0, len(entries), _BATCH_ENTRIES))
-    scratch = TableSet.create(path.parents[2], env)
-    run = write_run(scratch, (Changes(keys, [None] * len(keys), [0] * len(keys)) for keys in batches))
+    path, gathered = _path_of(table, index), Entries(index.fields)
+    scratch, spilled = TableSet.create(path.parents[2], env), list[Table]()
+    for values, places in _pages_of(table, index.prefix.encode()):
+        gathered.add(values, places)
+        if len(gathered.entries) >= 2 * env.tuning.part_records:  # a run may be far larger than a part
+            spilled.append(cast(Table, write_run(scratch, _drained(gathered.entries))))
+    run = write_run(scratch, merge([*(each.stream(b"", END) for each in spilled), _drained(gathered.entries)]))
     trailer = _Trailer(run.ref if run else None, {field: sorted(types) for field, types in gathered.types.items()})
     data = wrap(Kind.LOCAL_STATE, bytes.fromhex(path.stem), NO_LINEAGE, pack(trailer))
     with disk_errors(path):
@@ -111,8 +114,15 @@ def _path_of(table: Table, index: Index) -> Path:
     return table.path.with_name(xxh3_128_hexdigest(pack([_LAYOUT, table.ref.checksum, index])) + ".index")
 
 
-def _gather(table: Table, index: Index) -> Entries:
-    start, entries = index.prefix.encode(), Entries(index.fields)
+def _drained(entries: list[bytes]) -> Stream:
+    entries.sort()
+    for at in range(0, len(entries), _BATCH_ENTRIES):
+        yield Changes(keys := entries[at : at + _BATCH_ENTRIES], [None] * len(keys), [0] * len(keys))
+    entries.clear()
+
+
+def _pages_of(table: Table, start: bytes) -> Iterator[tuple[list[bytes], list[bytes]]]:
+    """The values and the places of the records whose keys start so."""
     end, kept = prefix_end(start), Kept()
     for page_number in range(len(table.root.last_keys)):
         page, values, places = kept.page(table, page_number), list[bytes](), list[bytes]()
@@ -122,7 +132,6 @@ def _gather(table: Table, index: Index) -> Entries:
                 wanted = [value and start <= key < end for key, value in zip(block.keys, block.values, strict=True)]
                 values += compress(cast(list[bytes], block.values), wanted)
                 places += [_PLACE.pack(page_number, block_number, at) for at in compress(range(len(wanted)), wanted)]
-        entries.add(values, places)
+        yield values, places
         if page.last_keys[-1] >= end:
             break
-    return entries
