@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
 
 from bucketlog import InvalidInput
+from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.protocol.dates import DATES_KEY, DateTable
 from bucketlog_lab.simulation import true_time, virtual
@@ -40,6 +41,17 @@ async def test_gc_deletes_in_batches_what_was_last_written_too_long_ago():
         assert [change.deleted async for change in feed] == [False] + [True] * 24
         assert (await db.revert((await expiries(db))[0].commit)).restored == 10
         assert (await db.gc()).expired == 0
+
+
+@virtual
+async def test_a_long_gc_does_not_hold_its_deletions_in_memory():
+    with World(tuning=IN_TENS) as world:
+        db = (node := await world.start("a", follow=False)).db
+        await set_keeps(node, {"t/": "10s"})
+        await bulk_import(db, {f"t/{n}": n for n in range(1500)})
+        await asyncio.sleep(15)
+        assert (await db.gc()).expired == 1500
+        assert checkout_of(db).local.tail_changes() < 5 * IN_TENS.tail_changes
 
 
 @pytest.mark.parametrize("keep_s", [100, 3000])

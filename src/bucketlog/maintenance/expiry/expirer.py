@@ -77,7 +77,7 @@ class Expirer:
                     if await left_s() <= 0 and not await sweep_if_due(checkout, prefix):
                         await asyncio.sleep(interval_s(keep_s))
                     retry.reset()
-                await checkout.poller.rest(max(await left_s(), self._env.tuning.upkeep_check_s / 2))
+                await asyncio.sleep(max(await left_s(), self._env.tuning.upkeep_check_s / 10))
             except (Error, *SHORTAGES) as error:
                 await rest_after(error, checkout, retry)
 

@@ -19,6 +19,8 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes, version_of
 from bucketlog.snapshots.reports import spell_span
 
+_TAILS_BETWEEN_COMPACTIONS = 4
+
 
 async def count_expired(checkout: Checkout) -> int:
     """What sweeps of every prefix would delete."""
@@ -40,7 +42,7 @@ class Sweep:
         self._checkout, self._prefix, self._fences, self._takes_turns = checkout, prefix, fences, takes_turns
         self._due: Expectation = DUE + prefix.encode(), 0
         self._claim_at = checkout.env.now() + 1  # most end sooner, and are spared that commit
-        self._last_commit = 0
+        self._last_commit = self._compacted_at = 0
 
     async def run(self) -> None:
         key, _ = self._due
@@ -64,6 +66,8 @@ class Sweep:
             if checkout.env.now() >= self._claim_at:
                 await self._put_off(checkout.clock.time() + CLAIM_S)
                 self._claim_at = checkout.env.now() + CLAIM_S / 2
+            if self.deleted >= self._compacted_at + _TAILS_BETWEEN_COMPACTIONS * checkout.env.tuning.tail_changes:
+                await self._compact()
             found, after = await expired.batch_from(start, most)
             try:
                 if found:
@@ -84,6 +88,13 @@ class Sweep:
         if self._last_commit > before + 1 and not is_last:
             await asyncio.sleep(min((env.now() - began_at) * env.tuning.expiry_rest_factor, CLAIM_S / 4))
             await self._checkout.sync()  # or what they wrote meanwhile would refuse the next batch
+
+    async def _compact(self) -> None:
+        """Only a checkout that follows the log does it in the background, and a tail is held in memory."""
+        checkout, self._compacted_at = self._checkout, self.deleted
+        await checkout.fetching.move_on_if_due()
+        with checkout.noting_damage():
+            await checkout.env.offload(checkout.local.compact)
 
     async def _put_off(self, time: float) -> None:
         if self._takes_turns:
