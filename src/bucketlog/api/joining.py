@@ -1,11 +1,12 @@
 """Joining a store. This imports little, so a new process's first requests are under way while it loads the rest."""
 
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from contextlib import aclosing, closing
+from contextlib import AsyncExitStack, ExitStack
 from functools import wraps
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
 
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_client, require_positive
+from bucketlog.api.lingering import linger
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment
@@ -24,7 +25,8 @@ P = ParamSpec("P")
 
 class _Joining(NamedTuple):
     search: Search
-    run: Callable[[], Awaitable["Position"]]
+    run: Callable[[RunningLoop | None], Awaitable["Position"]]  # which leaves that loop lingering
+    may_linger: bool
 
 
 def _plan(
@@ -53,17 +55,22 @@ def _plan(
     kept = _kept_prefixes(on_demand, keep)
     search = Search(new_client(url, timeout, environment, bucket))
 
-    async def run() -> "Position":
+    async def run(lingering: RunningLoop | None) -> "Position":
         from bucketlog.api.results import Position
         from bucketlog.checkout.join import join_store
 
-        async with aclosing(search.client):
+        async with AsyncExitStack() as cleanup:
+            cleanup.push_async_callback(search.client.aclose)
             joining = join_store(
                 search, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download, keep=kept
             )
-            return Position.of(await joining)
+            position = Position.of(await joining)
+            if lingering:
+                linger(lingering, search.client, folder)
+                cleanup.pop_all()
+            return position
 
-    return _Joining(search, run)
+    return _Joining(search, run, may_linger=on_demand and not (environment or bucket))
 
 
 def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:
@@ -80,7 +87,7 @@ def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:
 def _awaitable(plan: Callable[P, _Joining]) -> Callable[P, Coroutine[Any, Any, "Position"]]:
     @wraps(plan, assigned=["__doc__"])
     async def join(*args: P.args, **kwargs: P.kwargs) -> "Position":
-        return await plan(*args, **kwargs).run()
+        return await plan(*args, **kwargs).run(None)
 
     return join
 
@@ -96,8 +103,12 @@ def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
         except BaseException:
             call_on(running.loop, running.loop.stop)
             raise
-        with closing(LoopThread(running)) as thread:
-            return thread.run(joining.run())
+        with ExitStack() as cleanup:
+            cleanup.callback((thread := LoopThread(running)).close)
+            position = thread.run(joining.run(running if joining.may_linger else None))
+            if joining.may_linger:
+                cleanup.pop_all()
+            return position
 
     return join
 

@@ -6,10 +6,10 @@ from functools import wraps
 from typing import Any, ParamSpec, TypeVar
 
 from bucketlog.api.administration import client_at
-from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, located, new_client
-from bucketlog.api.arguments import require_positive as require_positive
+from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, located, new_client, require_positive
 from bucketlog.api.blocking import Database
 from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.lingering import take_client, take_loop
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.interface import Bucket
@@ -99,7 +99,10 @@ def open_async(
         if poll_interval is not None:
             require_positive(poll_interval, "poll_interval")
         folder, membership = open_folder(opened_at := located(path))
-        client = new_client(membership.url, timeout, environment, bucket)
+        if not (environment or bucket) and (left := take_client(folder, membership.url)):
+            client = new_client(membership.url, timeout, left.env, left.bucket)
+        else:
+            client = new_client(membership.url, timeout, environment, bucket)
         client.bucket.traits.recall(folder)
         client.bucket.traffic.will_fan_out = membership.keep is not None
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
@@ -161,7 +164,7 @@ def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
 def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
     @wraps(function)
     def open(*args: P.args, **kwargs: P.kwargs) -> Database:
-        opening, thread = function(*args, **kwargs), LoopThread()
+        opening, thread = function(*args, **kwargs), LoopThread(take_loop())
         try:
             return Database(thread.run(opening), thread)
         except BaseException:

@@ -8,9 +8,9 @@ from contextlib import suppress
 from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
+from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
-from bucketlog.api.opening import require_positive
 from bucketlog.cli.options import commit_or_moment
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
