@@ -130,3 +130,25 @@ async def test_a_writer_that_can_poll_the_mirror_but_not_post_there_turns_to_the
         before = world.bucket.count("PUT", names.INBOX, victim)
         assert await longest_wait_s(writers, 10) < 1.5
         assert world.bucket.count("PUT", names.INBOX, victim) > before
+
+
+@virtual
+async def test_a_post_that_hangs_at_the_mirror_is_given_up_as_soon_however_many_have_hung_before():
+    with world_of_s3() as world:
+        await founder(world, follow=False)
+        _, (victim, *others) = await combiner_and_writers(world)
+        world.bucket.inject("hang", "PUT", EXPRESS, client=victim.name)
+        victims_s, _ = await asyncio.gather(longest_wait_s([victim], 6), longest_wait_s(others, 60))
+        assert victims_s < 1.0
+
+
+@virtual
+async def test_a_post_that_fails_at_once_is_sent_to_the_mirror_again():
+    with World() as world:
+        await founder(world, follow=False)
+        _, (writer, *_) = await combiner_and_writers(world)
+        world.bucket.inject("internal", "PUT", EXPRESS + names.INBOX, client=writer.name, count=2)
+        before = world.bucket.count("PUT", names.INBOX)
+        await longest_wait_s([writer], 1)
+        assert sum(bool(sent.fault) for sent in world.bucket.requests) == 2
+        assert world.bucket.count("PUT", names.INBOX) == before

@@ -15,7 +15,7 @@ class Inbox:
     """In the client's bucket, which may be a directory bucket. Each call is one try."""
 
     def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S, is_mirrors: bool = False) -> None:
-        self._client, self.timeout_s, self.is_mirrors = client, timeout_s, is_mirrors
+        self._client, self.timeout_s, self._is_mirrors = client, timeout_s, is_mirrors
         self.note_failure = client.note_failure
 
     @classmethod
@@ -33,10 +33,10 @@ class Inbox:
         return self._client.bucket.capabilities.sorted_listings
 
     async def put(self, key: str, body: bytes, replaces: str, may_send: MaySend) -> Stored | Unknown:
-        if self.is_mirrors:  # a condition is slower there, and a session's rights cannot demand one
-            replaces = WHATEVER
-        put = partial(self._client.bucket.put, key, body, replaces=replaces, may_send=may_send)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: put(timeout_s=s))
+        put = partial(self._client.bucket.put, key, body, may_send=may_send)
+        if self._is_mirrors:  # a condition is slower there, and waiting longer would only put off the other inbox
+            return await put(replaces=WHATEVER, timeout_s=self.timeout_s)
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: put(replaces=replaces, timeout_s=s))
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)
