@@ -49,6 +49,16 @@ async def test_polls_keep_a_spare_connection_alive(scripted):
     assert len(set(ports(server))) == 2
 
 
+async def test_quick_polls_leave_a_spare_connection_little_used(scripted):
+    """S3 closes each after a hundred requests, and they must not all end together."""
+    bucket, server = scripted(OK, env := Stepped())
+    await open_connections(bucket, server, 2)
+    for tick in range(100):
+        env.now_s = tick / 10
+        await bucket.get("k", **WAIT)
+    assert 1 < min(map(ports(server).count, set(ports(server)))) < 30
+
+
 async def test_no_request_is_sent_when_the_server_is_about_to_close(scripted):
     bucket, server = scripted(OK, env := Stepped())
     await bucket.get("k", **WAIT)

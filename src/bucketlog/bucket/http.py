@@ -36,6 +36,7 @@ _DISTANT_S = 0.03  # no reply is quicker than this, so a handshake costs about a
 _STEADY_REQUESTS, _STEADY_GAP_S = 8, 2.5
 _WARM_CONNECTIONS = 5  # a post, a ring and three polls
 _SLOW_FIRST_REPLY_S, _FAN_OUT_CONNECTIONS = 0.1, 16
+_RESTING_S = 2.0  # between a spare's requests. S3 closes a connection after 100, so in even turns all would end at once
 _WELL_MANNERED = b"AmazonS3", b"bucketlog-lab"  # servers that say so when they are about to close
 
 
@@ -79,6 +80,7 @@ class Connection(asyncio.BufferedProtocol):
         self._is_slow = self._closed = self._is_swap = False
         self.parting: asyncio.TimerHandle | None = None  # it is out of use, but has not hung up
         self.ip = ip
+        self.requests = 0
         self.server_errors = 0  # in a row
         self.idle_since = math.inf  # until the next reply begins
         self.hung_up_after_s = 0.0  # how long it had been idle when the server closed it
@@ -294,6 +296,7 @@ class Pool:
             self._keep(connection)
             return WITHHELD
         self._in_use += 1
+        connection.requests += 1
         is_bulky = len(body) > _BULKY_BYTES
         began_at, unseen_s = self._now(), self._unseen_s(len(body)) if is_bulky else 0.0
         try:
@@ -346,7 +349,7 @@ class Pool:
 
     @property
     def _wanted(self) -> int:
-        """So many connections take turns, which keeps them all open."""
+        """So many connections are used now and then, which keeps them all open."""
         return _WARM_CONNECTIONS if self._steady_answers >= _STEADY_REQUESTS and self._quickest_s > _DISTANT_S else 2
 
     def _keep_warm(self, reply: Reply, timeout_s: float) -> None:
@@ -407,7 +410,9 @@ class Pool:
 
     def _take_idle(self) -> Connection | None:
         while self._idle:
-            *_, connection = islice(reversed(self._idle), self._wanted)
+            warm = list(islice(reversed(self._idle), self._wanted))
+            is_due = self._now() - warm[-1].idle_since > _RESTING_S
+            connection = warm[-1] if is_due else max(warm, key=lambda each: each.requests)
             idle_s = self._now() - connection.idle_since  # timers miss a suspend
             is_closing = abs(idle_s - self._server_closes_after_s) < _CLOSING_MARGIN_S
             if connection.is_open and idle_s < _MAX_IDLE_S and not is_closing:
