@@ -11,7 +11,7 @@ from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.trial import Members
 
 WATCH_S, NOTICE_S = 1.5, 2.5  # for counting requests, and then for every host to hear the result
-LEAST_REQUESTS_PER_S = 12  # more than any machine polls
+LEAST_REQUESTS_PER_S, LEAST_WITH_A_MIRROR = 12, 50  # more than any machine polls
 _SLICE_S = 0.01
 
 
@@ -60,7 +60,8 @@ def _busiest_client(harness: BenchHarness, until: float) -> str | None:
     before = harness.store.requests_by_client()
     harness.hosts.sleep_until(until)
     made = harness.store.requests_by_client() - before
-    return next((client for client, count in made.most_common(1) if count >= LEAST_REQUESTS_PER_S * WATCH_S), None)
+    least_per_s = LEAST_WITH_A_MIRROR if harness.args.mirror else LEAST_REQUESTS_PER_S
+    return next((client for client, count in made.most_common(1) if count >= least_per_s * WATCH_S), None)
 
 
 def resume_the_paused(harness: BenchHarness, members: Members, struck_s: float) -> None:

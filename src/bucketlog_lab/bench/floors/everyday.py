@@ -3,6 +3,7 @@
 A writer rings a bell that the combiner keeps reading, the combiner swaps, and each machine polls at a steady pace.
 In a peak rings hide each other, so the combiner lists the posts, and machines poll faster once they have noticed.
 Whatever the writes and the upkeep leave of the bill goes to polls, shared between the sites in the best way.
+With a mirror, every request but the swap goes there, and so does a copy of each round once its swap has returned.
 """
 
 import random
@@ -13,9 +14,10 @@ from typing import NamedTuple
 from bucketlog_lab.bench.floors.setting import Setting, draw
 from bucketlog_lab.bench.layout import MONTH_S, TRANSFER_DOLLARS_A_GB
 from bucketlog_lab.store.settings import Latency
-from bucketlog_lab.store.stats import DOLLARS_PER_MILLION
+from bucketlog_lab.store.stats import DOLLARS_PER_MILLION, EXPRESS_DOLLARS_PER_MILLION
 
 GET_DOLLARS, PUT_DOLLARS = (DOLLARS_PER_MILLION[kind] / 1e6 for kind in ("GET", "PUT"))
+MIRRORS_DOLLARS = tuple(EXPRESS_DOLLARS_PER_MILLION[kind] / 1e6 for kind in ("GET", "PUT"))
 BELL_GAP_S, LISTING_GAP_S = 0.02, 0.03
 PEAK_SPEED_UP = 2
 DOLLARS_A_CHECKOUT = 0.055  # a month, for heartbeats, the census and upkeep
@@ -44,12 +46,13 @@ def visible_p99_s(setting: Setting, load: Load, dollars: float) -> float | None:
     checkouts = Counter(map(layout.site_of, load.awake))
     machines = Counter({layout.machine_of(member): layout.site_of(member) for member in load.awake}.values())
     byte_dollars = {site: TRANSFER_DOLLARS_A_GB / 1e9 * (site in setting.links) for site in machines}
-    poll_dollars = {site: machines[site] * (GET_DOLLARS + POLL_BYTES * byte_dollars[site]) for site in machines}
+    get_dollars, put_dollars = MIRRORS_DOLLARS if setting.mirror else (GET_DOLLARS, PUT_DOLLARS)
+    poll_dollars = {site: machines[site] * (get_dollars + POLL_BYTES * byte_dollars[site]) for site in machines}
     sightings, rounds_a_commit = sightings_of(setting, load)
 
-    commit_dollars = (2 + rounds_a_commit) * PUT_DOLLARS
+    commit_dollars = 2 * put_dollars + rounds_a_commit * (PUT_DOLLARS + put_dollars * bool(setting.mirror))
     commit_dollars += LONE_COMMIT_BYTES * sum(machines[site] * byte_dollars[site] for site in machines)
-    combiner_dollars = GET_DOLLARS / BELL_GAP_S + load.peak_share * PUT_DOLLARS / LISTING_GAP_S
+    combiner_dollars = get_dollars / BELL_GAP_S + load.peak_share * put_dollars / LISTING_GAP_S
     left = (dollars - DOLLARS_A_CHECKOUT * len(load.awake)) / MONTH_S  # a second
     left -= combiner_dollars + commit_dollars * len(load.calls) / load.seconds
     left /= 1 + load.peak_share * (PEAK_SPEED_UP - 1)
@@ -70,6 +73,7 @@ def visible_p99_s(setting: Setting, load: Load, dollars: float) -> float | None:
 def sightings_of(setting: Setting, load: Load) -> tuple[list[Sighting], float]:
     """Of commits by checkouts drawn at random, and the rounds that there are for each commit."""
     rng, layout, calls = random.Random(0), setting.layout, load.calls
+    profile = setting.mirror or setting.profile
 
     def request_s(latency: Latency, site: str | None = None) -> tuple[float, float]:
         """Until it takes effect, with one retry, and from then to its reply."""
@@ -79,7 +83,7 @@ def sightings_of(setting: Setting, load: Load) -> tuple[list[Sighting], float]:
 
     def heard_s(member: int, in_peak: bool) -> float:
         """The combiner's reads overlap, so the first to come back counts."""
-        profile, site = setting.profile, layout.site_of(member)
+        site = layout.site_of(member)
         gap_s, latency = (LISTING_GAP_S, profile.listing) if in_peak else (BELL_GAP_S, profile.read)
         first_s = request_s(profile.write, site)[0] + rng.uniform(0, gap_s)
         found_s = first_s + min(number * gap_s + draw(rng, latency) / 2 for number in range(4))
@@ -92,11 +96,14 @@ def sightings_of(setting: Setting, load: Load) -> tuple[list[Sighting], float]:
         while first < len(heard):
             began = max(free_at, heard[first][0])
             there_s, back_s = request_s(setting.profile.write)
+            shown_s = there_s + (
+                back_s + request_s(profile.conditional_write or profile.write)[0] if setting.mirror else 0
+            )
             end = bisect_right(heard, began, key=lambda call: call[0])
             for _, called, peak_s in heard[first:end]:
                 site = layout.site_of(rng.choice(load.awake))
-                to_poll_s, reply_s = request_s(setting.profile.read, site)
-                fixed_s = began + there_s - called + to_poll_s  # as long as the way back, with any retry
+                to_poll_s, reply_s = request_s(profile.read, site)
+                fixed_s = began + shown_s - called + to_poll_s  # as long as the way back, with any retry
                 sightings.append(Sighting(site, fixed_s, rng.random(), peak_s - 2 * reply_s))
             free_at, first, rounds = began + there_s + back_s, end, rounds + 1
     return sightings, rounds / len(sightings)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from bucketlog_lab.bench.layout import Layout, links_of
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.store import SiteLink
-from bucketlog_lab.store.settings import PROFILES, Latency, Profile
+from bucketlog_lab.store.settings import EXPRESS_PROFILES, PROFILES, Latency, Profile
 
 COMMIT_BYTES = 66  # of log, for a typical commit in a large round
 PYTHON_START_S = 0.015
@@ -20,12 +20,14 @@ class Setting(Struct):
     profile: Profile
     layout: Layout
     links: dict[str, SiteLink]
+    mirror: Profile | None = None  # only the everyday model knows of one
 
     @classmethod
     def of(cls, results: Results) -> Self | None:
         """None if the store had no latency, and so there is no floor."""
         profile = PROFILES.get(results.options["profile"])
-        return cls(profile, results.lead.layout, links_of(results.options)) if profile else None
+        mirror = EXPRESS_PROFILES.get(results.options["profile"]) if results.options.get("mirror") else None
+        return cls(profile, results.lead.layout, links_of(results.options), mirror) if profile else None
 
     def link(self, site: str) -> SiteLink:
         return self.links.get(site, NO_LINK)
