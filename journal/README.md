@@ -64,13 +64,13 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [False reads](false-reads.md) | What proves damage or absence, and how slow is told from dead | |
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | **Leases and jobs** | | |
-| [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work). |
+| [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work), and leases [share heartbeats](shared-heartbeats.md). |
 | [Failing safe](failing-safe.md) | Which leases a write is under when nothing has labelled it | |
 | [Renewals](renewals.md) | Why they have a thread | A runner's now have [a process](renewer.md). |
 | [The renewer](renewer.md) | Why one process renews a runner's leases. It replaces the stand-in of the bugs standin, wraps, shift and relief. | |
-| [Admission](admission.md) | Why a runner that is short of CPU takes fewer jobs | It takes them all, and [its commands yield](priority.md). |
-| [Priority](priority.md) | Why a crowded runner's commands yield to its renewals | |
-| [Shared heartbeats](shared-heartbeats.md) | How one heartbeat could serve many leases. It is not built. | |
+| [Admission](admission.md) | Why a runner that is short of CPU takes fewer jobs | It takes them all, and they [share a heartbeat](shared-heartbeats.md). |
+| [Priority](priority.md) | Why a crowded runner's commands yield to its renewals | They need not, since they [share a heartbeat](shared-heartbeats.md). |
+| [Shared heartbeats](shared-heartbeats.md) | How one heartbeat serves many leases | |
 | [Containing processes](containing-processes.md) | How a command is frozen or killed on time | |
 | [Idle runners](idle-runners.md) | How runners avoid racing for a job | A job whose lease runs out is now [frozen](jobs-through-an-outage.md), not handed back. In a backlog, the commit that ends a job does claim the next. |
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |

@@ -1,6 +1,6 @@
 # A runner takes only the jobs that it has the CPU to keep
 
-This is no longer in use: [commands yield](priority.md) instead. Its code and tests are kept as [a patch](admission.patch), which is part of commit afac822.
+This is no longer in use: leases [share a heartbeat](shared-heartbeats.md) instead. Its code and tests are kept as [a patch](admission.patch), which is part of commit afac822.
 
 ## The problem
 

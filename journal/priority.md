@@ -1,5 +1,7 @@
 # A crowded runner's commands yield to its renewals
 
+This is no longer in use: leases [share a heartbeat](shared-heartbeats.md) instead. Its code is in commit 0f6ba7e.
+
 ## The problem
 
 Each job that computes adds a lease to renew, and shrinks the [renewer](renewer.md)'s share of a core. [Admission](admission.md) guessed at a safe

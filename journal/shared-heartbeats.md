@@ -1,29 +1,41 @@
-# One heartbeat for many leases: a design that is not built
+# One heartbeat for a holder's leases
 
 ## The problem
 
-A holder spends about 1 ms of CPU and one PUT on each lease, three times in a TTL. So whatever starves it costs it leases sooner the more
-it holds: [its own jobs](priority.md), other programs, or [its own threads](bugs/renewer-08-busy-threads-on-a-crowded-machine.md).
-Chubby, ZooKeeper and etcd renew one thing for each client, and attach its locks to that. Nothing below has been run or measured.
+A holder spent about 1 ms of CPU and one PUT on each lease, three times in a TTL. So whatever starved it cost it leases sooner the more
+it held. The test of 64 computing jobs on one core failed in CI twice, after [admission](admission.md) and [priority](priority.md) had each
+seemed to mend it. Both tried to get the holder more CPU. Chubby, ZooKeeper and etcd need less: a client renews one thing, and its locks hang on that.
 
-## The design
+Giving the test and each busy *rival* on its core a session of its own reproduced CI's failure. With 8 rivals, 56 of the 64 jobs were suspended in one run.
 
-A process keeps one heartbeat for each store and TTL. Each grant names it. Its body has a counter, the tokens that are being renewed, and
-those that others have ended.
+## The rules
 
-| Today, for one grant | With a shared heartbeat |
+| Rule | Why |
 |---|---|
-| The deadline counts from the sending of the last confirmed renewal. | From that of the last one that listed the token. A token that is left out never returns. |
-| A watcher swaps an ETag that has stood for a TTL for `revoked`. | The swap moves to the ended only those tokens whose grants it has watched for a TTL. It must spare the rest, since a new grant counts from its own sending. The holder's next write fails, and it reads which have ended. |
-| A holder drops a lease by ceasing to write. | It leaves the token out. The ETag goes on changing, so watchers must GET the body where a listing was enough. They count from their first sight of it missing, and their swap must get in between two renewals. |
-| A break swaps in `broken`, and the lease is free a TTL later. | It marks that token, and every later writer keeps the mark until the grant is closed. That write must not restart the count for a dead holder's other leases. |
-| After a lapse, the heartbeat goes on beside its successor's. | Both tokens are listed, at no cost. |
-| The key has the grant's last round, after which a heartbeat with no open grant may be deleted. | The key has the last round at which a grant may name it, so a holder begins a new one from time to time. |
-| The runner's thread and its renewer may both write, with different counters. | Each must carry over the other's tokens. Or else leases that only the thread renews get a heartbeat of their own. |
-| A move marks each heartbeat at both places, and `upgrade` judges each of format 2. | The same with fewer keys, but both forms must be read. |
+| A grant names a heartbeat, and all of that heartbeat's leases have one deadline. A watcher of any one revokes them all. | It is the old argument, with the heartbeat in place of the lease. |
+| So a new lease counts from the heartbeat's last renewal, and not from its own sending. | A watcher of an older grant is already counting. |
+| It shares only a heartbeat whose renewals are on time, and otherwise begins another. | It must outlast as long an outage as any lease. |
+| Jobs, jobs' locks and other leases have separate heartbeats, as do TTLs. | Their watchers differ in how long they hold back after an outage. |
+| A lease that ends while its grant is open is *excluded*: the heartbeat names it until the log shows the grant gone. | Or the others would keep it held for nobody. |
+| A break swaps an exclusion in. The holder's next renewal is refused, and it ends that lease before it tries again. | A holder whose loop is blocked reads no commit. |
+| An excluded grant is free once a read that was sent a TTL after the first sight shows the same exclusion. | No later renewal moved its deadline. A move can erase a break's, so each has a nonce. |
+| A break's version *stands for* the one that it replaced. | Or it would restart the count for a dead holder's other leases. |
+| The key has the last round at which a grant may share it, 16,384 after its first grant's. | Until then, a heartbeat with no open grant may have one on the way, and only its holder may delete it, unless it is revoked. |
+| A grant that crosses a move is used only if an older one of its heartbeat stayed open throughout. | A move hands over only the heartbeats of open grants. |
 
-## Why it is not built
+The simulation catches four planted bugs: a shared lease that counts from its own sending, an exclusion that frees its grant at once, one that frees the
+others, and renewals that go on moving a broken lease's deadline. The other rules have tests on the virtual bucket, in `tests/leases/test_shared_heartbeats.py`.
 
-It changes the object on which promise 2 rests, and each row needs its own planted bugs. It also saves least where processes hold one lease each,
-and there adds GETs to every sweep. [Lowering commands' priority](priority.md) changes nothing that is stored. This is the next step if
-holders of many leases must outlast crowded machines or busy threads.
+| Rejected, on paper | Why |
+|---|---|
+| A heartbeat that lists the tokens that it keeps, each with its own deadline. This was the first design. | Every sweep would read every heartbeat, a new grant would need a renewal at once, and a watcher's swap would race with live renewals. Exclusions are rare, and a listing shows them by the object's size. |
+| Sessions as in etcd, where only the log ends a single lease | A release that failed would have to be retried for ever, and a break would cost a blocked holder all of its leases. |
+
+## From a renewal to the keepers
+
+Each command had a thread, which at every renewal replaced its deadline file and sent its keeper a message, and each second rewrote its clock.
+Now one thread writes one *table* for all of a runner's commands, at most twice a second once there are dozens. Keepers and commands look themselves up there.
+A row only extends what its reader was last told directly, by the order's number or the grant's generation, so a stale table undoes no freeze.
+
+The runner still spends some tens of microseconds on each job for each table, by estimate. If it falls behind, commands are frozen until it has caught up, and no
+lease is lost. A frozen command's keeper still looks 20 times a second. That takes no more of a core than the command did, and nothing waits for it.

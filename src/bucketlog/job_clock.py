@@ -16,6 +16,7 @@ from typing import Final, NamedTuple
 CLOCK_VARIABLE: Final = "BUCKETLOG_CLOCK"
 
 _FORMAT: Final = struct.Struct("<5d")
+CLOCK_BYTES: Final = 2 * _FORMAT.size  # at the start of that file: the first state, and the table of later ones
 _REREAD_S: Final = 0.1
 
 
@@ -44,8 +45,7 @@ class JobClockState(NamedTuple):
         )
 
     def encode(self) -> bytes:
-        """Twice over, since it is written in place and a reader may meet that half way."""
-        return 2 * _FORMAT.pack(*self)
+        return _FORMAT.pack(*self)
 
 
 JobClock = Callable[[float], JobClockState]  # as it is at that uptime
@@ -69,6 +69,7 @@ class _FileClock:
     def __init__(self, path: str) -> None:
         self._path = path
         self._state = JobClockState()
+        self._row = b""
         self._read_at = -math.inf
 
     def __call__(self, now: float) -> JobClockState:
@@ -81,9 +82,19 @@ class _FileClock:
             with suppress(BlockingIOError):
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
                 return None
-            data = os.pread(file.fileno(), 2 * _FORMAT.size, 0)
-            return state if (state := JobClockState(*_FORMAT.unpack_from(data))).encode() == data else self._state
+            data = os.pread(file.fileno(), CLOCK_BYTES, 0)
+            if row := row_of(self._path, os.fsdecode(data[_FORMAT.size :].rstrip(b"\0"))):
+                self._row = row[: _FORMAT.size]
+            return JobClockState(*_FORMAT.unpack_from(self._row or data))
         return None
+
+
+def row_of(path: str, table: str) -> bytes:
+    """What follows a file's name in the table beside it, where a runner updates all of its commands' files at once."""
+    folder, name = os.path.split(path)
+    with suppress(OSError, ValueError), open(os.path.join(folder, table), "rb", buffering=0) as file:
+        return file.read().partition(name.encode())[2]
+    return b""
 
 
 _inherited = _FileClock(_path) if (_path := os.environ.get(CLOCK_VARIABLE)) else None

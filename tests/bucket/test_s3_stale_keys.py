@@ -5,6 +5,7 @@ import json
 import shlex
 import threading
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
@@ -15,9 +16,9 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
-from bucketlog.leases.deadline import LeaseDeadline, Timing
+from bucketlog.leases.deadline import HeartbeatDeadline, Timing
 from bucketlog.leases.grants import Terms
-from bucketlog.leases.heartbeat import Renewal
+from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.tasks import stop
 
@@ -218,9 +219,10 @@ async def test_a_lease_does_not_wait_out_the_pause_of_a_program_that_works_again
     """As after an outage of the network, which the program needs too."""
     bucket, _ = logged_out
     issue(aws, "new")
-    deadline = LeaseDeadline("x", Timing(30, 300), env)
+    deadline = HeartbeatDeadline(Timing(30, 300), env)
     side = SideLoop(BucketClient(bucket, env, 30), bytes(16), needs_thread=False)
-    renewing = asyncio.create_task(Renewal(side, Terms("t", 1, 30, "a", 1, 0), deadline).run())
+    kept = SimpleNamespace(key=Terms("t", 1, 30, "a", 1, 0).heartbeat, deadline=deadline, exclusions=dict)
+    renewing = asyncio.create_task(Renewal(side, kept).run())
     env.skipped_s += 10  # a renewal is due
     await until_async(lambda: bucket.keys.key_id == "new" or deadline.has_ended, 60, 0.05)
     await stop(renewing)

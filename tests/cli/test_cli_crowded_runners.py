@@ -1,14 +1,14 @@
-"""A runner with dozens of jobs to a core takes them all, and lowers only their commands' priority."""
+"""A runner with dozens of jobs to a core takes them all, and does nothing for each at a renewal."""
 
 import os
 import sys
 
 import pytest
-from shell import COMMAND, PATIENCE_S
+from shell import COMMAND, PATIENCE_S, until
+from test_cli_renewer import await_renewals, grants
 from test_cli_runners import define, outcomes, script
 
 import bucketlog
-from bucketlog.jobs.runner.priority import niceness_of_commands
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it needs `taskset` and /proc")
 
@@ -33,14 +33,22 @@ def test_jobs_that_wait_for_one_another_all_start_on_a_crowded_core(cli):
     work_off(cli, jobs, concurrency=jobs)
 
 
-@pytest.mark.parametrize(("concurrency", "niceness"), [(4, 0), (64, 9)])
-def test_only_the_commands_of_a_crowded_runner_yield_and_never_their_keepers(cli, concurrency, niceness):
-    define(cli, job=script("cut -d ' ' -f 19 /proc/$$/stat /proc/$PPID/stat > seen"))
-    work_off(cli, 1, concurrency)
-    command, keeper = map(int, (cli.folder / "seen").read_text().split())
-    assert (command, keeper) == (min(19, os.nice(0) + niceness), os.nice(0))
+def test_renewals_rewrite_no_commands_own_files_and_yet_each_runs_on_and_writes(cli, teammate, store, url):
+    def own_files():
+        return {it.name: it.read_bytes() for it in notes.iterdir() if it.name.startswith(("deadline-", "command-"))}
 
-
-@pytest.mark.parametrize(("cores", "most"), [(1, 25), (4, 50), (16, 100)])
-def test_commands_keep_their_priority_up_to_the_numbers_in_the_manual(cores, most):
-    assert [niceness_of_commands(jobs, cores, ttl_s=30) for jobs in (1, most, most + 1, 1000)] == [0, 0, 1, 19]
+    notes, program = cli.folder / ".bucketlog/leases", " ".join(COMMAND)
+    waiting = "touch $BUCKETLOG_JOB_ID; until [ -e go ]; do sleep 0.1; done"
+    define(cli, job=script(f"{waiting}; {program} put $BUCKETLOG_JOB_ID 1"))
+    teammate.commit(submit=[{"name": "job", "id": id} for id in "ab"])
+    runner = cli.start("work", "-j", "2", "--ttl", "6", "--until-idle")
+    until(lambda: all((cli.folder / id).exists() for id in "ab"))
+    before = own_files()
+    await_renewals(store, url)
+    after = own_files()
+    (cli.folder / "go").touch()
+    assert runner.wait(PATIENCE_S) == 0
+    assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in "ab"] == [["done"]] * 2
+    has_lapsed = max(grants(teammate).values()) > 1  # as on a machine that stalls for a TTL
+    assert len(before) == 4 and (after == before or has_lapsed)
+    assert not list(notes.glob("deadline*"))

@@ -227,7 +227,7 @@ async def test_what_a_watcher_saw_or_did_at_the_old_place_ends_no_lease():
         await asyncio.sleep(45)
         holder.pause()
         await a.db.move(NEW)
-        await Heartbeat(watcher, lease.grant).revoke(world.bucket.objects[lease.grant.heartbeat].etag)
+        await Heartbeat(watcher, lease.grant.heartbeat).revoke(world.bucket.objects[lease.grant.heartbeat].etag)
         assert await expiry.examine(watcher, lease.grant, observations) is expiry.Liveness.UNKNOWN
         assert watcher.bucket.url == NEW
         assert await expiry.revoke(watcher, lease.grant, observations) is expiry.Liveness.HELD

@@ -15,7 +15,7 @@ from waiting import until
 import bucketlog
 from bucketlog import environment
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.supervisor import children
+from bucketlog.supervisor import deadline_relay
 
 
 @pytest.fixture
@@ -142,7 +142,7 @@ def test_a_function_that_returns_while_the_disk_is_full_keeps_its_result(db, tmp
 def test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout(db, tmp_path, monkeypatch):
     full_until = []
 
-    def write_unless_full(path, content, write=children.write_note):
+    def write_unless_full(path, content, write=deadline_relay.write_note):
         if (tmp_path / "started").exists():
             full_until.append(time.monotonic() + 22)
             if time.monotonic() < full_until[0]:
@@ -151,7 +151,7 @@ def test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout(db, tmp_pat
         if full_until:
             (tmp_path / "mended").touch()
 
-    monkeypatch.setattr(children, "write_note", write_unless_full)
+    monkeypatch.setattr(deadline_relay, "write_note", write_unless_full)
     db.jobs.submit("job", "one")
     script = "touch started; until [ -e mended ]; do sleep 0.1; done"
     db.work({"job": JobDefinition(command=["sh", "-c", script], timeout=20)}, ttl=5, until_idle=True)

@@ -13,7 +13,7 @@ from waiting import until
 import bucketlog
 from bucketlog import aio
 from bucketlog.jobs.output import relay as relaying
-from bucketlog.supervisor.children import _DeadlineRelay
+from bucketlog.supervisor.deadline_relay import DeadlineRelay
 
 TIMEOUT_S = 1
 SCRIPT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT"; echo $$ > new; mv new pid"""
@@ -22,7 +22,7 @@ SCRIPT = """echo '{"add": {"total": 1}}' > "$BUCKETLOG_RESULT"; echo $$ > new; m
 @pytest.mark.skipif(sys.platform != "linux", reason="it looks at processes through /proc")
 @pytest.mark.parametrize("is_lease_lost", [False, True])
 def test_a_command_that_exits_in_time_is_done(url, tmp_path, monkeypatch, is_lease_lost):
-    start, pid = _DeadlineRelay.start, tmp_path / "pid"
+    start, pid = DeadlineRelay.start, tmp_path / "pid"
 
     def start_and_block_the_loop(relay):
         start(relay)
@@ -31,7 +31,7 @@ def test_a_command_that_exits_in_time_is_done(url, tmp_path, monkeypatch, is_lea
         if is_lease_lost:
             relay._holding.lease.deadline.end("the test says so")
 
-    monkeypatch.setattr(_DeadlineRelay, "start", start_and_block_the_loop)
+    monkeypatch.setattr(DeadlineRelay, "start", start_and_block_the_loop)
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as db:
         db.jobs.submit("job", "one")

@@ -197,7 +197,8 @@ async def test_wal_g_short_pages_hide_no_lease_and_delete_no_heartbeat():
     """https://github.com/wal-g/wal-g/issues/44"""
     with World() as world:
         a, b = await world.start("a"), await world.start("b", timeout=5)
-        held = await asyncio.gather(*(a.run(claim(checkout_of(a), f"job/{n}", TTL)) for n in range(2500)))
+        ttls = [TTL + n / 1e6 for n in range(2500)]  # so that each has a heartbeat of its own
+        held = await asyncio.gather(*(a.run(claim(checkout_of(a), f"job/{ttl}", ttl)) for ttl in ttls))
         await asyncio.sleep(11)
         # A request meets only the first fault that strikes it, so those that must strike come before the random ones.
         certain = [

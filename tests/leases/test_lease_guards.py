@@ -48,7 +48,7 @@ async def test_a_lease_that_ran_out_for_want_of_head_stays_lost():
         while lease.deadline.left_s > 0:
             await asyncio.sleep(lease.deadline.left_s)
         at = lease.deadline.at
-        lease.deadline.note_open(a.env.moment())
+        lease.heartbeat.deadline.note_open(a.env.moment())
         assert lease.is_lost and lease.deadline.at == at
 
 
@@ -100,7 +100,8 @@ async def test_the_front_of_head_keeps_a_lease_only_if_it_is_of_the_log_that_gra
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
         lease = await take(a)
-        holdings_of(checkout)._renewals._judge(lease, replace(checkout.position, **change), None, a.env.moment())
+        position = replace(checkout.position, **change)
+        holdings_of(checkout)._renewals._judge(lease.heartbeat, lease.generation, position, None, a.env.moment())
         assert lease.is_lost == bool(change)
 
 
@@ -166,7 +167,7 @@ async def test_a_sweeper_sits_out_the_whole_wait_after_recover():
 async def test_another_grants_revocation_under_this_ones_name_frees_nothing():
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
-        ours, theirs = [Heartbeat(checkout, (await take(a, name)).grant) for name in ("x", "y")]
+        ours, theirs = [Heartbeat(checkout, (await take(a, str(ttl), ttl)).grant.heartbeat) for ttl in (30, 40)]
         await theirs.revoke(CREATE)
         world.bucket.write(ours.key, world.bucket.read(theirs.key))
         assert isinstance(await ours.read(), Damaged)
@@ -177,7 +178,7 @@ async def test_another_grants_revocation_under_this_ones_name_frees_nothing():
 async def test_a_denied_heartbeat_is_called_missing_only_on_a_whole_listing(listing):
     with World() as world:
         checkout = checkout_of(a := await world.start("a"))
-        heartbeat = Heartbeat(checkout, (await take(a)).grant)
+        heartbeat = Heartbeat(checkout, (await take(a)).grant.heartbeat)
         await asyncio.sleep(TTL / 2)
         world.bucket.inject("denied", "GET", heartbeat.key)
         world.bucket.inject(listing, "LIST", heartbeat.key)
@@ -224,7 +225,7 @@ async def test_a_first_heartbeat_that_is_deleted_at_once_gives_no_second_holder(
         taking = asyncio.ensure_future(take(b, wait=3 * TTL))
         await asyncio.sleep(TTL / 3)
         world.bucket.heal(late)
-        while lease.deadline.renewed_at == lease.deadline.began_at:
+        while lease.deadline.renewed_at == lease.heartbeat.deadline.began_at:
             await asyncio.sleep(0.001)
         world.bucket.delete(lease.grant.heartbeat)
         if is_cut_off:

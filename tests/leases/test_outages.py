@@ -261,11 +261,11 @@ async def test_a_lapse_that_begins_after_a_sweep_still_spares_the_job(before, mo
 
         def begin_expiry(*arguments):
             monkeypatch.undo()
-            sweeper._begin_expiry(*arguments)
+            sweeper._begin(*arguments)
             watcher.pause()
 
         if before == "the revocation":
-            monkeypatch.setattr(sweeper, "_begin_expiry", begin_expiry)
+            monkeypatch.setattr(sweeper, "_begin", begin_expiry)
         else:
             world.bucket.on_write = lambda written, _: written == key and watcher.pause()
         await until_async(lambda: watcher.paused, limit_s=2 * TTL, every_s=0.1)

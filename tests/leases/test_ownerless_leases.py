@@ -46,7 +46,7 @@ async def test_a_grant_that_is_cancelled_at_any_moment_is_given_back(is_takeover
             if is_takeover:
                 dead = await take(b, f"x{n}")
                 dead.deadline.end("it died")
-                await Heartbeat(checkout_of(b), dead.grant).revoke("*")
+                await Heartbeat(checkout_of(b), dead.grant.heartbeat).revoke("*")
             before = (await b.db.sync()).commit
             holding = a.spawn(hold())
             await asyncio.sleep(n / 100)

@@ -6,6 +6,7 @@ import pytest
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take
 
 from bucketlog.leases import acquire as acquisition
+from bucketlog.leases import holdings
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.election import SEATS
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
@@ -96,7 +97,7 @@ async def test_a_revocation_whose_author_died_is_finished_without_another_wait()
         a, b = await world.start("a"), await world.start("b")
         lease = await take(a)
         a.crash()
-        await Heartbeat(checkout_of(b), lease.grant).revoke("*")
+        await Heartbeat(checkout_of(b), lease.grant.heartbeat).revoke("*")
         sweep(b)
         await asyncio.sleep(5)
         assert await open_names(b) == []
@@ -104,7 +105,8 @@ async def test_a_revocation_whose_author_died_is_finished_without_another_wait()
 
 @virtual
 async def test_a_heartbeat_is_deleted_only_once_its_grant_can_never_be_open(monkeypatch):
-    monkeypatch.setattr(acquisition, "_GRANT_WINDOW_ROUNDS", 5)
+    monkeypatch.setattr(acquisition, "_GRANT_WINDOW_ROUNDS", 3)
+    monkeypatch.setattr(holdings, "_SHARING_ROUNDS", 2)
     with World() as world:
         a, b = await world.start("a", timeout=100), await world.start("b")
         held = await take(b, "held")

@@ -291,7 +291,7 @@ class _Mover:
                     fence.check()
                     if version_of(view, fence.key) != fence.generation:
                         raise LeaseLost(f"The grant of {show_key(fence.key)!r} has closed, so nothing was moved.")
-                handover = Handover(head.encode(), [grant.heartbeat for grant in open_grants(view)])
+                handover = Handover(head.encode(), list(expiry.by_heartbeat(open_grants(view))))
                 forward = forward_between(old.bucket, self._to.bucket, head.position.round)
                 self._may_be_closed = True  # even a swap that seems to fail may land
                 if await replace_head(old, etag, closed_head(checkout.store_id, forward, handover)):
@@ -314,9 +314,9 @@ class _Mover:
         deadline = Deadline(self._env, max(grant.ttl_s for grant in grants) + checkout.timeout_s)
         while grants := [grant for grant in grants if grant.token not in self._revoked]:
             for grant in grants:
-                if await expiry.examine(checkout, grant, observations) is expiry.Liveness.REVOKED:
+                if (await expiry.examine(checkout, grant, observations)).has_stopped:
                     self._revoked.add(grant.token)
-                elif not (deadline.left_s() and await expiry.seems_abandoned(checkout, grant)):
+                elif not (deadline.left_s() and await expiry.seems_abandoned(checkout, grant, observations)):
                     raise Conflict(
                         f"Jobs are running, such as {grant.name.removeprefix(JOB_LEASES)!r}, and would start again on "
                         f"another server. So the store was only backed up to {self._to.bucket.url}. "

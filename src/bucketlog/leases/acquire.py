@@ -14,7 +14,6 @@ from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.expiry import Liveness, Observations, examine, seems_abandoned
 from bucketlog.leases.fences import PlainFence
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
-from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, commit_and_settle
 from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.line import Line
@@ -23,7 +22,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key, version_of
 
-_GRANT_WINDOW_ROUNDS = 2048  # after these, a sweeper may delete the heartbeat of a grant that is not open
+_GRANT_WINDOW_ROUNDS = 2048  # within which a grant is decided, if ever
 _REPRIEVE_S = 15.0  # for a job to come back for its lock, after an outage that this waiter has felt too
 _WRITE_TESTS = 4  # that must all fail, so that stray failures put off no takeover
 _LONGEST_LOOK_S = 2.0  # between a waiter's reads of the heartbeat
@@ -72,10 +71,10 @@ async def obtain(
         if on_pending:
             on_pending(lease)
         try:
-            decision = await _propose(checkout, grants.granting(name, terms, revoked, extra), fences, lease)
+            decision = await _propose(checkout, grants.granting(lease.grant, revoked, extra), fences, lease)
             holdings.note_granted(lease, decision)
             if revoked:
-                await Heartbeat(checkout, revoked).delete()
+                await holdings.note_closed(revoked)
             return lease
         except Unavailable:
             if checkout.position.round < terms.last_round:  # otherwise the local copy was far behind
@@ -163,7 +162,7 @@ class _Contender:
         self._has_met_holder = False
         self._is_unreadable = False
         self._holder: Grant | None = None  # as the last try found it
-        self._suspected: tuple[str, str] | None = None  # the token and ETag of a heartbeat that looked old
+        self._suspected: tuple[str, object] | None = None  # a grant's token, and what looked old in its heartbeat
 
     async def acquire(self, wait_s: float) -> HeldLease:
         left_s = self._env.wait(wait_s)
@@ -207,8 +206,8 @@ class _Contender:
         """Past the wait, for one heartbeat that looks dead: or checkouts that each try once would never take over."""
         if (grant := self._holder) is None:
             return False
-        seen = grant.token, self._observations.of(grant).etag
-        if self._suspected is None and await seems_abandoned(self._checkout, grant):
+        seen = grant.token, self._observations.of(grant).subject
+        if self._suspected is None and await seems_abandoned(self._checkout, grant, self._observations):
             self._suspected = seen
             logger.warning(
                 "%s seems to have stopped renewing %s; watching for up to %d s to make sure",
@@ -287,10 +286,10 @@ class _Contender:
             if self._env.now() > prompt_until:
                 self._spares_until = self._env.now() + _REPRIEVE_S
             observations.save(view)
-            is_in_doubt = finding is Liveness.UNKNOWN or (is_spared and finding is not Liveness.REVOKED)
+            is_in_doubt = finding is Liveness.UNKNOWN or (is_spared and not finding.has_stopped)
             if grant.may_be_regained and is_in_doubt and not await self._can_write():
                 self._spares_until = self._env.now() + _REPRIEVE_S
-            if finding is Liveness.REVOKED:
+            if finding.has_stopped:
                 return
             if finding is Liveness.UNKNOWN:
                 self._is_unreadable = True

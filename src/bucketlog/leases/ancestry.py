@@ -16,14 +16,13 @@ from functools import cache
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from bucketlog.job_clock import JobClockState
+from bucketlog.job_clock import CLOCK_BYTES
 from bucketlog.leases.notes import is_abandoned, marker_of
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, decode_parents, encode_parents
 
 _KEEPER: Final = b"bucketlog-watch"
 _COMMANDS_MARKER: Final = "command-"
 _BLOCKS_MARKER: Final = "block-command-"
-_CLOCK_BYTES: Final = len(JobClockState().encode())
 _START_TIME: Final = 19  # among the fields that follow the name
 _START_BITS: Final = 40
 
@@ -86,9 +85,9 @@ def _lineage(pid: int) -> Iterator[_Process]:
         pid = process.parent
 
 
-def marker_content(fences: str) -> bytes:
+def marker_content(clock: bytes, fences: str) -> bytes:
     """A command's, but for the keeper's part."""
-    return bytes(_CLOCK_BYTES) + fences.encode() + b"\n"
+    return clock.ljust(CLOCK_BYTES, b"\0") + fences.encode() + b"\n"
 
 
 def note_program(pid: int, parents: list[ParentLease]) -> None:
@@ -133,7 +132,7 @@ def _leases_above(pid: int, leases_folder: Path | None) -> list[ParentLease]:
 
 def _kept_by(process: _Process, markers: list[Path]) -> str | None:
     for marker in [*_open_markers(process.pid), *markers] if process.name == _KEEPER else ():
-        fences, _, keeper = _read(marker)[_CLOCK_BYTES:].partition(b"\n")
+        fences, _, keeper = _read(marker)[CLOCK_BYTES:].partition(b"\n")
         if keeper == b"%d" % process.pid and not is_abandoned(marker):
             return os.fsdecode(fences)
     return None

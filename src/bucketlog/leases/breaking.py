@@ -1,7 +1,7 @@
 """Ending a lease whose holder is alive but hung.
 
-A commit refuses the holder's writes, and a swap of the heartbeat refuses its renewals. Neither frees the lease: a
-watcher takes it over as from a dead holder, a TTL after it saw that swap, when the holder's deadline has passed.
+A commit refuses the holder's writes, and a swap of the heartbeat excludes it from renewals. Neither frees the
+lease: a watcher takes it over a TTL after it saw that swap, when the holder's deadline has passed.
 """
 
 from collections.abc import Sequence
@@ -13,7 +13,7 @@ from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
 from bucketlog.leases.expiry import Observations
 from bucketlog.leases.grants import Grant
-from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import Damaged, Departed, Exclusion, Heartbeat, Renewed, Revoked
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 
@@ -51,23 +51,26 @@ async def break_lease(
 
 async def _refuse_renewals(checkout: Checkout, grant: Grant) -> None:
     """A holder whose loop is blocked reads no commit, and its side loop would renew for ever."""
-    heartbeat, client, observations = Heartbeat(checkout, grant), checkout.client, Observations(checkout)
+    heartbeat, client, observations = Heartbeat(checkout, grant.heartbeat), checkout.client, Observations(checkout)
 
     async def swap(timeout_s: float) -> Unknown | None:
         match found := await heartbeat.read(timeout_s):
-            case Revoked() | Broken():
+            case Revoked():
                 return None
             case Departed():
                 return Unknown(Hint.FAILED, "the store is moving")
-            case Renewed(etag) | Damaged(etag):
-                reply = await heartbeat.mark_broken(etag, timeout_s)
+            case Damaged(etag):
+                found = Renewed(etag, 0)
             case Unknown(Hint.MISSING):
-                reply = await heartbeat.mark_broken(CREATE, timeout_s)
-            case _:
+                found = Renewed(CREATE, 0)
+            case Unknown():
                 return found
-        if isinstance(reply, Unknown):
+        if grant.token in found.exclusions:
+            return None
+        exclusions = {grant.token: Exclusion(checkout.clock.time(), checkout.env.random.getrandbits(63))}
+        if isinstance(reply := await heartbeat.exclude(found, exclusions, timeout_s), Unknown):
             return reply
-        observations.note(grant, reply.etag)
+        observations.note(grant, Renewed(reply.etag, 0, exclusions=exclusions))
         observations.save(checkout.local.view())
         return None
 

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from copy import copy
 from typing import Final
 
 from msgspec import Struct
@@ -14,7 +15,9 @@ from bucketlog.tasks import Signal, call_on
 
 GRANT_CLOSED: Final = "the log shows its grant closed"
 LOG_GONE: Final = "the bucket no longer holds the log that granted it"
+LOG_UNREAD: Final = "the log could not be read in time"
 
+_RENEWAL_TRIP_S: Final = 0.5
 _PENDING: Final = Moment(math.inf, math.inf)  # no work starts while the grant is pending, so `head` sets no limit yet
 
 
@@ -42,6 +45,11 @@ class Timing(Struct, frozen=True):
     def soonest_renewal_s(self) -> float:
         """Grants made together, as at midnight, drift apart."""
         return 0.9 * self.renewal_s
+
+    @property
+    def least_left_s(self) -> float:
+        """Of a deadline whose renewals are on time."""
+        return self.ttl_s - self.margin_s - self.renewal_s - _RENEWAL_TRIP_S
 
     @property
     def first_write_s(self) -> float:
@@ -74,26 +82,23 @@ class Timing(Struct, frozen=True):
         return min(self.max_ttl_s, 2 * self.ttl_s)
 
 
-class LeaseDeadline:
-    """Safe from any thread, except for `changed` and `ended`, which belong to the loop that made it.
+class HeartbeatDeadline:
+    """That of all the leases that one heartbeat keeps. Safe from any thread.
 
     It needs no lock: every value that a race can leave was confirmed by the bucket, and an end is never undone.
     """
 
-    def __init__(self, name: str, timing: Timing, env: Environment, began_at: Moment | None = None) -> None:
-        """Make it before the grant is first sent: a watcher that finds no heartbeat counts from seeing the grant."""
-        self._name = name
+    def __init__(self, timing: Timing, env: Environment, began_at: Moment | None = None) -> None:
+        """Make it before the first grant is sent: a watcher that finds no heartbeat counts from seeing that grant."""
         self.timing = timing
         self._env = env
-        self._loop = asyncio.get_running_loop()
-        self.listeners: list[Callable[[], object]] = []
+        self.listeners: list[Callable[[], object]] = []  # called when it moves or is ended
         self.refresh: Callable[[], object] = lambda: None  # has it `adopt` what another process has learnt
         self.on_end: Callable[[], object] = lambda: None  # by `end`, and not by time
         self.ended_by: str | None = None
         self.began_at = began_at or env.moment()
         self.renewed_at = self.began_at  # when the newest confirmed bytes were sent
         self.seen_open_at = _PENDING
-        self.changed = Signal()
 
     @property
     def at(self) -> float:
@@ -123,12 +128,8 @@ class LeaseDeadline:
             self.refresh()
         if self.ended_by is None and self.left_s <= 0:
             is_renewed = self._env.age_s(self.renewed_at) < self.timing.ttl_s - self.timing.margin_s
-            self.ended_by = "the log could not be read in time" if is_renewed else TOO_LATE
+            self.ended_by = LOG_UNREAD if is_renewed else TOO_LATE
         return self.ended_by is not None
-
-    def check(self) -> None:
-        if self.has_ended:
-            raise lease_lost(self._name, str(self.ended_by))
 
     def note_renewal(self, sent_at: Moment) -> None:
         if not self.has_ended and sent_at.uptime > self.renewed_at.uptime:
@@ -146,7 +147,7 @@ class LeaseDeadline:
                 self._announce()
 
     def adopt(self, renewed_at: Moment, seen_open_at: Moment, ended_by: str | None = None) -> None:
-        """From another process's deadline for this lease. That moved in time, however late this one hears of it."""
+        """From another process's deadline for this heartbeat. That moved in time, however late we hear of it."""
         before = self.renewed_at, self.seen_open_at
         if self.ended_by is None:
             self.renewed_at = max(self.renewed_at, renewed_at)
@@ -163,20 +164,6 @@ class LeaseDeadline:
         self.on_end()
         self._announce()
 
-    async def ended(self) -> None:
-        while not self.has_ended:
-            # Timers do not count suspend, so none is trusted for long.
-            await self.changed.wait(min(1.0, self.left_s))
-
-    @contextmanager
-    def listening(self, listener: Callable[[], object]) -> Iterator[None]:
-        """Call `listener` on whichever thread moves or ends the deadline. It must neither block nor raise."""
-        self.listeners.append(listener)
-        try:
-            yield
-        finally:
-            self.listeners.remove(listener)
-
     def _after(self, renewed_at: float, seen_open_at: float) -> float:
         timing = self.timing
         return min(renewed_at + timing.ttl_s, seen_open_at + timing.head_trust_s) - timing.margin_s
@@ -184,10 +171,9 @@ class LeaseDeadline:
     def _announce(self) -> None:
         for listener in self.listeners.copy():
             listener()
-        call_on(self._loop, self.changed.notify)
 
 
-class OutlastingDeadline(LeaseDeadline):
+class OutlastingDeadline(HeartbeatDeadline):
     """Time does not end it, so the heartbeat goes on after an outage, and keeps watchers off until the holder can act.
 
     Those renewals move no deadline of the holder's: once this `has_lapsed`, only its writes may use them.
@@ -199,3 +185,72 @@ class OutlastingDeadline(LeaseDeadline):
     def has_ended(self) -> bool:
         self.has_lapsed = self.has_lapsed or self.left_s <= 0
         return self.ended_by is not None
+
+
+class LeaseDeadline:
+    """Its heartbeat's, until the lease is ended. Safe from any thread, except for `ended`."""
+
+    def __init__(self, name: str, shared: HeartbeatDeadline, env: Environment) -> None:
+        self._name, self._shared, self._env = name, shared, env
+        self._loop = asyncio.get_running_loop()
+        self._times = shared  # and from its end on, a copy
+        self._ended = Signal()
+        self.on_end: Callable[[], object] = lambda: None  # by `end`, and not by time
+        self.ended_by: str | None = None
+        self._listeners: list[Callable[[], object]] = []
+
+    @property
+    def at(self) -> float:
+        return self._times.at
+
+    @property
+    def wall_at(self) -> float:
+        return self._times.wall_at
+
+    @property
+    def left_s(self) -> float:
+        return self._times.left_s
+
+    @property
+    def renewed_at(self) -> Moment:
+        return self._times.renewed_at
+
+    @property
+    def has_ended(self) -> bool:
+        if self.ended_by is None and self._shared.has_ended:
+            self.ended_by = self.ended_by or self._shared.ended_by
+        return self.ended_by is not None  # read last, since a break is noted before the shared deadline moves
+
+    def check(self) -> None:
+        if self.has_ended:
+            raise lease_lost(self._name, str(self.ended_by))
+
+    def end(self, reason: str) -> None:
+        self.detach(str(self.ended_by) if self.has_ended else reason)
+        self.on_end()
+
+    def detach(self, reason: str) -> None:
+        """End it, and follow the heartbeat no further."""
+        self.ended_by, self._times = self.ended_by or reason, copy(self._times)
+        for listener in self._listeners.copy():
+            listener()
+        self.wake()
+
+    def wake(self) -> None:
+        call_on(self._loop, self._ended.notify)
+
+    async def ended(self) -> None:
+        while not self.has_ended:
+            # Timers do not count suspend, so none is trusted for long.
+            await self._ended.wait(min(1.0, self.left_s))
+
+    @contextmanager
+    def listening(self, listener: Callable[[], object]) -> Iterator[None]:
+        """Call `listener` on whichever thread moves or ends the deadline. It must neither block nor raise."""
+        for listeners in self._listeners, self._shared.listeners:
+            listeners.append(listener)
+        try:
+            yield
+        finally:
+            for listeners in self._listeners, self._shared.listeners:
+                listeners.remove(listener)

@@ -13,19 +13,32 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.interface import CREATE, Bucket, Hint, Stored, Unknown
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Error
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import RECOVERY, Grant, open_grants
-from bucketlog.leases.heartbeat import Broken, Damaged, Departed, Heartbeat, Renewed, Revoked
+from bucketlog.leases.heartbeat import (
+    MARKER_BYTES,
+    REVOKED_BYTES,
+    Damaged,
+    Departed,
+    Exclusion,
+    Heartbeat,
+    Reading,
+    Renewed,
+    Revoked,
+)
 from bucketlog.leases.notes import leases_folder, write_note
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.names import HEARTBEATS, round_of
 from bucketlog.protocol.records import State, version_of
+from bucketlog.tasks import in_lanes
 
 _LONGEST_UNWATCHED_S = 10.0  # beyond the slowest sweeper's pace
 _FIRST_WRITE_SLACK_S = 0.75
 _DATES_ERROR_S = 2.5  # between two machines' ideas of the bucket's time
+_EXCLUSIONS_TIMEOUT_S = 2.0  # every other grant's watching waits for these reads
+_READS_AT_ONCE = 64
 _LONGEST_PAUSE_S = 0.25  # watchers are few, and one whose listing is slow must take that for an outage
 
 
@@ -36,6 +49,13 @@ class Sighting(Struct, frozen=True, array_like=True, omit_defaults=True, gc=Fals
     since: float  # when the reply that first showed it was received
     # An absence is no version: a heartbeat may have been written, renewed and deleted while nobody looked.
     watched: tuple[float, float] | None = None  # the first and last of the latest run of looks that found none
+    stands_for: str = ""
+    exclusion: Exclusion | None = None
+
+    @property
+    def subject(self) -> Exclusion | str:
+        """What has stood `since` then."""
+        return self.exclusion or self.stands_for or self.etag
 
 
 class _Saved(Struct, array_like=True):
@@ -55,23 +75,29 @@ class Observations:
 
     def of(self, grant: Grant) -> Sighting:
         """A grant that is met for the first time is guessed to have no heartbeat."""
-        seen = self._sightings.get(grant.token) or self._begin(grant.token, grant.key, grant.generation, CREATE)
+        seen = self._sightings.get(grant.token) or self._begin(grant.token, grant.key, grant.generation)
         if seen.version < grant.generation:  # a rewritten grant keeps its heartbeat
             seen = self._sightings[grant.token] = replace(seen, version=grant.generation)
         return seen
 
-    def note(self, grant: Grant, etag: str, is_marker: bool = False) -> None:
+    def note(self, grant: Grant, found: Renewed) -> None:
         """Call it after the reply has arrived: the version may have been written just before."""
-        if (seen := self.of(grant)).etag == etag:
+        if (seen := self.of(grant)).etag == found.etag:
             return
-        sighting = self._begin(grant.token, grant.key, grant.generation, etag)
-        if is_marker and seen.etag == CREATE and self._is_before_first_renewal(grant):
-            self._sightings[grant.token] = replace(sighting, since=seen.since)
+        exclusion = found.exclusions.get(grant.token)
+        new = Sighting(grant.key, grant.generation, found.etag, self._now(), None, found.stands_for, exclusion)
+        is_first = found.is_marker and seen.etag == CREATE and self._is_before_first_renewal(grant)
+        if is_first or new.subject == seen.subject:
+            new = replace(new, since=seen.since)
+        self._sightings[grant.token], self._has_news = new, True
+
+    def start_again(self, grant: Grant) -> None:
+        self._begin(grant.token, grant.key, grant.generation)
 
     def _is_before_first_renewal(self, grant: Grant) -> bool:
         """Then none can have been deleted. The bucket's clock is trusted for nothing else."""
         age_s = self._checkout.clock.time() - grant.granted_at
-        return -_DATES_ERROR_S < age_s < _timing(grant).soonest_renewal_s - _DATES_ERROR_S
+        return not grant.first_token and -_DATES_ERROR_S < age_s < _timing(grant).soonest_renewal_s - _DATES_ERROR_S
 
     def note_absent(self, grant: Grant, asked_at: float) -> None:
         """It leaves a version that was seen as it is, since a swap will test that."""
@@ -87,7 +113,7 @@ class Observations:
         return first if unwatched_s <= max(_LONGEST_UNWATCHED_S, grant.ttl_s / 3) else self._now()
 
     def time_left_s(self, grant: Grant) -> float:
-        """Until the version that was seen may be swapped for "revoked"."""
+        """Until the version that was seen may be swapped for "revoked", or the exclusion has outlasted the holder."""
         return self.counts_from(grant) + grant.ttl_s - self._now()
 
     def marker_due_in_s(self, grant: Grant) -> float:
@@ -103,13 +129,13 @@ class Observations:
 
     def recovery_left_s(self, version: int) -> float:
         """Until every holder from before the `recover` that wrote this version has stopped."""
-        subject = f"recovery {version}"
-        sighting = self._sightings.get(subject) or self._begin(subject, RECOVERY, version, CREATE)
+        name = f"recovery {version}"
+        sighting = self._sightings.get(name) or self._begin(name, RECOVERY, version)
         return sighting.since + self._checkout.env.tuning.max_ttl_s - self._now()
 
     def forget_closed(self, state: State) -> None:
         self._sightings = {
-            subject: seen for subject, seen in self._sightings.items() if version_of(state, seen.key) == seen.version
+            name: seen for name, seen in self._sightings.items() if version_of(state, seen.key) == seen.version
         }
 
     def load(self) -> None:
@@ -117,10 +143,10 @@ class Observations:
         with suppress(OSError, Corrupt):
             saved = unpack(unwrap(Kind.LOCAL_STATE, self._checkout.store_id, self._path.read_bytes()), _Saved)
             if saved.boot_id == self._checkout.env.boot_id():
-                for subject, theirs in saved.sightings.items():
-                    ours = self._sightings.get(subject)
+                for name, theirs in saved.sightings.items():
+                    ours = self._sightings.get(name)
                     if theirs.since <= self._now() and (ours is None or _is_better(theirs, ours)):
-                        self._sightings[subject] = theirs
+                        self._sightings[name] = theirs
 
     def save(self, state: State) -> None:
         if not self._has_news:
@@ -135,9 +161,9 @@ class Observations:
         except OSError as error:
             logger.warning("cannot keep what was seen of leases, so only a command that waits sees one end: %s", error)
 
-    def _begin(self, subject: str, key: bytes, version: int, etag: str) -> Sighting:
+    def _begin(self, name: str, key: bytes, version: int) -> Sighting:
         self._has_news = True
-        sighting = self._sightings[subject] = Sighting(key, version, etag, self._now())
+        sighting = self._sightings[name] = Sighting(key, version, CREATE, self._now())
         return sighting
 
 
@@ -149,13 +175,19 @@ def _is_better(one: Sighting, other: Sighting) -> bool:
     """The earlier sight of one version, or else the sight of the later version."""
     if one.etag == other.etag == CREATE and one.since == other.since:  # the same sight, watched for longer
         return (one.watched or (0, 0))[1] > (other.watched or (0, 0))[1]
-    return one.since < other.since if one.etag == other.etag else one.since > other.since
+    return one.since < other.since if one.subject == other.subject else one.since > other.since
 
 
 class Liveness(enum.Enum):
     HELD = enum.auto()  # its TTL has not been seen to pass
-    REVOKED = enum.auto()  # anyone may close the grant or replace it
+    REVOKED = enum.auto()  # with every other grant of its heartbeat
+    EXCLUDED = enum.auto()  # for a TTL, by a heartbeat that may keep others
     UNKNOWN = enum.auto()
+
+    @property
+    def has_stopped(self) -> bool:
+        """Then anyone may close the grant or replace it."""
+        return self in (Liveness.REVOKED, Liveness.EXCLUDED)
 
 
 async def examine(
@@ -173,9 +205,9 @@ async def examine(
 
 async def mark_absent(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
     """Write a version to count from. No swap can test an absence: a renewal may have come and been deleted."""
-    reply = await Heartbeat(checkout, grant).place_marker(1 + checkout.env.random.getrandbits(63))
+    reply = await Heartbeat(checkout, grant.heartbeat).place_marker(1 + checkout.env.random.getrandbits(63))
     if isinstance(reply, Stored):
-        observations.note(grant, reply.etag, is_marker=True)
+        observations.note(grant, Renewed(reply.etag, 0, is_marker=True))
         return Liveness.HELD
     if reply.hint is Hint.RACED:
         return (await _read(checkout, grant, observations))[0]
@@ -189,13 +221,15 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
         return Liveness.HELD
     if observations.of(grant).etag == CREATE:
         return await mark_absent(checkout, grant, observations)
+    if observations.of(grant).exclusion:
+        return await _confirm_exclusion(checkout, grant, observations)
     place = checkout.bucket
-    reply = await Heartbeat(checkout, grant).revoke(observations.of(grant).etag)
+    reply = await Heartbeat(checkout, grant.heartbeat).revoke(observations.of(grant).etag)
     if isinstance(reply, Stored):
-        return await _revoked_at(place, checkout)
+        return await _found_at(place, checkout, Liveness.REVOKED)
     checkout.client.note_failure("revoke a lease", reply)
     if reply.hint is Hint.MISSING:  # perhaps deleted by hand after a renewal, so the wait starts again
-        observations.note(grant, CREATE)
+        observations.start_again(grant)
     elif reply.hint is Hint.RACED:
         finding, _ = await _read(checkout, grant, observations)
         if finding is Liveness.REVOKED or observations.time_left_s(grant) > 0:
@@ -203,34 +237,54 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
     return Liveness.UNKNOWN
 
 
-async def _revoked_at(place: Bucket, checkout: Checkout) -> Liveness:
+async def _confirm_exclusion(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
+    """Once it has stood for a TTL. Nothing is swapped, since the heartbeat may keep other grants."""
+    place, asked_at, exclusion = checkout.bucket, checkout.env.now(), observations.of(grant).exclusion
+    match found := await Heartbeat(checkout, grant.heartbeat).read():
+        case Renewed(exclusions=exclusions) if exclusions.get(grant.token) == exclusion:
+            return await _found_at(place, checkout, Liveness.EXCLUDED)
+        case Unknown(Hint.MISSING):
+            observations.start_again(grant)
+    return (await _judge(checkout, grant, observations, found, place, asked_at))[0]
+
+
+async def _found_at(place: Bucket, checkout: Checkout, finding: Liveness) -> Liveness:
     """A heartbeat speaks for its holder only while the store is at that place."""
     await checkout.sync()
-    return Liveness.REVOKED if checkout.bucket is place else Liveness.UNKNOWN
+    return finding if checkout.bucket is place else Liveness.UNKNOWN
 
 
-async def seems_abandoned(checkout: Checkout, grant: Grant) -> bool:
+async def seems_abandoned(checkout: Checkout, grant: Grant, observations: Observations) -> bool:
     """Whether the bucket's clock says that a TTL has passed with no renewal. It is a reason to watch, and no more."""
     stale_before = checkout.clock.time() - grant.ttl_s
     if grant.granted_at >= stale_before:
         return False
-    written_at = await Heartbeat(checkout, grant).written_at(if_absent=grant.granted_at)
+    if exclusion := observations.of(grant).exclusion:
+        return exclusion.made_at < stale_before
+    written_at = await Heartbeat(checkout, grant.heartbeat).written_at(if_absent=grant.granted_at)
     return written_at is not None and written_at < stale_before
 
 
 async def _read(checkout: Checkout, grant: Grant, observations: Observations) -> tuple[Liveness, bool]:
     """What the heartbeat shows, and whether a swap is worth trying once the TTL has passed."""
     place, asked_at = checkout.bucket, checkout.env.now()
-    match found := await Heartbeat(checkout, grant).read():
+    found = await Heartbeat(checkout, grant.heartbeat).read()
+    return await _judge(checkout, grant, observations, found, place, asked_at)
+
+
+async def _judge(
+    checkout: Checkout, grant: Grant, observations: Observations, found: Reading, place: Bucket, asked_at: float
+) -> tuple[Liveness, bool]:
+    match found:
         case Revoked():
-            return await _revoked_at(place, checkout), False
+            return await _found_at(place, checkout, Liveness.REVOKED), False
         case Departed():
             return Liveness.UNKNOWN, False
-        case Renewed(etag) | Broken(etag):
-            observations.note(grant, etag, is_marker=isinstance(found, Renewed) and found.is_marker)
+        case Renewed():
+            observations.note(grant, found)
             return Liveness.HELD, True
         case Damaged(etag):
-            observations.note(grant, etag)
+            observations.note(grant, Renewed(etag, 0))
             checkout.client.note_failure("read a lease", Unknown(Hint.FAILED, f"{grant.heartbeat} is damaged"))
             return Liveness.UNKNOWN, True
         case Unknown(Hint.MISSING):  # as before a first renewal; the log is the evidence that it is held
@@ -256,19 +310,46 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
     pages = checkout.client.pages(HEARTBEATS, longest_pause_s=_LONGEST_PAUSE_S)
     listed = {entry.key: entry async for page in pages for entry in page}
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
-    revoked_size = Heartbeat(checkout, grants[0]).revoked_size if grants else 0
-    marker_size = Heartbeat(checkout, grants[0]).marker_size if grants else 0
-    seem_revoked = []
-    for grant in grants:
-        observations.of(grant)
-        if entry := listed.pop(grant.heartbeat, None):
-            observations.note(grant, entry.etag, is_marker=entry.size == marker_size)
-            if entry.size == revoked_size:
-                seem_revoked.append(grant)
-        else:
-            observations.note_absent(grant, asked_at)
+    sharers, seem_revoked = by_heartbeat(grants), []
+    unread: list[Heartbeat] = []
+    for key, its_grants in sharers.items():
+        heartbeat, etags = Heartbeat(checkout, key), {observations.of(grant).etag for grant in its_grants}
+        if not (entry := listed.pop(key, None)):
+            for grant in its_grants:
+                observations.note_absent(grant, asked_at)
+            continue
+        if entry.size == REVOKED_BYTES:
+            seem_revoked += its_grants
+        if entry.size <= MARKER_BYTES:
+            for grant in its_grants:
+                observations.note(grant, Renewed(entry.etag, 0, is_marker=entry.size == MARKER_BYTES))
+        elif etags != {entry.etag}:
+            unread.append(heartbeat)
+
+    async def read_exclusions(heartbeat: Heartbeat) -> None:
+        """A failure leaves what was seen as it is, since a swap will test that."""
+        if isinstance(found := await heartbeat.read(_EXCLUSIONS_TIMEOUT_S), Renewed | Damaged):
+            for grant in sharers[heartbeat.key]:
+                observations.note(grant, found if isinstance(found, Renewed) else Renewed(found.etag, 0))
+
+    await in_lanes(unread, read_exclusions, min(len(unread), _READS_AT_ONCE))
     dead = [key for key in listed if (last_round := round_of(key)) is not None and last_round <= view.position.round]
     return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [])
+
+
+def by_heartbeat(grants: list[Grant]) -> dict[str, list[Grant]]:
+    sharers: dict[str, list[Grant]] = {}
+    for grant in grants:
+        sharers.setdefault(grant.heartbeat, []).append(grant)
+    return sharers
+
+
+async def delete_if_spent(checkout: Checkout, key: str) -> None:
+    """After closing one of its grants. Unless it is revoked, its holder may have another on the way."""
+    with suppress(Error):  # what is left behind, a sweeper deletes
+        is_in_use = key in by_heartbeat(await checkout.read(open_grants, None))
+        if not is_in_use and isinstance(await (heartbeat := Heartbeat(checkout, key)).read(), Revoked):
+            await heartbeat.delete()
 
 
 def _was_confirmed_lately(checkout: Checkout, view: LocalView) -> bool:

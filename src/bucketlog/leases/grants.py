@@ -4,7 +4,7 @@ from typing import Final
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from bucketlog.errors import Conflict, Corrupt, InvalidInput, LeaseLost
 from bucketlog.protocol.documents import encode_text, is_number
@@ -45,11 +45,13 @@ class Terms(Struct, frozen=True, gc=False, omit_defaults=True):
     granted_at: float  # by the bucket's clock, for people
     broken_by: str | None = None
     is_in_job: bool = False  # a job took it for itself
+    heartbeat_round: int = 0  # no grant that shares its heartbeat is decided later; 0 before format 3
+    first_token: str = ""  # of the grant that began that heartbeat, if it was another
 
     @property
     def heartbeat(self) -> str:
         """The object's key. It is known before the grant is decided, and holds nothing of the lease's name."""
-        return f"{HEARTBEATS}{self.last_round:015d}-{self.token}"
+        return f"{HEARTBEATS}{self.heartbeat_round or self.last_round:015d}-{self.first_token or self.token}"
 
 
 class Grant(Terms, frozen=True, gc=False):
@@ -121,11 +123,10 @@ def has_open_grants(state: State) -> bool:
     return next(state.scan(_GRANTS, prefix_end(_GRANTS)), None) is not None
 
 
-def granting(name: str, terms: Terms, replaces: Grant | None, extra: Request | None = None) -> Request:
-    key = lease_key(name)
-    request = _with_write(extra, key, msgspec.json.encode(terms))
-    expect = [(key, replaces.generation if replaces else 0), *request.expect]
-    return replace(request, expect=expect, last_round=terms.last_round)
+def granting(grant: Grant, replaces: Grant | None, extra: Request | None = None) -> Request:
+    request = _with_write(extra, grant.key, _encode(grant))
+    expect = [(grant.key, replaces.generation if replaces else 0), *request.expect]
+    return replace(request, expect=expect, last_round=grant.last_round)
 
 
 def closing(grant: Grant, extra: Request | None = None) -> Request:
@@ -143,8 +144,8 @@ def is_closing(request: Request, grant: Grant) -> bool:
 
 def breaking(grant: Grant, author: str, message: str) -> Request:
     """The grant stays, under a generation that nobody holds."""
-    terms = Terms(grant.token, grant.last_round, grant.ttl_s, grant.holder, grant.pid, grant.granted_at, author)
-    return Request(Writes([grant.key], [msgspec.json.encode(terms)]), [(grant.key, grant.generation)], message=message)
+    value = _encode(replace(grant, broken_by=author, is_in_job=False))
+    return Request(Writes([grant.key], [value]), [(grant.key, grant.generation)], message=message)
 
 
 def recovery_writes(state: State) -> Writes:
@@ -165,6 +166,10 @@ def ending_recovery(version: int) -> Request:
 def _with_write(extra: Request | None, key: bytes, value: bytes | None) -> Request:
     request = extra or Request()
     return replace(request, writes=Writes([*request.writes.keys, key], [*request.writes.values, value]))
+
+
+def _encode(grant: Grant) -> bytes:
+    return msgspec.json.encode(Terms(*astuple(grant)[: len(Terms.__struct_fields__)]))
 
 
 def _grant(key: bytes, value: bytes, version: int) -> Grant:

@@ -5,22 +5,19 @@ import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from enum import Enum, auto
-from typing import Protocol
 
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop, witnessed_by
-from bucketlog.environment import Moment
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClockState
-from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline, Timing
+from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline
 from bucketlog.leases.fences import borrowers
-from bucketlog.leases.grants import Grant, Terms, closing, describe, is_closing, lease_lost, read_grant
-from bucketlog.leases.heartbeat import Heartbeat, Renewal
-from bucketlog.leases.lapsed_renewal import LapsedRenewal
+from bucketlog.leases.grants import BROKEN, Grant, Terms, closing, describe, is_closing, lease_lost, read_grant
+from bucketlog.leases.heartbeat import Exclusion
+from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
-from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import Signal
@@ -45,47 +42,25 @@ class LeaseState(Enum):
     CLOSED = auto()  # the log shows the grant closed, broken or refused
 
 
-class Delegate(Protocol):
-    """Another process, which renews one lease. Safe from any thread."""
-
-    has_written: bool  # as of the last `refresh`, or of `withdraw`
-
-    def is_renewing(self) -> bool:
-        """Call it at every tick. While it is false, the holder must renew for itself."""
-
-    def post(self) -> None:
-        """Tell it what the holder has learnt."""
-
-    def refresh(self) -> None:
-        """Move or end the deadline by what it has learnt."""
-
-    @property
-    def is_withdrawn(self) -> bool: ...
-
-    def after_lapse(self) -> LapsedHeartbeat: ...
-
-    def withdraw(self) -> None: ...
-
-
 class HeldLease:
     """A `Fence`, made before its grant is sent. End it with `release`, `finish` or `abandon`."""
 
-    def __init__(self, checkout: Checkout, side: SideLoop, name: str, terms: Terms) -> None:
+    def __init__(self, checkout: Checkout, heartbeat: HeldHeartbeat, name: str, terms: Terms) -> None:
         self._checkout = checkout
         self.env = checkout.env
-        self._side = side
-        self._asked_at = checkout.bucket
+        self.heartbeat = heartbeat
+        self.asked_at = checkout.env.moment()
         self.state = LeaseState.PENDING
         self.grant = Grant(**asdict(terms), name=name)
         self.name, self.key, self.ttl_s = name, self.grant.key, terms.ttl_s
-        self.lineage = b""  # the newest that is known to carry the grant
         self.open_at_commit = -1  # the newest that is known to show it open
-        self.timing = Timing(terms.ttl_s, checkout.env.tuning.max_ttl_s)
-        self.deadline = LeaseDeadline(name, self.timing, checkout.env)
-        self._renewal = Renewal(side, terms, self.deadline)
-        self._is_renewing = False
-        self._delegate: Delegate | None = None
-        self._lapsed: LapsedRenewal | None = None
+        self.was_granted_before_move = False  # that is, at the place where its heartbeat began
+        self.timing = heartbeat.deadline.timing
+        self.deadline = LeaseDeadline(name, heartbeat.deadline, checkout.env)
+        self.deadline.on_end = self._drop
+        self.exclusion: Exclusion | None = None  # once it is dropped or broken
+        self._is_dropped = False
+        self.is_spared = False  # watchers are kept off its grant although it has ended
         self.is_awaited = False  # should it lapse, work waits for it to be replaced
         self.was_lost_at_end = False  # which only its release found out
         self.closing_ids: tuple[bytes, ...] = ()  # of the writes by which it closes its grant, unless it was lost first
@@ -99,71 +74,44 @@ class HeldLease:
     def is_lost(self) -> bool:
         return self.deadline.has_ended
 
-    @property
-    def heartbeat_etag(self) -> str:
-        """As this process's own renewals last knew it."""
-        return self._renewal.etag
-
-    def keep_renewing(self) -> None:
-        """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
-        is_needed = not (self._delegate and self._delegate.is_renewing())
-        if is_needed != self._is_renewing:
-            self._is_renewing = is_needed
-            (self._side.start if is_needed else self._side.cancel)(self._renewal.run)
-
-    def hand_to(self, delegate: Delegate | None) -> None:
-        """Before the grant is sent."""
-        if delegate:
-            self._delegate, self.deadline.refresh = delegate, delegate.refresh
-            self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
-
-    def tell_delegate(self) -> None:
-        if self._delegate:
-            self._delegate.post()
-
-    def renew_after_lapse(self) -> LapsedRenewal | None:
-        """On the side loop, once it is lost. None unless it has only lapsed, and is still with a delegate."""
-        if (delegate := self._delegate) and not delegate.is_withdrawn:
-            is_needed, is_wanted = lambda: not delegate.is_renewing(), lambda: not delegate.is_withdrawn
-            self._lapsed = LapsedRenewal(self._side, self.grant, self.lineage, self.deadline, is_needed, is_wanted)
-        return self._lapsed
-
-    def withdraw_unless_awaited(self) -> None:
-        """End a lost lease's heartbeat. Until its successor is granted, any job may block the loop or keep the GIL."""
-        if self._delegate and self.is_lost and not self.is_awaited:
-            self._delegate.withdraw()
-
     def stop_awaiting(self) -> None:
         self.is_awaited = False
-        self.withdraw_unless_awaited()
+        if self.is_lost:
+            self._drop()
+
+    def stop_sparing(self) -> None:
+        self.is_spared = False
+        if self.is_lost:
+            self._drop()
 
     def after_lapse(self) -> LapsedHeartbeat | None:
-        """None unless it has lapsed, and its heartbeat goes on. Safe from any thread."""
-        if not (self._delegate and self.is_lost) or self._delegate.is_withdrawn:
+        """None unless it is lost, and its holder has not given it up. Safe from any thread."""
+        if not self.is_lost or self._is_dropped:
             return None
-        theirs = self._delegate.after_lapse()
-        if self._lapsed is None:
-            return theirs
-        ours = self._lapsed.deadline
-        renewed_until = max(theirs.renewed_until, Moment(ours.at, ours.wall_at))
-        return LapsedHeartbeat(renewed_until, theirs.has_ended or ours.has_ended)
+        return LapsedHeartbeat(self.asked_at, has_ended=True) if self.exclusion else self.heartbeat.after_lapse()
 
-    @property
-    def _has_heartbeat(self) -> bool:
-        self.deadline.refresh()
-        writers = self._renewal, self._delegate, self._lapsed and self._lapsed.renewal
-        return any(writer and writer.has_written for writer in writers)
+    def note_excluded(self, exclusion: Exclusion) -> None:
+        """Its heartbeat shows that. Safe from any thread."""
+        if exclusion != self.exclusion:
+            self.deadline.detach(BROKEN)
+            self.exclusion = exclusion
+            self.heartbeat.exclude(self)
+
+    def _drop(self) -> None:
+        """Its heartbeat's other leases must not keep its grant open."""
+        self._is_dropped, self.exclusion = True, self.exclusion or Exclusion(self._checkout.clock.time())
+        self.heartbeat.exclude(self)
 
     def stamp(self) -> Stamp:
         """Its deadline, for other processes. Safe from any thread."""
-        self.deadline.refresh()
+        self.heartbeat.refresh_if_stale()
         at, wall_at = self.deadline.at, self.deadline.wall_at
         deadline = 0.0 if self.is_lost else at
         return Stamp(self.env.boot_id(), self.generation, deadline - self.timing.grace_s, deadline, wall_at - at)
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
-        self.deadline.refresh()
+        self.heartbeat.refresh_if_stale()
         renewed_at, renewal_s = self.deadline.renewed_at.uptime, self.timing.renewal_s
         due_at = -math.inf if self.is_lost else min(self._checkout.poll_overdue_at, renewed_at + renewal_s)
         unseen_s = max(renewal_s, 2 * self._checkout.health.pace_s)
@@ -187,23 +135,22 @@ class HeldLease:
         await self.deadline.ended()
 
     def note_granted(self, decision: Decision) -> None:
-        if self._checkout.bucket is not self._asked_at and self._has_heartbeat:
-            self.stop("the store moved while it was being granted")  # the move may not have known of its heartbeat
-        self.grant, self.lineage = replace(self.grant, generation=decision.commit), decision.lineage
-        self.state = LeaseState.HELD
+        self.grant, self.state = replace(self.grant, generation=decision.commit), LeaseState.HELD
+        self.heartbeat.note_granted(decision)
 
     async def note_closed(self, reason: str = _RELEASED) -> None:
         self.state = LeaseState.CLOSED
+        self.leave_heartbeat(reason)
+        await self.heartbeat.delete_if_unused()
+
+    def leave_heartbeat(self, reason: str) -> None:
+        """Once its grant is not open, and never can be."""
+        self.heartbeat.forget(self.grant.token)
         self.stop(reason)
-        if self._has_heartbeat:
-            async with self._side.deletions:
-                await Heartbeat(self._checkout, self.grant).delete()
 
     def stop(self, reason: str) -> None:
-        """End the deadline and the renewals. A grant that is still open then expires."""
+        """End the deadline. A grant that is still open then expires."""
         self.deadline.end(reason)
-        if self._is_renewing:
-            self._side.cancel(self._renewal.run)
 
     async def release(self, extra: Request | None = None) -> Decision:
         """Close the grant in one commit with `extra`, trying for as long as the lease lives.
@@ -339,7 +286,7 @@ class Tenure:
         """While the loop is running, writes wait for the lease that it will take, however long that needs."""
         lease = self.lease
         if (lapsed := lease.after_lapse()) and lease.env.now() < self._updated_at + _BLOCKED_S:
-            return LapsedHeartbeat(lease.deadline.began_at, has_ended=False)
+            return LapsedHeartbeat(lease.asked_at, has_ended=False)
         return lapsed
 
     def _tick(self) -> None:

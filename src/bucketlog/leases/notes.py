@@ -2,14 +2,19 @@
 
 import fcntl
 import os
+import struct
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout, Lapse
 from bucketlog.environment import Environment, Moment
+from bucketlog.job_clock import row_of
 from bucketlog.local.disk import replace_file
+
+_ROW = struct.Struct("<q3d")
 
 
 class LapsedHeartbeat(Struct, frozen=True):
@@ -34,6 +39,24 @@ class Stamp(Struct, frozen=True):
     booted_at: float | None = None  # the wall clock less that clock
     can_resume: bool = False  # past the deadline the work is suspended, and may go on under a later generation
     lapsed: LapsedHeartbeat | None = None  # for writes to the lease's own store, and nothing else
+    table: str = ""  # a file beside it, in which a job's deadline is extended
+
+    def extends(self, old: "Stamp") -> bool:
+        """Whether nothing but renewals came in between."""
+        return self.generation == old.generation and self.deadline >= old.deadline > 0 and not self.lapsed
+
+    def as_row(self) -> bytes:
+        return _ROW.pack(self.generation, self.warn_at, self.deadline, self.booted_at)
+
+    def extended(self, path: str) -> "Stamp":
+        """By its table, if it has one."""
+        if not self.table:
+            return self
+        with suppress(struct.error):
+            generation, warn_at, deadline, booted_at = _ROW.unpack_from(row_of(path, self.table))
+            if (listed := Stamp(self.boot_id, generation, warn_at, deadline, booted_at, can_resume=True)).extends(self):
+                return listed
+        return replace(self, can_resume=True)
 
     def slept_s(self, now: float, wall_time: float) -> float:
         """How far the wall clock has jumped ahead since. In some virtual machines nothing else shows a sleep."""

@@ -81,7 +81,7 @@ class InheritedFence:
     """A parent's lease. Another store's log cannot judge it, so there only its deadline holds."""
 
     def __init__(self, parent: ParentLease, store_id: bytes, env: Environment) -> None:
-        self._parent = parent
+        self.parent = parent
         self._env = env
         self._is_ours = parent.store_id == store_id.hex()
         self._asked_under = parent.generation
@@ -90,7 +90,7 @@ class InheritedFence:
 
     @property
     def key(self) -> bytes:
-        return lease_key(self._parent.name if self._is_ours and not self._is_let_go else "")
+        return lease_key(self.parent.name if self._is_ours and not self._is_let_go else "")
 
     @property
     def generation(self) -> int:
@@ -108,7 +108,7 @@ class InheritedFence:
         """Only the lease's own log can judge a write after a lapse, and only a living holder's word is current."""
         with suppress(LeaseLost):
             lapsed = self.stamp().lapsed if self._is_ours else None
-            if lapsed and not is_abandoned(marker_of(Path(self._parent.deadline_file))):
+            if lapsed and not is_abandoned(marker_of(Path(self.parent.deadline_file))):
                 return lapsed.state(self._env)
         return None
 
@@ -126,7 +126,7 @@ class InheritedFence:
                 return False
             if has_time and not self._is_undecided:
                 return has_waited or stamp.generation != (generation if self._is_ours else self._asked_under)
-            if is_abandoned(marker_of(Path(self._parent.deadline_file))):
+            if is_abandoned(marker_of(Path(self.parent.deadline_file))):
                 self._read_ending()  # the holder lets go of its marker once it has written that
                 return self._is_let_go
             has_waited = True
@@ -134,7 +134,7 @@ class InheritedFence:
 
     def _read(self) -> tuple[Stamp, bool]:
         """The stamp, and whether it shows time left."""
-        parent = self._parent
+        parent = self.parent
         # The clocks come first: a process that is frozen after reading the file would wake to find it expired.
         wall_time, now = self._env.wall_time(), self._env.now()
         self._read_ending()
@@ -149,6 +149,7 @@ class InheritedFence:
                     self._is_let_go = os.path.isdir(os.path.dirname(parent.deadline_file))
                 return self._without_deadline(), True
             raise self._lost("it has ended, or its deadline file cannot be read") from error
+        stamp = stamp.extended(parent.deadline_file)
         is_resumed = stamp.can_resume and stamp.generation > parent.generation
         if stamp.boot_id != self._env.boot_id() or not (is_resumed or stamp.generation == parent.generation):
             raise self._lost("its deadline file is from another boot or grant")
@@ -162,7 +163,7 @@ class InheritedFence:
         return stamp, has_time
 
     def _read_ending(self) -> None:
-        parent = self._parent
+        parent = self.parent
         if parent.ending_at is not None and not self._is_let_go:
             ending = read_ending(Path(parent.deadline_file), parent.ending_at)
             self._is_let_go, self._is_undecided = ending.lets_go(parent.is_certain), ending is BlockEnding.UNDECIDED
@@ -172,7 +173,7 @@ class InheritedFence:
         return Stamp(self._env.boot_id(), 0 if self._is_let_go else self._asked_under, math.inf, math.inf)
 
     def _lost(self, reason: str) -> LeaseLost:
-        error = lease_lost(self._parent.name, reason)
+        error = lease_lost(self.parent.name, reason)
         if self.is_block:
             return LeaseLost(f"{error} If this program is no part of that work, start it in `db.unfenced()`.")
         return error

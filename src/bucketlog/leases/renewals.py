@@ -1,9 +1,9 @@
-"""Keeps one store's leases alive on a side loop, with no use of the local copy.
+"""Keeps one store's heartbeats going on a side loop, with no use of the local copy.
 
 Renewals alone prove nothing after a `recover`, which may never have heard of a grant. So a lease also needs a recent
 `head` of the log that granted it. The local copy gives that for nothing. When it falls behind, the front of `head` is
-read instead, once for all leases: within one log, a grant passes to another only after its heartbeat has been revoked,
-which no renewal survives.
+read instead, once for all leases: within one log, a grant passes to another only after its heartbeat has been revoked
+or has excluded it, which no renewal misses.
 """
 
 import asyncio
@@ -15,7 +15,8 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
-from bucketlog.leases.deadline import LOG_GONE, LeaseDeadline
+from bucketlog.leases.deadline import LOG_GONE
+from bucketlog.leases.renewal import FRONT_BYTES, KeptHeartbeat
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
@@ -23,46 +24,39 @@ from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.position import Position
 
 TICK_S: Final = 0.5  # sooner than any lease's first renewal
-_FRONT_BYTES: Final = 1024
 _SIDE_CHECK_FACTOR: Final = 1.25  # the checkout's own poll gets the first chance
 
 
-class Renewable(Protocol):
-    lineage: bytes  # the newest that is known to carry the grant
-
-    @property
-    def deadline(self) -> LeaseDeadline: ...
-
-    @property
-    def generation(self) -> int:
-        """0 while it is pending."""
+class Renewable(KeptHeartbeat, Protocol):
+    lineage: bytes  # the newest that is known to carry its first grant
+    generation: int  # of its newest grant; 0 while all are pending
 
     def keep_renewing(self) -> None: ...
 
     def stop(self, reason: str) -> None: ...
 
 
-L = TypeVar("L", bound=Renewable)
+H = TypeVar("H", bound=Renewable)
 
 
-class Renewals(Generic[L]):
-    """Safe from any thread. `on_lost` is called on the side loop, for each lease as it is dropped."""
+class Renewals(Generic[H]):
+    """Safe from any thread. `on_lost` is called on the side loop, for each heartbeat as it is dropped."""
 
-    def __init__(self, side: SideLoop, on_lost: Callable[[L], object] = lambda lease: None) -> None:
+    def __init__(self, side: SideLoop, on_lost: Callable[[H], object] = lambda heartbeat: None) -> None:
         self._side, self._env, self._on_lost = side, side.env, on_lost
-        self._leases: dict[L, None] = {}
+        self._heartbeats: dict[H, None] = {}
 
-    def add(self, lease: L) -> None:
-        self._leases[lease] = None
-        if len(self._leases) == 1:  # it ends only when it finds none
+    def add(self, heartbeat: H) -> None:
+        self._heartbeats[heartbeat] = None
+        if len(self._heartbeats) == 1:  # it ends only when it finds none
             self._side.start(self._tick)
 
-    def granted(self) -> list[L]:
-        return [lease for lease in self._leases.copy() if lease.generation and not lease.deadline.has_ended]
+    def granted(self) -> list[H]:
+        return [each for each in self._heartbeats.copy() if each.generation and not each.deadline.has_ended]
 
     def close(self, reason: str) -> None:
-        for lease in self._leases.copy():
-            lease.stop(reason)
+        for heartbeat in self._heartbeats.copy():
+            heartbeat.stop(reason)
         self._side.cancel(self._tick)
         self._side.cancel(self._check_head)
         self._side.cancel(self._side.follow_move)
@@ -70,38 +64,39 @@ class Renewals(Generic[L]):
 
     async def _tick(self) -> None:
         timers_now = asyncio.get_running_loop().time
-        while self._leases:
+        while self._heartbeats:
             began_at, timers_at = self._env.moment(), timers_now()
             await asyncio.sleep(TICK_S)
             if self._env.age_s(began_at) > timers_now() - timers_at + TICK_S / 2:
                 self._side.overslept.notify()
-            for lease in self._leases.copy():
-                if lease.deadline.has_ended:
-                    del self._leases[lease]
-                    self._on_lost(lease)
+            for heartbeat in self._heartbeats.copy():
+                if heartbeat.deadline.has_ended:
+                    del self._heartbeats[heartbeat]
+                    self._on_lost(heartbeat)
                 else:
-                    lease.keep_renewing()
-            if any(map(self._is_overdue, self._leases.copy())):
+                    heartbeat.keep_renewing()
+            if any(map(self._is_overdue, self._heartbeats.copy())):
                 self._side.start(self._check_head)
 
-    def _is_overdue(self, lease: L) -> bool:
-        deadline = lease.deadline
+    def _is_overdue(self, heartbeat: H) -> bool:
+        deadline = heartbeat.deadline
         return self._env.age_s(deadline.seen_open_at) > _SIDE_CHECK_FACTOR * deadline.timing.head_check_s
 
     async def _check_head(self) -> None:
         """One try: the next tick makes another."""
-        granted, sent_at = self.granted(), self._env.moment()
-        timeout_s = min([REQUEST_TIMEOUT_S, *(lease.deadline.timing.ttl_s / 2 for lease in granted)])
+        sent_at = self._env.moment()
+        granted = {heartbeat: heartbeat.generation for heartbeat in self.granted()}  # later ones may not show yet
+        timeout_s = min([REQUEST_TIMEOUT_S, *(heartbeat.deadline.timing.ttl_s / 2 for heartbeat in granted)])
         with self._side.hurrying(), suppress(Corrupt):
-            if (fetched := await self._read_head(_FRONT_BYTES, timeout_s)) is None:
+            if (fetched := await self._read_head(FRONT_BYTES, timeout_s)) is None:
                 return
             head = None
-            if any(lease.lineage != fetched.header.position.lineage for lease in granted):
+            if any(heartbeat.lineage != fetched.header.position.lineage for heartbeat in granted):
                 if (fetched := await self._read_head(None, timeout_s)) is None:
                     return
                 head = fetched.whole()
-            for lease in granted:
-                self._judge(lease, fetched.header.position, head, sent_at)
+            for heartbeat, generation in granted.items():
+                self._judge(heartbeat, generation, fetched.header.position, head, sent_at)
 
     async def _read_head(self, length: int | None, timeout_s: float) -> HeadBytes | None:
         reply = await self._side.bucket.get(names.HEAD, length=length, timeout_s=timeout_s)
@@ -112,13 +107,15 @@ class Renewals(Generic[L]):
             return None
         return HeadBytes(reply.body) if isinstance(reply, Fetched) else None
 
-    def _judge(self, lease: L, position: Position, head: Head | None, sent_at: Moment) -> None:
-        is_same_log = lease.lineage == position.lineage or (head and _was_only_rewound_since(lease.lineage, head))
-        if is_same_log and position.store_id == self._side.store_id and position.commit >= lease.generation:
-            lease.lineage = position.lineage
-            lease.deadline.note_open(sent_at)
+    def _judge(self, heartbeat: H, generation: int, position: Position, head: Head | None, sent_at: Moment) -> None:
+        is_same_log = heartbeat.lineage == position.lineage or (
+            head and _was_only_rewound_since(heartbeat.lineage, head)
+        )
+        if is_same_log and position.store_id == self._side.store_id and position.commit >= generation:
+            heartbeat.lineage = position.lineage
+            heartbeat.deadline.note_open(sent_at)
         else:
-            lease.stop(LOG_GONE)
+            heartbeat.stop(LOG_GONE)
 
 
 def _was_only_rewound_since(lineage: bytes, head: Head) -> bool:

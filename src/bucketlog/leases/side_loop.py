@@ -18,10 +18,7 @@ from bucketlog.threads import has_real_threads
 
 Work = Callable[[], Coroutine[Any, Any, None]]
 
-# Leases that were granted together fall due together, and must not use up the bucket's 3,500 writes a second.
-_RENEWALS_AT_ONCE = 200
-_DELETIONS_AT_ONCE = 64
-_FRONT_BYTES = 1024
+_RENEWALS_AT_ONCE = 200  # of the bucket's 3,500 writes a second, should every lease have a TTL of its own
 
 
 class SideLoop:
@@ -36,7 +33,6 @@ class SideLoop:
         self._buckets = [client.bucket]  # the last is in use
         self.overslept = Signal()  # more time has passed than its timers counted
         self.renewals = asyncio.Semaphore(_RENEWALS_AT_ONCE)
-        self.deletions = asyncio.Semaphore(_DELETIONS_AT_ONCE)  # for the checkout's loop
         if needs_thread and client.bucket.is_portable and has_real_threads():
             self._buckets, self._loop = [client.bucket.twin()], asyncio.new_event_loop()
             hold_during_forks(self._loop)
@@ -49,10 +45,6 @@ class SideLoop:
             self._twin_of = moved
             self._buckets.append(moved.twin())
         return self._buckets[-1]
-
-    async def read_front(self, place: Bucket, timeout_s: float) -> object:
-        """The reply to a GET of `head` that is sent after this call."""
-        return await place.get(names.HEAD, length=_FRONT_BYTES, timeout_s=timeout_s)
 
     async def follow_move(self) -> None:
         """Leave a closed place without waiting for the checkout's loop."""

@@ -9,10 +9,10 @@ from typing import Any, Final
 
 from bucketlog.bucket.client import Deadline, logger
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Error, LeaseLost
+from bucketlog.errors import Error
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.expiry import Liveness, Observations, examine, mark_absent, revoke, survey
+from bucketlog.leases.expiry import Liveness, Observations, by_heartbeat, examine, mark_absent, revoke, survey
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request, new_id
@@ -172,8 +172,8 @@ class Sweeper:
         self._observations = Observations(checkout)
         self.election = SweeperElection(checkout)
         self._revocations = asyncio.Semaphore(_REVOCATIONS_AT_ONCE)
-        self._expiring: dict[str, asyncio.Task[None]] = {}
-        self._closed: list[str] = []  # heartbeats to delete
+        self._expiring: dict[str, asyncio.Task[None]] = {}  # by `_watched_as`
+        self._revoked: list[str] = []  # heartbeats to delete, unless they still have open grants
         self._work_at = -1, False  # a commit, and whether there is anything to watch at it
         self._watching: asyncio.Task[None] | None = None
         self._deleting: asyncio.Task[None] | None = None
@@ -234,19 +234,22 @@ class Sweeper:
         observations.forget_closed(found.view)
         await reprieve.test(found.grants)
         revoked, waits_s = {grant.token for grant in found.seem_revoked}, [math.inf]
+        due: dict[str, list[Grant]] = {}
         for grant in found.grants:
             if (marker_in_s := observations.marker_due_in_s(grant)) <= 0:
-                self._begin(grant, self._mark_absent)
+                self._begin(grant.heartbeat, partial(self._mark_absent, grant))
                 left_s = _SHORTEST_SWEEP_S
             elif (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
-                self._begin_expiry(grant, grant.token in revoked, reprieve)
+                due.setdefault(self._watched_as(grant), []).append(grant)
                 left_s = _SHORTEST_SWEEP_S  # in case that fails
             waits_s += left_s, reprieve.overdue_in_s(grant)
             if grant.ttl_s < DEFAULT_TTL_S:  # otherwise the next sweep's marker is early enough to lose no time
                 waits_s.append(marker_in_s)
+        for name, alike in due.items():
+            self._begin(name, partial(self._expire, alike, alike[0].token in revoked, reprieve))
         if (recovery := version_of(found.view, RECOVERY)) and observations.recovery_left_s(recovery) <= 0:
             await self._checkout.commit(grants.ending_recovery(recovery))
-        if (found.dead or self._closed) and (self._deleting is None or self._deleting.done()):
+        if (found.dead or self._revoked) and (self._deleting is None or self._deleting.done()):
             self._deleting = asyncio.create_task(self._delete(found.dead))  # sweeps must go on while writes fail
         return min(wait_s for wait_s in waits_s if wait_s > 0)
 
@@ -257,17 +260,19 @@ class Sweeper:
         return max(left_s, reprieve.left_s(grant, seems_revoked))
 
     async def _delete(self, dead: list[str]) -> None:
-        closed, self._closed = self._closed, []
+        revoked, self._revoked = self._revoked, []
         with suppress(Error):  # a later survey finds them again
-            await self._checkout.client.delete(list(dict.fromkeys(closed + dead)))
+            in_use = by_heartbeat(await self._checkout.read(grants.open_grants, None)) if revoked else {}
+            await self._checkout.client.delete([key for key in dict.fromkeys(revoked + dead) if key not in in_use])
 
-    def _begin_expiry(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
-        self._begin(grant, partial(self._expire, seems_revoked=seems_revoked, reprieve=reprieve))
+    def _watched_as(self, grant: Grant) -> str:
+        """The same for all the grants that one request decides."""
+        return grant.token if self._observations.of(grant).exclusion else grant.heartbeat
 
-    def _begin(self, grant: Grant, work: Callable[[Grant], Coroutine[Any, Any, None]]) -> None:
-        if grant.token not in self._expiring:
-            task = self._expiring[grant.token] = asyncio.create_task(work(grant))
-            task.add_done_callback(lambda _: self._expiring.pop(grant.token))
+    def _begin(self, name: str, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        if name not in self._expiring:
+            task = self._expiring[name] = asyncio.create_task(work())
+            task.add_done_callback(lambda _: self._expiring.pop(name))
 
     async def _mark_absent(self, grant: Grant) -> None:
         with suppress(Error):  # the next sweep tries again
@@ -275,20 +280,22 @@ class Sweeper:
                 if await self._checkout.read(grant.is_open, None):
                     await mark_absent(self._checkout, grant, self._observations)
 
-    async def _expire(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> None:
-        """What fails here is tried again after the next sweep."""
+    async def _expire(self, alike: list[Grant], seems_revoked: bool, reprieve: Reprieve) -> None:
+        """They have one heartbeat. What fails here is tried again after the next sweep."""
         checkout = self._checkout
         try:
             # Watchers that start at the same moment, as after an outage, each take the grants in another order.
             await asyncio.sleep(checkout.env.random.uniform(0, 0.05))
             async with self._revocations:
-                if not await checkout.read(grant.is_open, None) or reprieve.left_s(grant, seems_revoked) > 0:
+                alike = await checkout.read(lambda view: [grant for grant in alike if grant.is_open(view)], None)
+                if not alike or reprieve.left_s(alike[0], seems_revoked) > 0:
                     return
-                finding = await (examine if seems_revoked else revoke)(checkout, grant, self._observations)
-            if finding is Liveness.REVOKED and reprieve.left_s(grant, is_revoked=True) <= 0:
-                await self._close(grant)
+                finding = await (examine if seems_revoked else revoke)(checkout, alike[0], self._observations)
+            if finding.has_stopped and reprieve.left_s(alike[0], is_revoked=True) <= 0:
+                await run_all(map(self._close, alike if finding is Liveness.REVOKED else alike[:1]))
+                self._revoked += [alike[0].heartbeat] * (finding is Liveness.REVOKED)
         except Error as error:
-            logger.debug("could not expire %s: %s", grants.describe(grant.name), error)
+            logger.debug("could not expire %s: %s", grants.describe(alike[0].name), error)
 
     async def _close(self, grant: Grant) -> None:
         def closing(view: LocalView) -> Request | None:
@@ -296,11 +303,11 @@ class Sweeper:
                 return None
             return grants.closing(grant, self._on_expiry(view, grant) if self._on_expiry else None)
 
-        with suppress(LeaseLost):  # another sweeper closed it first
+        try:
             if await self._checkout.update(closing, max_staleness_s=None):
                 logger.info("%s expired: %s stopped renewing it", grants.describe(grant.name), grant.holder)
-        if not await self._checkout.read(grant.is_open, None):
-            self._closed.append(grant.heartbeat)
+        except Error as error:  # as when another sweeper closed it first
+            logger.debug("could not close %s: %s", grants.describe(grant.name), error)
 
 
 def _trouble_s(grant: Grant) -> float:

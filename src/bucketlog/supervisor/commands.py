@@ -127,8 +127,8 @@ class SupervisedCommand:
         streams: Sequence[Stream],
         marker: int,
         deadline_file: Path,
+        table: Path | None,
         is_foreground: bool,
-        niceness: int,
     ) -> None:
         try:
             words = [os.fsencode(word) for word in self._argv]
@@ -147,7 +147,7 @@ class SupervisedCommand:
                 files |= {number: number for number in (inherited_files() if is_foreground else [])}
                 watchdog.find_keeper([theirs.fileno(), marker, *files.values()], is_foreground)
             notes = [os.fsencode(deadline_file), os.fsencode(marker_of(deadline_file))]
-            launch = Launch(words, variables, folder, list(files), mark, notes, niceness)
+            launch = Launch(words, variables, folder, list(files), mark, notes, os.fsencode(table or ""))
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
         except (OSError, ValueError) as error:
             raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error
@@ -158,8 +158,13 @@ class SupervisedCommand:
         if self._socket:
             with suppress(OSError):  # the keeper has gone, which `_listen` reports
                 self._socket.send(encode(kind, *values))
-                if self._keeper:
-                    os.kill(self._keeper, signal.SIGCONT)  # in case someone has stopped it
+                self.wake_keeper()
+
+    def wake_keeper(self) -> None:
+        """In case someone has stopped it."""
+        if self._keeper and not self.is_over:
+            with suppress(OSError):
+                os.kill(self._keeper, signal.SIGCONT)
 
     @property
     def is_accounted_for(self) -> bool:

@@ -6,6 +6,8 @@ from collections import defaultdict
 from bucketlog_lab.checker.events import Held, Leapt, Sent, Started
 from bucketlog_lab.checker.history import History
 
+BREAK = "break a lease"  # the message of a commit that refuses a holder's writes, and grants nothing
+
 
 def check_leases(history: History) -> None:
     starts: dict[tuple[str, int], Started] = {}
@@ -17,7 +19,8 @@ def check_leases(history: History) -> None:
     for commit, entry in history.log.items():
         for lease in entry.granted:
             turns[lease].add(commit)
-    grants = {lease: sorted(generations) for lease, generations in turns.items()}
+    breaks = {commit for commit, entry in history.log.items() if entry.message == BREAK}
+    grants = {lease: sorted(generations - breaks) for lease, generations in turns.items()}
     for commit, entry in history.log.items():
         for lease in entry.closed:
             turns[lease].add(commit)

@@ -1,7 +1,8 @@
 """Activities under leases: locks and jobs, with TTLs short enough to expire in the fault phase."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from copy import copy
 from functools import partial
 from typing import Any
@@ -11,6 +12,7 @@ from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.checker.events import Troubled
+from bucketlog_lab.checker.leases import BREAK
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import SECRET, Activity, Client
 from bucketlog_lab.simulation.loop import running_loop, true_time
@@ -22,20 +24,45 @@ _TTLS_S = (3, 3, 4)
 _PACES = {"brief": ((0, 0.1), (0, 0, 0, 1, 4)), "usual": ((0, 0.5, 2.5, 5), (0, 0, 0, 1, 4)), "long": ((8,), (2, 8))}
 
 
+@asynccontextmanager
+async def _holding(client: Client, name: str, ttl_s: float, wait_s: float) -> AsyncIterator[Any]:
+    async with client.lease(name, ttl=ttl_s, wait=wait_s) as lease:
+        client.stage.holders[lease] = client
+        try:
+            yield lease
+        finally:
+            del client.stage.holders[lease]
+
+
 async def hold_lock(client: Client, least_writes: int = 1) -> None:
     """It writes without asking whether it still holds the lease: stopping it is the store's job."""
     rng = client.rng
-    async with client.lease(
-        rng.choice(LOCKS[:1] * 3 + LOCKS), ttl=rng.choice(_TTLS_S), wait=rng.choice((0, 5, 10))
-    ) as lease:
-        client.stage.holders[lease] = client
-        try:
-            for _ in range(least_writes + rng.randint(0, 4)):
-                client.note_held(lease)
-                await _write(client)
-                await asyncio.sleep(rng.uniform(0, 2))
-        finally:
-            del client.stage.holders[lease]
+    name, ttl_s, wait_s = rng.choice(LOCKS[:1] * 3 + LOCKS), rng.choice(_TTLS_S), rng.choice((0, 5, 10))
+    async with _holding(client, name, ttl_s, wait_s) as lease:
+        for _ in range(least_writes + rng.randint(0, 4)):
+            client.note_held(lease)
+            await _write(client)
+            await asyncio.sleep(rng.uniform(0, 2))
+
+
+async def hold_both_locks(client: Client) -> None:
+    """They share a heartbeat. Neither block writes, so each stays open whatever becomes of the other's lease."""
+    rng, ttl_s = client.rng, client.rng.choice(_TTLS_S)
+
+    async def hold(name: str) -> None:
+        for _ in range(3):
+            await asyncio.sleep(rng.uniform(0, 1))
+            async with _holding(client, name, ttl_s, rng.choice((5, 10))):
+                await asyncio.sleep(rng.uniform(0, 8 if name == LOCKS[0] else rng.choice((0.5, 0.5, 0.5, 8))))
+
+    for outcome in await asyncio.gather(*map(hold, LOCKS), return_exceptions=True):
+        if outcome:
+            raise outcome
+
+
+async def break_lock(client: Client) -> None:
+    with client.operation("break"):
+        await client.node.db.break_lease(client.rng.choice(LOCKS), message=BREAK)
 
 
 async def impatient_lock(client: Client) -> None:
@@ -200,6 +227,8 @@ async def restart_own_job(client: Client) -> None:
 ACTIVITIES: dict[str, Activity] = {
     "hold lock": hold_lock,
     "hold lock long": partial(hold_lock, least_writes=6),
+    "hold both locks": hold_both_locks,
+    "break a lock": break_lock,
     "impatient lock": impatient_lock,
     "list leases": list_leases,
     "submit": submit,

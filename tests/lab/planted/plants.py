@@ -32,9 +32,11 @@ from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.jobs.runner.scheduler import Scheduler
 from bucketlog.jobs.schedules import cron
 from bucketlog.leases import fences
-from bucketlog.leases.deadline import LeaseDeadline
+from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline
 from bucketlog.leases.expiry import Observations
+from bucketlog.leases.grants import BROKEN
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
+from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.leases.sweeper import Reprieve
@@ -132,7 +134,7 @@ def there_is_no_fence(refusal, judge, request):
 
 
 @plant(
-    LeaseDeadline,
+    HeartbeatDeadline,
     "note_renewal",
     breaks=["two holders"],
     needs=["hold lock long", "slow heartbeat then cut off"],
@@ -146,6 +148,39 @@ def the_deadline_counts_from_the_reply(note_renewal, deadline, sent_at):
 @plant(Observations, "time_left_s", breaks=["two holders"], needs=["hold lock"])
 def expiry_counts_from_the_grant_not_the_last_renewal(time_left_s, observations, grant):
     return grant.granted_at + grant.ttl_s - observations._checkout.env.wall_time()
+
+
+SHARING = {"needs": ["hold both locks", "slow heartbeat then cut off"], "fault_gap_s": 1, "fault_phase_s": 60}
+BREAKING = {"needs": ["hold both locks", "break a lock"], "fault_phase_s": 35, "processes": [1] * 4, "max_ttl_s": 8}
+
+
+def holders_loops_are_blocked():
+    return mock.patch.object(Holdings, "_look_at_log", lambda *_: 0.0)
+
+
+@plant(Holdings, "begin", breaks=["two holders"], **SHARING, processes=[1] * 4, latency_s=0.004, max_ttl_s=8)
+def a_grant_that_shares_a_heartbeat_counts_from_its_own_sending(begin, holdings, *args):
+    lease = begin(holdings, *args)
+    lease.heartbeat.deadline.note_renewal(lease.asked_at)
+    return lease
+
+
+@plant(Observations, "time_left_s", breaks=["two holders"], given=holders_loops_are_blocked, **BREAKING)
+def an_excluded_grant_is_free_at_once(time_left_s, observations, grant):
+    return 0.0 if observations.of(grant).exclusion else time_left_s(observations, grant)
+
+
+@plant(LeaseDeadline, "detach", breaks=["two holders"], given=holders_loops_are_blocked, **BREAKING)
+def renewals_go_on_moving_a_broken_leases_deadline(detach, deadline, reason):
+    if reason != BROKEN:
+        detach(deadline, reason)
+
+
+@plant(Heartbeat, "read", breaks=["two holders"], **BREAKING)
+async def an_exclusion_frees_the_heartbeats_other_grants(read, heartbeat, *args):
+    found = await read(heartbeat, *args)
+    is_watcher = not isinstance(heartbeat._store, SideLoop)
+    return Revoked() if is_watcher and getattr(found, "exclusions", None) else found
 
 
 @plant(Environment, "age_s", breaks=["two holders", "stale read"], **OUSTING)

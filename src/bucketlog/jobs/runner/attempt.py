@@ -335,7 +335,7 @@ class LiveAttempt:
         if callable(job.function) and not self._stop.is_set():
             self._note_able_to_run()
             call = Call(self.id, generation, job.timeout or 0, job.retries)
-            self._runner.executor.block_watch.note(call, lease.grant.token, left_s)
+            self._runner.executor.block_watch.note(call, lease.grant.heartbeat, left_s)
 
     async def _outlast_straggler(self) -> None:
         """Keep the job while code that could not be stopped runs on, until a mark will do instead."""

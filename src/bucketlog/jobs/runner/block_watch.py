@@ -56,7 +56,7 @@ class BlockWatch:
         self._loop_ran_at = 0.0
         self._is_pulsing = False
 
-    def note(self, call: Call, token: str, left_s: float) -> None:
+    def note(self, call: Call, heartbeat: str, left_s: float) -> None:
         """Before the callable starts, since it may keep the GIL from its first line, and whenever it goes on."""
         with self._lock, suppress(OSError, RuntimeError):  # no memory or thread is to be had just now
             self.note_end(call.id)
@@ -64,7 +64,8 @@ class BlockWatch:
             if self._renewer and left_s < math.inf:
                 overdue = Overdue(os.fsencode(self._checkout.folder.parent), self._ttl_s, call)
                 place, due_at = self._renewer.place_of(self._checkout), self._checkout.env.now() + left_s
-                alarm = Alarm(call.generation, place, token, due_at, _PROGRAM, msgspec.json.encode(overdue).decode())
+                argument = msgspec.json.encode(overdue).decode()
+                alarm = Alarm(call.generation, place, heartbeat, due_at, _PROGRAM, argument)
                 self._slots[call.id] = self._renewer.post(alarm)
                 if not self._is_pulsing:
                     self._note_loop()

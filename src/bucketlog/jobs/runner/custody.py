@@ -27,9 +27,9 @@ from bucketlog.leases.acquire import obtain
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.fences import borrowers, own_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
-from bucketlog.leases.heartbeat import Heartbeat
 from bucketlog.leases.holder import HeldLease, Tenure
 from bucketlog.leases.holders_above import HoldersFence
+from bucketlog.leases.holdings import holdings_of
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of
@@ -95,6 +95,7 @@ class Custody:
             raise
         finally:
             stirring.cancel()
+            self._late.stop_sparing()
         self.claim = replace(self.claim, first_generation=self.lease.generation)
 
     async def _withdraw(self) -> bool:
@@ -103,7 +104,7 @@ class Custody:
         if (job := await self._read()) and job.grant:
             unclaiming = ledger.transition(job.entry, job.stored, f"job {self.id}: not started")
             await self._checkout.commit(closing(job.grant, unclaiming))
-            await Heartbeat(self._checkout, job.grant).delete()
+            await holdings_of(self._checkout).note_closed(job.grant)
             return True
         return False
 
@@ -213,7 +214,7 @@ class Custody:
             raise _TryAgain
         elif job.grant:
             await self._checkout.commit(closing(job.grant, request))
-            await Heartbeat(self._checkout, job.grant).delete()
+            await holdings_of(self._checkout).note_closed(job.grant)
         else:
             await self._checkout.commit(request)
 
@@ -239,7 +240,7 @@ class Custody:
     async def _obtain(self, request: Request, replaces: Grant | None, fences: Sequence[Fence] = ()) -> HeldLease:
         claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
         request = ledger.joined(request, claiming)
-        name, noting = job_lease(self.id), None if self.tenure else self._late.add
+        name, noting = job_lease(self.id), None if self.claim.first_generation else self._late.add
         return await obtain(
             self._checkout, name, self._ttl_s, request, fences=fences, revoked=replaces, on_pending=noting
         )

@@ -89,14 +89,13 @@ class Executor:
     """Runs the code of one runner's jobs."""
 
     def __init__(
-        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool, niceness: int
+        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool
     ) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._control = control
         self.echo, self.block_watch = Echo(), block_watch
         self._async_in_threads = async_in_threads
-        self._niceness = niceness
         self._bystander: subprocess.Popen[bytes] | None = None
 
     async def run(
@@ -291,7 +290,6 @@ class Executor:
                 stdout=relay.writing,
                 stderr=relay.writing,
                 stop=stop,
-                niceness=self._niceness,
                 on_lingering=on_lingering,
                 on_thawed=ending.note_thawed,
             )

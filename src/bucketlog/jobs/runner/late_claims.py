@@ -8,7 +8,6 @@ import asyncio
 from typing import Final
 
 from bucketlog.checkout import Checkout
-from bucketlog.leases.heartbeat import Heartbeat, Renewed
 from bucketlog.leases.holder import HeldLease, LeaseState
 from bucketlog.tasks import run_all
 
@@ -25,7 +24,12 @@ class LateClaims:
         self._leases: list[HeldLease] = []
 
     def add(self, lease: HeldLease) -> None:
+        lease.is_spared = True
         self._leases.append(lease)
+
+    def stop_sparing(self) -> None:
+        for lease in self._leases:
+            lease.stop_sparing()
 
     @property
     def count(self) -> int:
@@ -35,19 +39,16 @@ class LateClaims:
     async def keep_stirring(self) -> None:
         ends_at: dict[HeldLease, float] = {}
         while True:
-            await asyncio.sleep(self._ttl_s / _LOOKS_PER_TTL)
+            await asyncio.sleep(look_s := self._ttl_s / _LOOKS_PER_TTL)
             now, due = self._checkout.env.now(), []
             for lease in reversed(self._leases):
                 if _is_late(lease) and now < ends_at.setdefault(lease, now + _LONGEST_S):
                     due.append(lease)
+                elif lease.is_lost:
+                    lease.stop_sparing()
                 if lease.state is LeaseState.HELD:  # its grant replaced any earlier one
                     break
-            await run_all([self._stir(lease) for lease in due])
-
-    async def _stir(self, lease: HeldLease) -> None:
-        heartbeat, timeout_s = Heartbeat(self._checkout, lease.grant), self._ttl_s / 2
-        if isinstance(found := await heartbeat.read(timeout_s), Renewed):
-            await heartbeat.stir(found.etag, timeout_s)
+            await run_all([lease.heartbeat.stir(look_s / 2) for lease in due])
 
 
 def _is_late(lease: HeldLease) -> bool:

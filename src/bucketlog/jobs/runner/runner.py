@@ -14,7 +14,6 @@ from bucketlog.bucket.client import Retry
 from bucketlog.bucket.timekeeping import STAMP_KEPT_S
 from bucketlog.checkout import CLOSED, Checkout, Interest, turnaround_s
 from bucketlog.config_file import CONFIG_NAME
-from bucketlog.environment import usable_cores
 from bucketlog.errors import (
     Conflict,
     Corrupt,
@@ -42,7 +41,6 @@ from bucketlog.jobs.runner.chores import Chores, JobChore
 from bucketlog.jobs.runner.clock_check import check_clock, check_date
 from bucketlog.jobs.runner.execution import Executor
 from bucketlog.jobs.runner.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
-from bucketlog.jobs.runner.priority import niceness_of_commands
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
@@ -68,7 +66,7 @@ _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
 _LASTING_TROUBLES: Final = NotLive, Diverged, NotRestored, JoinRefused  # only a person can mend these
 _MOST_JOBS: Final = 1_000_000_000
-_FILES_PER_CHILD: Final = 4  # both ends of its pipe, its keeper's socket and a connection for its heartbeat
+_FILES_PER_CHILD: Final = 4  # both ends of its pipe, its keeper's socket and a connection for its output
 _LEAST_OWN_FILES: Final = 96
 MAX_CONCURRENCY: Final = 1000
 
@@ -105,8 +103,7 @@ async def work(
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
     renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
-    niceness = niceness_of_commands(min(concurrency, _most_children()), usable_cores(), ttl_s)
-    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads, niceness)
+    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:

@@ -1,6 +1,6 @@
-"""A runner's side of its renewer: it posts each lease before the grant is sent, and reads the deadlines back.
+"""A runner's side of its renewer: it posts each heartbeat before its first grant is sent, and reads the deadlines back.
 
-The runner's own thread renews a lease only while no renewer has reached its bucket: one is starting, or has died.
+The runner's own thread renews one only while no renewer has reached its bucket: one is starting, or has died.
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from typing import Final
 
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment, uptime_s
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
@@ -78,11 +78,11 @@ class Renewer:
         self._slots_used = 0
         self.reached: list[int] = []
 
-    def take(self, checkout: Checkout, lease: HeldLease) -> "Delegation | None":
+    def take(self, checkout: Checkout, heartbeat: HeldHeartbeat) -> "Delegation | None":
         with suppress(OSError):
-            if lease.grant.may_be_regained and _is_real(checkout):
-                self._delay_s = min(self._delay_s, _DELAY_TTLS * lease.ttl_s)
-                return Delegation(self, self.place_of(checkout), lease)
+            if _is_real(checkout):
+                self._delay_s = min(self._delay_s, _DELAY_TTLS * heartbeat.first.ttl_s)
+                return Delegation(self, self.place_of(checkout), heartbeat)
         return None
 
     def place_of(self, checkout: Checkout) -> int:
@@ -209,20 +209,20 @@ class Renewer:
 
 
 class Delegation:
-    """The `Delegate` of one lease."""
+    """The `Delegate` of one heartbeat."""
 
-    def __init__(self, renewer: Renewer, place: int, lease: HeldLease) -> None:
-        self._renewer, self._file, self._place, self._lease = renewer, renewer.file, place, lease
-        self._terms = lease.grant
+    def __init__(self, renewer: Renewer, place: int, heartbeat: HeldHeartbeat) -> None:
+        self._renewer, self._file, self._place, self._heartbeat = renewer, renewer.file, place, heartbeat
+        self._reported_tokens: list[str] = []
         self._posted = self._order()
         self._slot: int | None = renewer.post(self._posted)
         self.has_written = False
 
     def is_renewing(self) -> bool:
-        renewer, deadline = self._renewer, self._lease.deadline
+        renewer, deadline = self._renewer, self._heartbeat.deadline
         self.refresh()
         self.post()
-        if self._lease.env.age_s(deadline.renewed_at) > deadline.timing.renewal_s:
+        if uptime_s() - deadline.renewed_at.uptime > deadline.timing.renewal_s:
             renewer.wake()
         return self._place in renewer.reached
 
@@ -236,7 +236,9 @@ class Delegation:
     def refresh(self) -> None:
         if report := self._report():
             self.has_written |= report.has_written
-            self._lease.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
+            self._reported_tokens = list(report.exclusions)
+            self._heartbeat.note_exclusions(report.exclusions)
+            self._heartbeat.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
 
     @property
     def is_withdrawn(self) -> bool:
@@ -244,13 +246,13 @@ class Delegation:
 
     def after_lapse(self) -> LapsedHeartbeat:
         if (report := self._report()) is None:
-            return LapsedHeartbeat(self._lease.deadline.began_at, has_ended=False)
+            return LapsedHeartbeat(self._heartbeat.deadline.began_at, has_ended=False)
         return LapsedHeartbeat(report.renewed_until, report.ended_by is not None)
 
     def _report(self) -> Report | None:
         with suppress(OSError):
             report = None if (slot := self._slot) is None else self._file.reports.read(slot)
-            return report if report and report.token == self._terms.token else None
+            return report if report and report.key == self._heartbeat.key else None
         return None
 
     def withdraw(self) -> None:
@@ -260,14 +262,16 @@ class Delegation:
             if slot is not None:
                 self._renewer.free(slot)
                 with suppress(OSError):
-                    if (report := self._file.reports.read(slot)) and report.token == self._terms.token:
+                    if (report := self._file.reports.read(slot)) and report.key == self._heartbeat.key:
                         self.has_written |= report.has_written
 
     def _order(self) -> Order:
-        lease, deadline = self._lease, self._lease.deadline
+        heartbeat, deadline = self._heartbeat, self._heartbeat.deadline
         times = deadline.began_at, deadline.renewed_at, deadline.seen_open_at
-        known = lease.generation, lease.lineage, lease.heartbeat_etag
-        return Order(self._place, self._terms, deadline.timing, *times, *known)
+        # The ETag comes first, so that no exclusion of that version is missing.
+        known = heartbeat.generation, heartbeat.lineage, heartbeat.etag, heartbeat.exclusions()
+        closed = [token for token in self._reported_tokens if token not in heartbeat.leases]
+        return Order(self._place, heartbeat.key, deadline.timing, *(times + known), closed)
 
 
 def _memory_file() -> int:

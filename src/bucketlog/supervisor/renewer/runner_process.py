@@ -1,8 +1,6 @@
 """What the system says of the runner. One that is dead or paused must lose its leases, as if it renewed them itself."""
 
-import asyncio
 from contextlib import suppress
-from functools import cached_property
 from pathlib import Path
 from typing import Final
 
@@ -23,13 +21,6 @@ class RunnerProcess:
     @property
     def is_running(self) -> bool:
         return self._state() not in (b"Z", b"T", b"t") and not self._is_frozen()
-
-    @cached_property
-    def is_running_this_turn(self) -> bool:
-        """Of the event loop. Asking is a large part of a renewal's CPU, and a starved loop makes dozens in a turn."""
-        is_running = self.is_running
-        asyncio.get_running_loop().call_soon(delattr, self, "is_running_this_turn")
-        return is_running
 
     def _state(self) -> bytes:
         process = read_process(self._pid)

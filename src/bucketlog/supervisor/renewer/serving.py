@@ -11,13 +11,14 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import OutlastingDeadline
-from bucketlog.leases.heartbeat import Renewal
+from bucketlog.leases.heartbeat import Exclusions
+from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
+from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
 from bucketlog.supervisor.renewer.alarms import Countdown
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Report, SharedFile
-from bucketlog.supervisor.renewer.shared_reads import SharingSideLoop
 from bucketlog.tasks import Flag
 
 _IDLE_LOOK_S: Final = 10.0  # at a runner whose socket a fork may be keeping open
@@ -30,8 +31,8 @@ class _Store:
     def __init__(self, place: Place, env: Environment) -> None:
         self._place = place
         self._client = BucketClient(place.bucket(), env, REQUEST_TIMEOUT_S)
-        self.side = SharingSideLoop(self._client, place.store_id)
-        self.renewals = Renewals[_Lease](self.side)
+        self.side = SideLoop(self._client, place.store_id, needs_thread=False)
+        self.renewals = Renewals[_Heartbeat](self.side)
         self.is_reached = False
 
     async def update(self, place: Place) -> None:
@@ -53,30 +54,39 @@ class _Store:
         await self.side.close_former_buckets()
 
 
-class _Lease:
+class _Heartbeat:
     """A `Renewable`."""
 
     def __init__(self, order: Order, slot: int, store: _Store, file: SharedFile, runner: RunnerProcess) -> None:
-        self.token, self._slot, self._side, self._file, self._runner = order.terms.token, slot, store.side, file, runner
-        self.deadline = OutlastingDeadline(self.token, order.timing, store.side.env, order.began_at)
+        self.key, self._slot, self._side, self._file, self._runner = order.key, slot, store.side, file, runner
+        self.deadline = OutlastingDeadline(order.timing, store.side.env, order.began_at)
         self.generation, self.lineage = 0, b""
-        self._report = Report(self.token, order.renewed_at, order.seen_open_at, has_written=False, ended_by=None)
+        self._report = Report(self.key, order.renewed_at, order.seen_open_at, has_written=False, ended_by=None)
         with suppress(OSError):
-            if (last := file.reports.read(slot)) and last.token == self.token:  # from a renewer that has died
+            if (last := file.reports.read(slot)) and last.key == self.key:  # from a renewer that has died
                 self._report = last
                 self.deadline.adopt(last.renewed_at, last.seen_open_at, last.ended_by)
-        self._renewal = Renewal(store.side, order.terms, self.deadline, self._may_write)
+        self._found = self._report.exclusions
+        self._renewal = Renewal(store.side, self, self._may_write)
         self._ordered_etag = CREATE
         self.follow(order)
         self.deadline.listeners.append(self._publish)
 
     def follow(self, order: Order) -> None:
-        if not self.generation:
-            self.generation, self.lineage = order.generation, order.lineage
+        self.generation, self.lineage = order.generation, self.lineage or order.lineage
+        self._ordered = order.exclusions
+        self._found = {token: found for token, found in self._found.items() if token not in order.closed}
         if order.etag != self._ordered_etag:
             self._ordered_etag = order.etag
             self._renewal.note_etag(order.etag)
         self.deadline.adopt(order.renewed_at, order.seen_open_at)
+
+    def exclusions(self) -> Exclusions:
+        return self._ordered | self._found
+
+    def note_exclusions(self, found: Exclusions) -> None:
+        self._found = self._found | found
+        self._publish()
 
     def keep_renewing(self) -> None:
         self._side.start(self._renewal.run)
@@ -87,16 +97,17 @@ class _Lease:
 
     def _may_write(self) -> bool:
         with suppress(OSError):
-            if self._runner.is_running_this_turn and self._publish(is_writing=True):
+            if self._runner.is_running and self._publish(is_writing=True):
                 order = self._file.orders.read(self._slot)
-                return isinstance(order, Order) and order.terms.token == self.token
+                return isinstance(order, Order) and order.key == self.key
         return False
 
     def _publish(self, is_writing: bool = False) -> bool:
         deadline, last = self.deadline, self._report
         known = last if deadline.has_lapsed else deadline
         times, has_written = (known.renewed_at, known.seen_open_at), last.has_written or is_writing
-        self._report = Report(self.token, *times, has_written, deadline.ended_by, Moment(deadline.at, deadline.wall_at))
+        renewed_until = Moment(deadline.at, deadline.wall_at)
+        self._report = Report(self.key, *times, has_written, deadline.ended_by, renewed_until, self._found)
         with suppress(OSError):
             self._file.reports.write(self._report, self._slot)
             return True
@@ -107,7 +118,7 @@ class Server:
     def __init__(self, file: SharedFile, runner: RunnerProcess) -> None:
         self._file, self._runner, self._env = file, runner, Environment()
         self._stores: dict[int, _Store] = {}
-        self._leases: dict[str, _Lease] = {}  # by token
+        self._heartbeats: dict[str, _Heartbeat] = {}  # by key
         self._countdowns: dict[int, Countdown] = {}
         self._stepped_at = self._env.now()
         self._rung = Flag()
@@ -135,17 +146,17 @@ class Server:
     async def _step(self) -> None:
         records = list(self._file.all_orders())
         orders = {slot: record for slot, record in records if isinstance(record, Order)}
-        # Before a slot's next lease is taken up, since the last one would write over its report.
-        for token in self._leases.keys() - {order.terms.token for order in orders.values()}:
-            self._leases.pop(token).stop("it was withdrawn")
+        # Before a slot's next heartbeat is taken up, since the last one would write over its report.
+        for key in self._heartbeats.keys() - {order.key for order in orders.values()}:
+            self._heartbeats.pop(key).stop("it was withdrawn")
         await self._follow_places({order.place for order in orders.values()})
         for slot, order in orders.items():
-            if lease := self._leases.get(order.terms.token):
-                lease.follow(order)
+            if heartbeat := self._heartbeats.get(order.key):
+                heartbeat.follow(order)
             elif (store := self._stores.get(order.place)) and store.is_reached:
-                lease = self._leases[order.terms.token] = _Lease(order, slot, store, self._file, self._runner)
-                store.renewals.add(lease)
-                lease.keep_renewing()
+                heartbeat = self._heartbeats[order.key] = _Heartbeat(order, slot, store, self._file, self._runner)
+                store.renewals.add(heartbeat)
+                heartbeat.keep_renewing()
         self._count_down({record.id: record for _, record in records if isinstance(record, Alarm)})
 
     async def _follow_places(self, wanted: set[int]) -> None:
@@ -168,9 +179,9 @@ class Server:
         for id, alarm in alarms.items():
             if id not in self._countdowns:
                 self._countdowns[id] = Countdown(alarm, self._file.descriptor)
-            elif is_running and (lease := self._leases.get(alarm.token)):
-                ttl_s = lease.deadline.timing.ttl_s
-                if self._env.age_s(lease.deadline.renewed_at) < ttl_s:
+            elif is_running and (heartbeat := self._heartbeats.get(alarm.heartbeat)):
+                ttl_s = heartbeat.deadline.timing.ttl_s
+                if self._env.age_s(heartbeat.deadline.renewed_at) < ttl_s:
                     self._countdowns[id].count(alarm, seconds, ttl_s, pulse)
 
 

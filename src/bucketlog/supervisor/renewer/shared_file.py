@@ -21,7 +21,7 @@ from xxhash import xxh3_64_intdigest
 from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import Timing
-from bucketlog.leases.grants import Terms
+from bucketlog.leases.heartbeat import Exclusions
 
 T = TypeVar("T")
 
@@ -67,17 +67,19 @@ class _Unpickler(pickle.Unpickler):
 
 
 class Order(Struct, frozen=True, tag=True, array_like=True):
-    """A lease to renew, as the runner knows it."""
+    """A heartbeat to renew, as the runner knows it."""
 
     place: int
-    terms: Terms
+    key: str
     timing: Timing
     began_at: Moment
     renewed_at: Moment
     seen_open_at: Moment
-    generation: int  # 0 while it is pending
+    generation: int  # of its newest grant; 0 while all are pending
     lineage: bytes
-    etag: str  # of its heartbeat, after the runner's own renewals
+    etag: str  # after the runner's own renewals
+    exclusions: Exclusions
+    closed: list[str]  # those of the report's exclusions whose grants are closed
 
 
 class Alarm(Struct, frozen=True, tag=True, array_like=True):
@@ -85,21 +87,22 @@ class Alarm(Struct, frozen=True, tag=True, array_like=True):
 
     id: int
     place: int
-    token: str  # of the job's lease
+    heartbeat: str  # of the job's lease
     due_at: float  # an uptime
     module: str  # whose `main` is given the file's descriptor, the place and the argument
     argument: str
 
 
 class Report(Struct, frozen=True, array_like=True):
-    """A lease as the renewer knows it. Its times were all confirmed before the deadline that stood until then."""
+    """A heartbeat as the renewer knows it. Its times were confirmed before the deadline that stood until then."""
 
-    token: str
+    key: str
     renewed_at: Moment
     seen_open_at: Moment
     has_written: bool
     ended_by: str | None
     renewed_until: Moment = Moment(0.0, 0.0)  # unlike the rest, by renewals after a lapse too
+    exclusions: Exclusions = {}  # that it found in the bucket. Its times do not hold for those leases.
 
 
 class Pulse(Struct, frozen=True):
@@ -149,7 +152,7 @@ class SharedFile:
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         self.lock = threading.RLock()  # or a descriptor could be used just as its number is given to another file
-        slots_at, slot_bytes, report_bytes = 1 << 23, 4096, 512  # pages that are never written take no room
+        slots_at, slot_bytes, report_bytes = 1 << 23, 1 << 20, 1 << 19  # pages that are never written take no room
         # The runner's:
         self.slots_used = Records[int](self, int, 0, 64)
         self.pulse = Records[Pulse](self, Pulse, 64, 64)

@@ -58,9 +58,6 @@ def _wait_and_become(launch: Launch, descriptors: list[int], waiting: int, faili
             os.dup2(copy, place)
         if launch.cwd is not None:
             os.chdir(launch.cwd)
-        if launch.niceness:
-            with suppress(OSError):  # a sandbox may forbid it
-                os.nice(launch.niceness)
         _execute(launch.argv, launch.environ)
     except OSError as error:
         os.write(failing, encode(Report.NOT_STARTED, error.errno, os.fsencode(error.filename or b"")[:4096]))

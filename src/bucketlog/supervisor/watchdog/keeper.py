@@ -11,7 +11,7 @@ from typing import Any
 
 from .family import FREEZE_SIGNAL, Family, adopt_orphans, has_proc
 from .gate import Gate
-from .messages import Exit, Launch, Order, Report, Times, encode, read_message, take_messages
+from .messages import Exit, Launch, Order, Report, Times, encode, listed_times, read_message, take_messages
 from .sentinel import Sentinel
 
 GRACE_S = 5.0  # between SIGTERM and SIGKILL when the lease is not running out
@@ -78,6 +78,8 @@ class _Command:
         self._clock = clock
         self._state = _CommandState.GATED
         self._times = Times(-_NEVER, _NEVER, _NEVER, _NEVER)
+        self._launch = launch
+        self._listed: Times | None = None  # the last extension that it took from the table
         self._has_expired = False
         self._was_signalled = False
         self._is_ending = False
@@ -114,6 +116,7 @@ class _Command:
         # Orders are read after the clocks, so an extension that was sent in time always counts.
         while self._holder and select.select([self._holder], [], [], 0)[0]:
             self._read(self._holder)
+        self._look_up_times()
         times = self._times
         now = max(uptime, wall - times.booted_at)
         if now < times.freeze_at:
@@ -140,7 +143,13 @@ class _Command:
         self._sleep(min(wait for wait in waits if wait > 0) - (self._now() - uptime), self._holder)
         return True
 
+    def _look_up_times(self) -> None:
+        listed = listed_times(self._launch) if self._launch.table and not self._has_expired else None
+        if listed and listed != self._listed and listed.order == self._times.order:
+            self._times = self._listed = listed
+
     def _freeze_until_told(self, *_: object) -> None:
+        self._look_up_times()  # or an extension from before the signal would undo it
         self._times = self._times._replace(freeze_at=-_NEVER)
 
     def _is_lingering(self) -> bool:

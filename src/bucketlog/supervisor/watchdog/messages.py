@@ -2,12 +2,15 @@
 
 import marshal
 import os
+import struct
+from contextlib import suppress
 from enum import IntEnum
 from typing import Any, NamedTuple
 
 FOREGROUND, BACKGROUND = b"f", b"b"  # what a holder sends the watchdog, with a command's descriptors
 
 _LENGTH_BYTES = 4
+_TIMES = struct.Struct("<4dq")
 
 
 class Order(IntEnum):
@@ -33,8 +36,8 @@ class Launch(NamedTuple):
     cwd: bytes | None
     descriptors: list[int]  # the command's numbers for those that were sent, after the socket and the marker
     mark: bytes
-    notes: list[bytes]  # files to remove at the end
-    niceness: int  # added to the keeper's, which must stay prompt
+    notes: list[bytes]  # files to remove at the end, of which the deadline file is the first
+    table: bytes  # a file in which its times are extended, if any
 
 
 class Exit(NamedTuple):
@@ -52,6 +55,20 @@ class Times(NamedTuple):
     warn_at: float
     kill_at: float
     booted_at: float  # the wall clock less the uptime clock, when these were set
+    order: int = 0  # the number of the order that they came with, or that they extend
+
+    def as_row(self, deadline_file: bytes) -> bytes:
+        return _row_name(deadline_file) + _TIMES.pack(*self)
+
+
+def listed_times(launch: Launch) -> Times | None:
+    with suppress(OSError, struct.error), open(launch.table, "rb", buffering=0) as table:
+        return Times(*_TIMES.unpack_from(table.read().partition(_row_name(launch.notes[0]))[2]))
+    return None
+
+
+def _row_name(deadline_file: bytes) -> bytes:
+    return b"times-" + deadline_file.rpartition(b"-")[2]
 
 
 def encode(kind: Order | Report, *values: Any) -> bytes:

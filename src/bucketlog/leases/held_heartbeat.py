@@ -1,0 +1,186 @@
+"""A heartbeat that this process renews, and the leases that share it and its deadline."""
+
+import asyncio
+import math
+from typing import TYPE_CHECKING, Protocol
+
+from bucketlog.checkout import Checkout
+from bucketlog.environment import Moment
+from bucketlog.leases.deadline import HeartbeatDeadline, Timing
+from bucketlog.leases.grants import Terms
+from bucketlog.leases.heartbeat import Exclusions, Heartbeat, Renewed
+from bucketlog.leases.lapsed_renewal import LapsedRenewal
+from bucketlog.leases.notes import LapsedHeartbeat
+from bucketlog.leases.renewal import Renewal
+from bucketlog.leases.side_loop import SideLoop
+from bucketlog.protocol.frames import Decision
+from bucketlog.tasks import call_on
+
+if TYPE_CHECKING:
+    from bucketlog.leases.holder import HeldLease
+
+_FRESH_S = 0.1
+
+
+class Delegate(Protocol):
+    """Another process, which renews one heartbeat. Safe from any thread."""
+
+    has_written: bool  # as of the last `refresh`, or of `withdraw`
+
+    def is_renewing(self) -> bool:
+        """Call it at every tick. While it is false, the holder must renew for itself."""
+
+    def post(self) -> None:
+        """Tell it what the holder has learnt."""
+
+    def refresh(self) -> None:
+        """Move or end the deadlines by what it has learnt."""
+
+    @property
+    def is_withdrawn(self) -> bool: ...
+
+    def after_lapse(self) -> LapsedHeartbeat: ...
+
+    def withdraw(self) -> None: ...
+
+
+class HeldHeartbeat:
+    """A `Renewable`, made before its first grant is sent. It is renewed until all of its leases have ended."""
+
+    def __init__(self, checkout: Checkout, side: SideLoop, first: Terms) -> None:
+        self._checkout, self._side = checkout, side
+        self._loop = asyncio.get_running_loop()
+        self.first, self.key, self.place = first, first.heartbeat, checkout.bucket
+        self.generation = 0  # of its newest grant
+        self.lineage = b""  # the newest that is known to carry its first grant
+        self.deadline = HeartbeatDeadline(Timing(first.ttl_s, checkout.env.tuning.max_ttl_s), checkout.env)
+        self.deadline.listeners.append(self._wake_if_ended)
+        self.leases: dict[str, HeldLease] = {}  # by token, for as long as their grants are open or may yet be
+        self.ended: dict[str, HeldLease] = {}  # those of them that it no longer keeps
+        self._renewal = Renewal(side, self)
+        self._is_renewing = self._has_woken = False
+        self._delegate: Delegate | None = None
+        self._lapsed: LapsedRenewal | None = None
+        self._stirred_at = self._refreshed_at = -math.inf
+
+    @property
+    def etag(self) -> str:
+        """As this process's own renewals last knew it."""
+        return self._renewal.etag
+
+    @property
+    def has_written(self) -> bool:
+        self.deadline.refresh()
+        writers = self._renewal, self._delegate, self._lapsed and self._lapsed.renewal
+        return any(writer and writer.has_written for writer in writers)
+
+    def refresh_if_stale(self) -> None:
+        """One look at the delegate serves all of its leases. Safe from any thread."""
+        if (now := self._checkout.env.now()) > self._refreshed_at + _FRESH_S:
+            self.deadline.refresh()
+            self._refreshed_at = now
+
+    def can_take(self, last_round: int) -> bool:
+        """Whether a grant that is decided by that round may share it, and would outlast as long an outage as any."""
+        deadline = self.deadline
+        if last_round > self.first.heartbeat_round or self.place is not self._checkout.bucket:
+            return False
+        deadline.refresh()
+        return deadline.left_s >= deadline.timing.least_left_s and not deadline.has_ended
+
+    def note_granted(self, decision: Decision) -> None:
+        self.lineage = self.lineage or decision.lineage
+        self.generation = max(self.generation, decision.commit)
+
+    def exclusions(self) -> Exclusions:
+        ended = self.ended.copy().items()
+        return {token: lease.exclusion for token, lease in ended if lease.exclusion and not lease.is_spared}
+
+    def note_exclusions(self, found: Exclusions) -> None:
+        for token, exclusion in found.items():
+            if lease := self.leases.get(token):
+                lease.note_excluded(exclusion)
+
+    def exclude(self, lease: "HeldLease") -> None:
+        """Once it has ended. Safe from any thread."""
+        self.ended[token := lease.grant.token] = lease
+        if token not in self.leases:  # asked afterwards, since the loop may be forgetting it just now
+            self.ended.pop(token, None)
+            return
+        self.tell_delegate()
+        call_on(self._loop, self.end_unless_needed)
+
+    def forget(self, token: str) -> None:
+        """A lease whose grant is closed, or was refused."""
+        self.leases.pop(token, None)
+        self.ended.pop(token, None)
+
+    def end_unless_needed(self) -> None:
+        """A lapsed one goes on while work awaits a new lease, since any job may block the loop or keep the GIL."""
+        if self.deadline.has_ended:
+            is_needed = any(lease.is_awaited and not lease.exclusion for lease in self.leases.values())
+        else:
+            is_needed = any(not lease.exclusion for lease in reversed(self.leases.values()))
+        if not is_needed:
+            self.stop("it was released")
+
+    async def delete_if_unused(self, was_watched: bool = False) -> None:
+        """A watcher may have written one that its holder never did. What one try leaves behind, a sweeper deletes."""
+        self.end_unless_needed()
+        if not self.leases and (was_watched or self.has_written):
+            await Heartbeat(self._checkout, self.key).delete()
+
+    def keep_renewing(self) -> None:
+        """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
+        is_needed = not (self._delegate and self._delegate.is_renewing())
+        if is_needed != self._is_renewing:
+            self._is_renewing = is_needed
+            (self._side.start if is_needed else self._side.cancel)(self._renewal.run)
+
+    def stop(self, reason: str) -> None:
+        """End the renewals, and all of its leases."""
+        self.deadline.end(reason)
+        if self._is_renewing:
+            self._side.cancel(self._renewal.run)
+
+    def hand_to(self, delegate: Delegate | None) -> None:
+        """Before its first grant is sent."""
+        if delegate:
+            self._delegate, self.deadline.refresh = delegate, delegate.refresh
+            self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
+
+    def tell_delegate(self) -> None:
+        if self._delegate:
+            self._delegate.post()
+
+    def renew_after_lapse(self) -> LapsedRenewal | None:
+        """On the side loop, once it is lost. None unless it has only lapsed, and is still with a delegate."""
+        if (delegate := self._delegate) and not delegate.is_withdrawn:
+            is_needed, is_wanted = lambda: not delegate.is_renewing(), lambda: not delegate.is_withdrawn
+            self._lapsed = LapsedRenewal(self._side, self, is_needed, is_wanted)
+        return self._lapsed
+
+    def after_lapse(self) -> LapsedHeartbeat | None:
+        """Once its deadline has ended: None unless it goes on. Safe from any thread."""
+        if not self._delegate or self._delegate.is_withdrawn:
+            return None
+        theirs = self._delegate.after_lapse()
+        if self._lapsed is None:
+            return theirs
+        ours = self._lapsed.deadline
+        renewed_until = max(theirs.renewed_until, Moment(ours.at, ours.wall_at))
+        return LapsedHeartbeat(renewed_until, theirs.has_ended or ours.has_ended)
+
+    async def stir(self, every_s: float) -> None:
+        """Make watchers count again if it has lapsed. It moves no deadline, and revives nothing that was revoked."""
+        heartbeat, now, timeout_s = Heartbeat(self._checkout, self.key), self._checkout.env.now(), self.first.ttl_s / 2
+        if self.deadline.has_ended and now >= self._stirred_at + every_s:
+            self._stirred_at = now
+            if isinstance(found := await heartbeat.read(timeout_s), Renewed):
+                await heartbeat.stir(found, timeout_s)
+
+    def _wake_if_ended(self) -> None:
+        if self.deadline.ended_by and not self._has_woken:
+            self._has_woken = True
+            for lease in self.leases.copy().values():
+                lease.deadline.wake()
