@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, on_demand, rows, varied_store
+from on_demand.on_demand_stores import TUNING, fetches, on_demand, rows, varied_store
 from upkeep_helpers import head_of
 
 from bucketlog import Corrupt
@@ -50,7 +50,7 @@ async def test_a_join_fetches_no_deletions_and_has_every_system_record():
         full = await churned_store(world)
         link = world.bucket.downlinks["runner"] = Downlink(1e9)
         runner = await on_demand(world)
-        assert link.carried_bytes < head_of(world).index.snapshots[-1].layer_bytes / 8
+        assert link.carried_bytes < head_of(world).index.snapshots[-1].layer_bytes / 8 and not fetches(world, runner)
         assert await system_records(runner) == await system_records(full)
 
 

@@ -68,6 +68,9 @@ class OnDemandStage:
                     link_pieces([held], table_set)
                 if not held or held.ref != ref or self._repair or self._keep != self._replaces:
                     wanted.append(KeptTable(table_set, ref, self._cache, is_run))
+        for table in wanted:
+            if manifest.live_file and [table.ref] == (manifest.live or [])[:1]:
+                table.store(0, manifest.live_file)
         self._held = {}
         return wanted
 

@@ -79,6 +79,7 @@ class Manifest(Struct, frozen=True, array_like=True):
     parts: list[PartRef]  # in key order
     layers: list[Layer] = []  # oldest first
     live: list[PartRef] | None = None  # the records in `LIVE_RANGES` once more, without the layers' deletions
+    live_file: bytes = b""  # a copy of the first of those, if it is small, which saves a join a round trip
 
     @property
     def layer_tables(self) -> list[PartRef]:
@@ -104,7 +105,7 @@ class Manifest(Struct, frozen=True, array_like=True):
     def at_version(self, version: int) -> "Manifest":
         """Once the import that wrote it has its commit number. With 0 it stays as it is."""
         layers = [replace(layer, tables=[ref.at_version(version) for ref in layer.tables]) for layer in self.layers]
-        return Manifest(self.position, [ref.at_version(version) for ref in self.parts], layers, self.live)
+        return replace(self, parts=[ref.at_version(version) for ref in self.parts], layers=layers)
 
     def encode(self) -> bytes:
         return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, compress(pack(self)))

@@ -25,6 +25,8 @@ from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.snapshots import read_manifest
 
+_MOST_COPIED_BYTES = 256 << 10
+
 
 async def upload_layered(
     checkout: Checkout, uploader: Uploader, head: Head, own: Sequence[Table] | None = None
@@ -55,7 +57,9 @@ async def upload_layered(
     layers = [*kept.layers, Layer(refs[: len(tables)], after_round, at, index.attached_bytes, merges)]
     if own is not None:
         layers.append(Layer(refs[len(tables) :], at.round, None))
-    return await uploader.upload_manifest(Manifest(at, old.parts, layers, live_refs), at, uploaded, [newest.key])
+    live_file = live[0].read() if live and live[0].ref.size <= _MOST_COPIED_BYTES else b""
+    manifest = Manifest(at, old.parts, layers, live_refs, live_file)
+    return await uploader.upload_manifest(manifest, at, uploaded, [newest.key])
 
 
 def first_to_merge(layers: Sequence[Layer], most: int) -> int:
