@@ -43,13 +43,16 @@ async def test_gc_deletes_in_batches_what_was_last_written_too_long_ago():
         assert (await db.gc()).expired == 0
 
 
+@pytest.mark.parametrize("on_demand", [False, True])
 @virtual
-async def test_a_long_gc_does_not_hold_its_deletions_in_memory():
+async def test_a_long_gc_does_not_hold_its_deletions_in_memory(on_demand):
     with World(tuning=IN_TENS) as world:
         db = (node := await world.start("a", follow=False)).db
         await set_keeps(node, {"t/": "10s"})
         await bulk_import(db, {f"t/{n}": n for n in range(1500)})
         await asyncio.sleep(15)
+        await (node := world.machine("b").new_node()).join(on_demand=on_demand)
+        db = await node.open(follow=False)
         assert (await db.gc()).expired == 1500
         assert checkout_of(db).local.tail_changes() < 5 * IN_TENS.tail_changes
 

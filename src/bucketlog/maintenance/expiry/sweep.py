@@ -14,6 +14,7 @@ from bucketlog.errors import Conflict
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.expiry.due import CLAIM_S, interval_s, timed_rules
 from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.maintenance.snapshots import take_snapshot
 from bucketlog.protocol.expiry import DUE, RULES_KEY, rules_in
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes, version_of
@@ -92,7 +93,10 @@ class Sweep:
     async def _compact(self) -> None:
         """Only a checkout that follows the log does it in the background, and a tail is held in memory."""
         checkout, self._compacted_at = self._checkout, self.deleted
-        await checkout.fetching.move_on_if_due()
+        if not checkout.is_whole:  # it has no runs, and can only move to a newer snapshot
+            with suppress(Conflict):
+                await take_snapshot(checkout, as_base=False, fences=self._fences)
+            await checkout.fetching.move_on_if_due()
         with checkout.noting_damage():
             await checkout.env.offload(checkout.local.compact)
 
