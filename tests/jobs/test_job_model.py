@@ -31,6 +31,7 @@ class Records(dict):
     """Just enough of a local view, and of the judge."""
 
     commit = 0
+    is_whole = True
 
     @property
     def position(self):

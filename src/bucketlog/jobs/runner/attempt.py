@@ -18,7 +18,17 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
-from bucketlog.errors import CannotStart, Conflict, Corrupt, DiskError, Error, InvalidInput, LeaseLost, Unavailable
+from bucketlog.errors import (
+    CannotStart,
+    Conflict,
+    Corrupt,
+    DiskError,
+    Error,
+    InvalidInput,
+    LeaseLost,
+    NotFetched,
+    Unavailable,
+)
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, routes, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention, released_by
@@ -97,6 +107,7 @@ class LiveAttempt:
         self._expect = [(offer.job, offer.version), *expect]
         self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
+        self.is_last = False  # that its runner may claim, so its slot does not join the line again
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
         self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
         self._is_in_line = may_stay_in_line and entry.stored.name in runner.brief_names
@@ -247,7 +258,8 @@ class LiveAttempt:
         tenure = custody.tenure = Tenure(custody.lease)
         self._tell("started")
         self.phase = Phase.RUNNING
-        self.interrupt_as_needed()
+        with suppress(NotFetched):  # the runner's next step fetches it
+            self.interrupt_as_needed()
         uploads = []
         if self._definition.share_output:
             uploads.append(asyncio.create_task(self._transcript.keep_uploading(generation)))
@@ -342,7 +354,7 @@ class LiveAttempt:
         straggler, custody, runner = self._ending.straggler, self._custody, self._runner
         while straggler and not (straggler.done() or runner.control.is_stopping or self._stopped_as == "lost"):
             mark = StragglerMark(self._checkout, self.id, runner.ttl_s)
-            if not self._may_be_overlapped() and await _race(mark.take(), until=runner.stopping):
+            if not await self._may_be_overlapped() and await _race(mark.take(), until=runner.stopping):
                 self._marking = self._checkout.in_background(mark.keep_until(partial(self._wait_for_code, straggler)))
                 break
             await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
@@ -358,9 +370,12 @@ class LiveAttempt:
         if self._ending.thread_ended:
             await self._ending.thread_ended.wait()
 
-    def _may_be_overlapped(self) -> bool:
-        with self._checkout.noting_damage():
+    async def _may_be_overlapped(self) -> bool:
+        async def read() -> bool:
             return may_be_overlapped(self._checkout.local.view(), self.id, self._definition.retries)
+
+        with self._checkout.noting_damage(), suppress(Unavailable):
+            return await self._checkout.fetching.run(read)
         return True
 
     def _tail(self) -> output.Tail:
@@ -526,7 +541,8 @@ class LiveAttempt:
         return self.slot in completion.writes.keys and any(released_by(completion))
 
     def _frees_slot(self) -> bool:
-        return not (self._runner.control.is_draining or self._stopped_as == "stopped" or self._ending.straggler)
+        is_leaving = self.is_last or self._runner.control.is_draining
+        return not (is_leaving or self._stopped_as == "stopped" or self._ending.straggler)
 
     def _freeing_slot(self, why: str) -> Request:
         is_free = self._frees_slot()

@@ -277,5 +277,5 @@ class Custody:
         pause_s = Timing(self._ttl_s, checkout.env.tuning.max_ttl_s).login_pause_s
         while True:
             with suppress(*_PASSING_TROUBLES, also), checkout.bucket.needing_keys_within(pause_s):
-                return await step()
+                return await checkout.fetching.run(step)
             await retry.pause(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)

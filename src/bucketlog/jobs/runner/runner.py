@@ -4,7 +4,7 @@ import asyncio
 import math
 import resource
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any, Final, TypeVarTuple
 
@@ -46,6 +46,7 @@ from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import ExpiryHook, Sweeper
+from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
@@ -64,6 +65,7 @@ _MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
+_FETCHING: Final = b"fetching"
 _LASTING_TROUBLES: Final = NotLive, Diverged, NotRestored, JoinRefused  # only a person can mend these
 _MOST_JOBS: Final = 1_000_000_000
 _FILES_PER_CHILD: Final = 4  # both ends of its pipe, its keeper's socket and a connection for its output
@@ -110,6 +112,7 @@ async def work(
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
         return ledger.taking_back(entry, checkout.clock.latest())
 
+    checkout.expect_a_write()
     if not await _sync_unless_drained(checkout, control):
         return await reporter.finish()
     await checkout.require_home()
@@ -235,9 +238,10 @@ class Runner:
             self._parts.stopping.set()
         self._attempts = [attempt for attempt in self._attempts if attempt.phase is not Phase.ENDED]
         for attempt in self._attempts:
-            attempt.interrupt_as_needed()
+            with self._fetching_misses():
+                attempt.interrupt_as_needed()
         timing = None
-        with self._checkout.noting_damage():
+        with self._checkout.noting_damage(), self._fetching_misses():
             timing = self._catch_up()
             self._heed_orders()
         if self._has_left():
@@ -281,6 +285,14 @@ class Runner:
                 self._start(chore.do, chore.do)
         return wake_at
 
+    @contextmanager
+    def _fetching_misses(self) -> Iterator[None]:
+        """A step cannot wait. So a record that is not held ends the block, and its arrival starts the next step."""
+        try:
+            yield
+        except Miss as miss:
+            self._start(_FETCHING, self._checkout.fetching.fetch, miss)
+
     def _prepare_for_slots(self, slots: JobChore, timing: ClaimTiming) -> float:
         """Whoever is to submit the next slots checks the clock just before. Returns when to ask again."""
         if timing.now < (at := max(slots.due_at - _CLOCK_LEAD_S, self._clock_checked_at + _CLOCK_KEPT_S)):
@@ -305,10 +317,10 @@ class Runner:
         """A job of its queues that runs elsewhere may come back, or release others."""
         if self._board.has_work or self._tasks.keys() - {_JOINING, _POLLING, _LOOKING, _TIMING}:
             return False
-        with self._checkout.noting_damage():
+        with self._checkout.noting_damage(), self._fetching_misses():
             view = self._checkout.local.view()
-            running = (ledger.load(view, key.removeprefix(keys.RUNNING).decode()) for key in self._board.running)
-            queues = (job.stored.queue or routes.queue_of(view, job.stored.name) for job in running if job)
+            running = ledger.load_all(view, (key.removeprefix(keys.RUNNING).decode() for key in self._board.running))
+            queues = (job.stored.queue or routes.queue_of(view, job.stored.name) for job in running)
             return not any(queue in self._board.capabilities.queues for queue in queues)
         return False
 
@@ -330,6 +342,7 @@ class Runner:
         await attempt.claim()
         while True:
             self._claims_left -= 1
+            attempt.is_last = self._claims_left <= 0
             await attempt.see_through(self._prepare_next)
             if attempt.successor is None:
                 return
