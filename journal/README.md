@@ -58,6 +58,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Endpoints](endpoints.md) | How a clone is told from another name for the server | |
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
+| [Filters, totals and tables](questions.md) | How a pass is shared among processes, and what a table loses | |
+| [Indexes](indexes.md) | Why an index is a sidecar of each table | |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
 | [Secrets](secrets.md) | What is masked, where, and how a job is erased | |
 | [Reading the past](reading-the-past.md) | How old records are found, and what a revert may undo | |

@@ -29,7 +29,7 @@ class _Lookahead:
     """Passes over empty batches. What a thread finds waits here, so a cancelled wait for it loses nothing."""
 
     def __init__(self, batches: Iterator[Columns]) -> None:
-        self.found: list[Columns] = []  # the next batches, once they are known
+        self.found: list[Columns] = []  # the next batch, once it is known
         self.has_ended = False
         self.was_taken_from = False
         self.records: Iterator[Record] = iter(())  # what is left of the last batch
@@ -41,10 +41,10 @@ class _Lookahead:
     def is_ready(self) -> bool:
         return bool(self.found) or self.has_ended
 
-    def advance(self, batches: int = 1) -> None:
+    def advance(self) -> None:
         with self._lock:
             for _ in range(_STEPS_IN_A_TURN):
-                if self.has_ended or len(self.found) >= batches:
+                if self.is_ready:
                     return
                 self.has_ended = not _take_steps(self._steps, 1)
 
@@ -56,7 +56,7 @@ class _Lookahead:
     def batches(self) -> Iterator[list[Columns]]:
         while self.has_more():
             self.was_taken_from = True
-            yield [self.found.pop(0)]
+            yield [self.found.pop()]
 
     def records_of(self, commit: int, lineage: str, type: Any, batch: Columns) -> Iterator[Record]:
         keys, values, versions = batch
@@ -176,8 +176,7 @@ class Scan:
 
     async def _find_next_batch(self) -> None:
         while self._may_be_slow and not self._ahead.is_ready:
-            # Looking for a second finds the end of a short answer in the same trip, but must not fetch on a guess.
-            await self._source.env.offload(partial(self._ahead.advance, 1 if self._fetch else 2))
+            await self._source.env.offload(self._ahead.advance)
 
     async def _raw_batches_aside(self) -> AsyncIterator[Columns]:
         batches = self.raw_batches()
