@@ -33,8 +33,8 @@ class LateClaims:
 
     @property
     def count(self) -> int:
-        """Of those that are lost, and may have been granted."""
-        return sum(map(_is_late, self._leases))
+        """Of those that are lost, even before they could be sent."""
+        return sum(lease.is_lost for lease in self._leases)
 
     async def keep_stirring(self) -> None:
         ends_at: dict[HeldLease, float] = {}
