@@ -88,6 +88,12 @@ def test_the_questions(url):
         runners[language](text)
 
 
+def test_records_on_demand(url):
+    bucketlog.init(url, "other")
+    for language, text in blocks_of("docs/on-demand.md"):
+        {"sh": run_shell, "python": run_python}[language](text.replace(REAL_URL, url))
+
+
 def test_the_python_reference(url):
     run_python("".join(text for _, text in blocks_of("docs/python.md")).replace(REAL_URL, url))
 
