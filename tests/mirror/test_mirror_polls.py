@@ -164,6 +164,18 @@ async def test_followers_mend_a_mirror_with_no_write_to_the_store(harm):
 
 
 @virtual
+async def test_a_follower_that_has_not_polled_since_its_check_does_not_take_the_mirror_for_behind():
+    with World(tuning=Tuning(mirror_check_s=0.08)) as world:
+        owner, _ = await founder(world, follow=False)
+        await watcher(world, "slow", poll_interval=0.4)
+        world.bucket.inject("latency", "GET", "head", client="slow", seconds=0.1)
+        for number in range(80):
+            await owner.run(owner.db.put("key", number))
+            await asyncio.sleep(0.1)
+        assert world.bucket.count("PUT", EXPRESS, "slow") == 0 < world.bucket.count("GET", EXPRESS, "slow")
+
+
+@virtual
 async def test_readers_that_may_not_write_use_the_mirror_and_seldom_try_to_mend_it():
     with World() as world:
         owner, mirror = await founder(world, follow=False)

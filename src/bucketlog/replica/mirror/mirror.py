@@ -176,17 +176,24 @@ class Mirror:
     async def _check(self) -> None:
         """Those who are near vouch first, since they are quick and their bytes are free."""
         needs_vouch = self._env.age_s(self._trust.current_at) > VOUCH_AFTER_S + 2 * self._store.distance_s
-        if not (needs_vouch and self._may_write):
-            with suppress(Error):  # the poller reports it
-                await self._poll_head()
-            if not (header := self._replica.known.header):
-                return
-            before = self._trust.chain
-            if before != header.position.chain:
-                await asyncio.sleep(_COPYING_S + self._pace_s + self._store.distance_s)
-            if before == header.position.chain or self._trust.chain != before:
-                return
-        await self._mend(self._own)
+        if (needs_vouch and self._may_write and not self._is_crowded) or await self._stays_behind():
+            await self._mend(self._own)
+
+    async def _stays_behind(self) -> bool:
+        """Whether it lacks a round of `head`, and a later poll finds it unchanged. A full host may send none."""
+        with suppress(Error):  # the poller reports it
+            await self._poll_head()
+        before, copied_by = self._trust.chain, self._env.now() + _COPYING_S
+        if not (header := self._replica.known.header) or before == header.position.chain:
+            return False
+        await asyncio.sleep(_COPYING_S + self._pace_s + self._store.distance_s)
+        return self._trust.chain == before and self._trust.heard_at >= copied_by
+
+    @property
+    def _is_crowded(self) -> bool:
+        """Then each round vouches, and `head` is large."""
+        header = self._replica.known.header
+        return header is not None and header.is_crowded(self._store.clock.time(), self._env.tuning)
 
     @property
     def _may_write(self) -> bool:
