@@ -113,7 +113,7 @@ class LazyLayer:
         self.spent: int = earlier.spent if earlier else 0
         # By key: how many of the frames have been searched for it, and its last change in those.
         self._searches: dict[bytes, tuple[int, Versioned | None]] = earlier._searches if earlier else {}
-        self._opened: tuple[Frame | None, Changes] = earlier._opened if earlier else (None, Changes())  # the last
+        self._opened: tuple[Frame | None, Changes | None] = earlier._opened if earlier else (None, None)  # the last
         self.weight: int = (earlier.weight if earlier else 0) + _price_of(rounds.frames[earlier_count:])
 
     @property
@@ -153,10 +153,13 @@ class LazyLayer:
                     return self.indexed().find(key)
                 if not is_likely:
                     continue
-                self._opened = frame, (changes := frame.changes(rounds.attachments))
+                changes = None if frame.filter_units else frame.changes(rounds.attachments)  # often one key is wanted
             elif not self._affords(frame.change_count // 32):
                 return self.indexed().find(key)
-            if change := changes.last_of(key):
+            elif changes is None:
+                changes = frame.changes(rounds.attachments)
+            self._opened = frame, changes
+            if change := changes.last_of(key) if changes else frame.last_inline_change(key):
                 found = change
                 break
         self._searches[key] = len(rounds.frames), found

@@ -24,6 +24,8 @@ _MAGIC: Final = b"BKLG"
 _CHECKSUM_BYTES: Final = 16
 _DENSE_BYTES: Final = range(4 << 10, 512 << 10)  # less would not pay for the blocks, and more would hold up a round
 _HEADER: Final = struct.Struct("<4sBB16s8sI")  # magic, format version, kind, store id, lineage, payload size
+_ARRAY_16, _ARRAY_32 = 0xDC, 0xDD  # in msgpack
+_ARRAY_HEADER_BYTES: Final = {_ARRAY_16: 3, _ARRAY_32: 5}
 PAYLOAD_AT: Final = _HEADER.size
 ENVELOPE_BYTES: Final = PAYLOAD_AT + _CHECKSUM_BYTES
 
@@ -122,6 +124,17 @@ def unpack(data: bytes, type: type[T]) -> T:
         return msgspec.msgpack.decode(data, type=type)
     except (msgspec.MsgspecError, ValueError, RecursionError) as error:
         raise Corrupt(f"malformed {type.__name__}: {error}") from error
+
+
+class _Picked(msgspec.Struct, array_like=True, gc=False):
+    passed: msgspec.Raw
+    item: bytes | int | None
+
+
+def unpack_item(array: msgspec.Raw, count: int, index: int) -> bytes | int | None:
+    """One item of an array of `count`, with no object made for the rest: those before it are nested and skipped."""
+    items = memoryview(array)[_ARRAY_HEADER_BYTES.get(memoryview(array)[0], 1) :]
+    return unpack(struct.pack(">BIBI", _ARRAY_32, 1 + count - index, _ARRAY_32, index) + items, _Picked).item
 
 
 class _Contexts(threading.local):

@@ -26,6 +26,7 @@ from bucketlog.protocol.encoding import (
     expanded_size,
     pack,
     unpack,
+    unpack_item,
     unwrap,
     wrap,
 )
@@ -33,11 +34,12 @@ from bucketlog.protocol.outlines import MOST_OUTLINED_KEYS, AttachmentOutline
 from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM, Changes, Writes, prefix_end
+from bucketlog.protocol.round_filter import UNIT_BYTES, filter_passes, round_filter
 
 ID_BYTES: Final = 16
 _CHAIN_BYTES: Final = 16
-# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, doubt, flags
-_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIHBxB")
+# chain, size, previous chain, lineage, digest, round, commit, log bytes, time, changes, decisions, doubt, filter, flags
+_PREFIX: Final = struct.Struct("<16sI16s8s16sQQQdIHBBB")
 _RESET: Final = 1
 _HAS_ATTACHMENTS: Final = 2
 _MARKED: Final = 4  # the body holds every change, and the frame ends with a `key_mark` for each
@@ -48,7 +50,7 @@ _NO_WAIT: Final = 64  # it leaves the store not waiting for spares
 _FOLLOWS_SPARES: Final = 128  # the store waited, so all before it have spares; if a recovery's, no later one had
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
-_MOST_MARKS: Final = 128  # large rounds come when links are full, and the marks would be a tenth of their bytes
+_MOST_MARKS: Final = 128  # larger rounds come when links are full, so they have a filter, which is a fifth of the size
 _TYPICAL_CHANGE_BYTES: Final = 64
 
 NO_WRITES: Final = compress(pack(Writes()))  # a payload, for an attachment that a reader passes over
@@ -98,6 +100,19 @@ class _Body(Struct, array_like=True):
     carried: Changes  # in a reset: older changes that its snapshot lacks
 
 
+class _Keyed(Struct, array_like=True, gc=False):
+    """`Changes`, of which only the keys are decoded."""
+
+    keys: list[bytes]
+    values: Raw
+    versions: Raw
+
+
+class _KeyedBody(Struct, array_like=True, gc=False):
+    notes: Raw
+    changes: _Keyed
+
+
 def key_mark(key: bytes) -> bytes:
     return xxh32_digest(key)[:_MARK_BYTES]
 
@@ -117,6 +132,7 @@ class Frame(Struct, frozen=True, gc=False):
     change_count: int
     decision_count: int
     doubt: int  # how much later than `time` it may have been built, counting `_DOUBTS_S` from 1; 0 if unknown
+    filter_units: int  # the size of the `round_filter` that it ends with, if any
     flags: int
     data: bytes
 
@@ -217,7 +233,8 @@ class Frame(Struct, frozen=True, gc=False):
 
     @property
     def _marks_at(self) -> int:
-        return self.size - self.change_count * _MARK_BYTES if self.flags & _MARKED else self.size
+        """Or its filter."""
+        return self.size - (self.change_count * _MARK_BYTES if self.flags & _MARKED else self.filter_units * UNIT_BYTES)
 
     def _compressed_body(self) -> bytes:
         return self.data[self._verdicts_at + self.decision_count : self._marks_at]
@@ -231,6 +248,8 @@ class Frame(Struct, frozen=True, gc=False):
 
     def may_change(self, mark: bytes) -> bool:
         """False if it certainly leaves alone the key with this `key_mark`. It expands nothing."""
+        if self.filter_units:
+            return filter_passes(self.data, self.filter_units, mark)
         return not self.flags & _MARKED or self.data.find(mark, self._marks_at) >= 0
 
     @property
@@ -279,6 +298,18 @@ class Frame(Struct, frozen=True, gc=False):
 
     def inline_changes(self) -> Changes:
         return self._body().changes
+
+    def last_inline_change(self, key: bytes) -> tuple[bytes | None, int] | None:
+        """As `inline_changes().last_of(key)`, but it decodes no other value."""
+        changes = unpack(_expanded_body(self), _KeyedBody).changes
+        changes.keys.reverse()
+        if key not in changes.keys:
+            return None
+        at = (count := len(changes.keys)) - 1 - changes.keys.index(key)
+        value, version = unpack_item(changes.values, count, at), unpack_item(changes.versions, count, at)
+        if isinstance(value, int) or not isinstance(version, int):
+            raise Corrupt(f"round {self.round} has a malformed change")
+        return value, version
 
     def attachment_keys(self) -> list[str]:
         if not self.has_attachments:
@@ -356,17 +387,20 @@ class Draft(Struct):
         body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
         flags |= _CARRIES_ALL * self.carries_all
+        filter = b""
         if not flags:
             flags = _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
             if len(self.changes.keys) <= _MOST_MARKS:
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
+            else:
+                body += (filter := round_filter(set(map(key_mark, self.changes.keys))))
         flags |= _NO_WAIT * (not waits_for_spare) | _FOLLOWS_SPARES * follows_spares
         split = _split(self.ids)
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)
         count = len(self.changes.keys) + len(carried.keys) + self.attached_changes
         place = (after.round + 1, self.commit, after.log_bytes + size, time := max(time, after.time))
-        counts = count, len(self.ids), (bisect_left(_DOUBTS_S, made_by - time) + 1) % 256
+        counts = count, len(self.ids), (bisect_left(_DOUBTS_S, made_by - time) + 1) % 256, len(filter) // UNIT_BYTES
         prefix = _PREFIX.pack(b"", size, after.chain, self.lineage, self.digest, *place, *counts, flags)
         covered = prefix[_CHAIN_BYTES:] + rest
         return decode_frame(sha256(covered).digest()[:_CHAIN_BYTES] + covered)
