@@ -32,6 +32,13 @@ def process_cpu_s(pid: int) -> float:
     return sum(map(int, _stat_fields(pid)[11:13])) / TICKS_A_SECOND
 
 
+def queued_s() -> float:
+    """How long this process's main thread has waited for a core."""
+    with suppress(OSError):
+        return int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
+    return 0.0
+
+
 def _stat_fields(pid: int) -> list[str]:
     """Those after the program's name, which may hold spaces."""
     try:

@@ -23,6 +23,7 @@ from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import dataset
 from bucketlog_lab.bench.records import Changes, Outcome, Read, Trace, Write
 from bucketlog_lab.fleet import Link
+from bucketlog_lab.machine import queued_s
 from bucketlog_lab.store.control import Clock
 
 READ_INTERVAL_S = 4.0  # mean, between one follower's sampled reads
@@ -201,6 +202,7 @@ class Actor:
         """The steps match those of `run_trial`."""
         await pkgutil.resolve_name(self._role.prepare)(self)
         self.start, self.clock = msgspec.convert(await link.ask(), tuple[float, Clock])
+        queued_before_s = queued_s()
         await self.sleep_until(0)
         self.trace.late_s = self.now() - self.start
         cpu_before_s = time.process_time()
@@ -209,6 +211,7 @@ class Actor:
         await self._wait_to_show(last_commit)
         self._note_costs(cpu_before_s)
         await link.ask()
+        self.trace.queued_s = queued_s() - queued_before_s
         self._note_showings()
         if not self._is_open:
             await self.open(follow=False)

@@ -69,6 +69,7 @@ class Trace(Struct):
     ending: tuple[int, str] | None = None  # its last commit and digest; None if it died or left
     has_left: bool = False  # as planned, before the end
     cpu_s: float = 0.0
+    queued_s: float = 0.0  # for a core
     peak_mb: float = 0.0  # resident, with the pages that it shares
     late_s: float = 0.0  # after the start, when it began to act
     notes: dict[str, Any] = {}

@@ -187,6 +187,11 @@ class Report:
         text += f"; members spent {members_s:,.1f} s in all" if members_s else ""
         figures = {"cores_used": used, "cores_peak": peak, "store_cores": store, "members_cpu_s": members_s}
         self.add("CPU", text, cores=cores, **figures)
+        if members_s:
+            traces = sorted(self.results.traces, key=lambda trace: trace.cpu_s)
+            busiest, mean_s = traces[-1], sum(trace.queued_s for trace in traces) / len(traces)
+            text = f"the busiest member ran for {busiest.cpu_s:.1f} s and waited {busiest.queued_s:.1f} s"
+            self.add("waits for a core", f"{text}; the mean wait was {mean_s:.2f} s", busiest_queued_s=busiest.queued_s)
 
     def add_checks(self, indirect: Sequence[Write] = ()) -> model.Model:
         results, audit = self.results, self.results.lead.audit
