@@ -38,6 +38,7 @@ else:
 BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
 _SHARED_MEMORY = "/dev/shm"
 _MOUNTS = "/proc/self/mounts"
+_SCHEDULER_COUNTS = "/proc/thread-self/schedstat"
 _MOUNT_COMMAND = ["/sbin/mount"]
 _MOUNT_TIMEOUT_S = 10.0  # it can hang on a share that has gone
 _NOT_BACKED_UP = b"com.apple.metadata:com_apple_backup_excludeItem"  # the attribute that `tmutil addexclusion` sets
@@ -118,6 +119,15 @@ class Environment:
     def cpu_s(self) -> float:
         """That this thread has used."""
         return time.thread_time()
+
+    def run_queue(self) -> tuple[float, int]:
+        """How long this thread has waited for a core in all, and its turns on one. Zeros if the system does not say."""
+        try:
+            with open(_SCHEDULER_COUNTS, "rb", buffering=0) as file:
+                _, waited_ns, turns = file.read(128).split()
+            return int(waited_ns) / 1e9, int(turns)
+        except (OSError, ValueError):
+            return 0.0, 0
 
     def boot_id(self) -> str:
         return boot_id()

@@ -85,12 +85,12 @@ async def test_news_forgets_the_rounds_that_were_collected():
         await put(a, "to be erased")
         [frame] = a.local.frames_after(a.position.round - 1)
         await put(a, "kept")
-        assert frame.data in news_at(a).log
+        assert frame.data in news_at(a).log_from(0)
         db = (await world.start("elsewhere")).db
         await db.snapshot()
         await db.gc(keep_history=0)
         await a.sync()
-        assert a.health.header.history_round >= frame.round and frame.data not in news_at(a).log
+        assert a.health.header.history_round >= frame.round and frame.data not in news_at(a).log_from(0)
 
 
 @virtual

@@ -5,6 +5,7 @@ It is only a saving. Its files are hashed before use, each checkout keeps its ow
 
 import os
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Final
 
@@ -14,7 +15,7 @@ from bucketlog.environment import Environment, keep_from_time_machine
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
 from bucketlog.local.lazy import lazy
-from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.manifest import PartRef
 
 DOWNLOADS: Final = "downloads"
@@ -108,30 +109,48 @@ class SharedFiles:
 
     def read(self, name: str) -> bytes | None:
         """None if it is missing, damaged or half written."""
-        if self.pool:
-            id = _id_of(name)
-            with suppress(OSError, Error):
-                file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_RDONLY | _FLAGS)
-                if (stat := os.fstat(file.number)).st_uid == os.getuid() and stat.st_size <= _SHARED_BYTES:
-                    envelope = unwrap_first(Kind.LOCAL_STATE, os.read(file.number, stat.st_size))
-                    return envelope.payload if envelope.store_id == id else None
-        return None
+        return front[0] if (front := self.read_front(name, _SHARED_BYTES, os.O_RDONLY)) else None
+
+    def read_front(self, name: str, most_bytes: int, access: int) -> tuple[bytes, Descriptor] | None:
+        """Like `read`, with the open file. The caller must check whatever else it reads there."""
+        if not self.pool:
+            return None
+        id, path = _place_of(self.pool, name)
+        try:
+            file = Descriptor(path, access | _FLAGS)
+            if (stat := os.fstat(file.number)).st_uid != os.getuid() or stat.st_size > _SHARED_BYTES:
+                return None
+            envelope = unwrap_first(Kind.LOCAL_STATE, os.read(file.number, min(most_bytes, stat.st_size)))
+        except (OSError, Error):
+            return None
+        return (envelope.payload, file) if envelope.store_id == id else None
 
     def write(self, name: str, content: bytes) -> bool:
+        with suppress(OSError):
+            is_whole = self.write_front(name, file := self._open_to_write(name), content)
+            os.ftruncate(file.number, ENVELOPE_BYTES + len(content))
+            return is_whole
+        return False
+
+    def write_front(self, name: str, file: Descriptor, content: bytes) -> bool:
+        data = wrap(Kind.LOCAL_STATE, _id_of(name), NO_LINEAGE, content)
+        return os.pwrite(file.number, data, 0) == len(data)
+
+    def start_afresh(self, name: str) -> Descriptor:
+        """An empty file, which nobody who has the old one open can write to. Raises `FileExistsError` after a race."""
+        if self.pool:
+            with suppress(FileNotFoundError):
+                os.unlink(_place_of(self.pool, name)[1])
+        return self._open_to_write(name, os.O_EXCL)
+
+    def _open_to_write(self, name: str, flags: int = 0) -> Descriptor:
         if not self.pool:
-            return False
-        id = _id_of(name)
-        data = wrap(Kind.LOCAL_STATE, id, NO_LINEAGE, content)
+            raise FileNotFoundError(name)
         try:
-            file = Descriptor(f"{self.pool.folder}/{id.hex()}", os.O_WRONLY | os.O_CREAT | _FLAGS)
-            is_whole = os.write(file.number, data) == len(data)
-            os.ftruncate(file.number, len(data))
+            return Descriptor(_place_of(self.pool, name)[1], os.O_WRONLY | os.O_CREAT | _FLAGS | flags)
         except FileNotFoundError:
             private_folder(self._env, self.pool.folder.name)  # for the next time
-            return False
-        except OSError:
-            return False
-        return is_whole
+            raise
 
     def add(self, name: str, content: bytes) -> None:
         """`write` a file that never changes, if there is room to spare. Older ones make way for it."""
@@ -145,6 +164,11 @@ class SharedFiles:
 def _id_of(name: str) -> bytes:
     """Releases of different formats share no file, since neither could use the other's news."""
     return xxh3_128_digest(name.encode(), FORMAT_VERSION)
+
+
+@lru_cache(maxsize=32)
+def _place_of(pool: PartPool, name: str) -> tuple[bytes, str]:
+    return (id := _id_of(name)), f"{pool.folder}/{id.hex()}"
 
 
 def machine_cache(env: Environment, checkout: Path) -> PartPool | None:

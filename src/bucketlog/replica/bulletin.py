@@ -9,14 +9,13 @@ No lock is held and no file is waited for. Whatever is missing, torn or damaged 
 A process that is its machine's only listener reads none of it, and writes only now and then for the others.
 """
 
-import enum
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Final, TypeVar
 
-from msgspec import Struct
 from xxhash import xxh3_128_hexdigest, xxh32_hexdigest
 
 from bucketlog.bucket.client import BucketClient
@@ -26,56 +25,26 @@ from bucketlog.local.copy import Confirmation
 from bucketlog.local.machine_cache import LISTENERS, SharedFiles, private_folder
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import HeadHeader, continuation
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.head import HeadHeader
+from bucketlog.replica.host_load import HostLoad
 from bucketlog.replica.mirror.trust import MirrorTrust
+from bucketlog.replica.news import News, NewsFile
 from bucketlog.replica.schedule import Rota
 from bucketlog.replica.state import after_round
+from bucketlog.replica.waking import Interest, Waking
+
+__all__ = ["Bulletin", "Interest"]
 
 T = TypeVar("T")
 
 _KEPT_BYTES: Final = 32 << 10  # of older rounds, for a process that has not looked for a while
 _UNHEARD_BYTES: Final = _KEPT_BYTES // 2  # then all are woken, while the news still reaches back to them
 _MOST_BYTES: Final = 8 << 20
-_CROWDED_WAKE_S: Final = 0.25  # a burst has a dozen rounds a second, and waking all for each would fill the cores
 _COUNT_EVERY_S: Final = 2.0
+_FEW_NEIGHBOURS, _MANY_NEIGHBOURS = 5, 25  # more are counted less often, since each must be asked
 _LONE_POST_S, _LONE_SIGN_S = 2.0, 10.0
 _GREETED: Final = 2  # among more listeners than this, none takes itself for the only one
 _RACING_S: Final = 2.0  # newer news may be replaced after this long, since the bucket may have been rolled back
-
-
-class Interest(enum.StrEnum):
-    """For which rounds a process is woken. Each includes those after it."""
-
-    ALL = "a"
-    SYSTEM = "s"  # those that change jobs or leases
-    IDLE = "i"  # the same, and it need not hear soon that there have been none
-    VERDICTS = "v"  # those that decide its own writes
-
-
-class News(Struct, frozen=True, array_like=True, gc=False):
-    header: HeadHeader
-    etag: str
-    sent_at: float
-    sent_wall: float
-    heard_at: float
-    woke_at: float  # when all were last woken,
-    woke_bytes: tuple[int, int]  # and how long the log was the time before, and then
-    is_system_unheard: bool  # jobs or leases have changed since then, or the log has grown far
-    log: bytes  # up to the header's position
-    vouched: Moment | None = None  # if the reply was the mirror's
-    mirror: MirrorTrust | None = None
-
-    def confirmation(self) -> Confirmation:
-        return Confirmation.of(self.header, self.etag, self.sent_at, self.sent_wall, self.vouched)
-
-    def frames_after(self, held: Position) -> list[Frame]:
-        """Raises `Corrupt` unless they take a copy from there to this news."""
-        at = self.header.position
-        frames = continuation(held, self.log[max(0, len(self.log) - (at.log_bytes - held.log_bytes)) :])
-        if (frames[-1].chain if frames else held.chain) != at.chain:
-            raise Corrupt("the machine's news does not continue the copy")
-        return frames
 
 
 class Bulletin:
@@ -84,6 +53,8 @@ class Bulletin:
     def __init__(self, env: Environment, files: SharedFiles, listeners: Path, group: str, name: str) -> None:
         self._env = env
         self._files = files
+        self._news = NewsFile(files, f"news of {group}")
+        self.load = HostLoad(env)
         self._wakeups = env.wakeups(listeners, group)
         self.outbox_path = f"{listeners}/outbox-{group}"
         self._group = group
@@ -92,10 +63,12 @@ class Bulletin:
         self.is_alone = False  # and has seen no sign that another process listens
         self._interest: Interest | None = None
         self._listened_at = self._signed_at = -math.inf
+        self._listens_for_s = _COUNT_EVERY_S
         self._posted: News | None = None
         self._rota = Rota()  # as it was last read or signed
         self._can_post = True  # if not, others must not rely on this process's polls
         self._counted_at, self._awake, self._neighbours = -math.inf, set[str](), 0
+        self._tags: list[bytes] = []  # of those neighbours
         self.sharers = 1  # `awake_checkouts`, when they were last counted
         self._is_crowded = False
 
@@ -114,7 +87,7 @@ class Bulletin:
     def listen(self, interest: Interest | None, wake: Callable[[], None]) -> None:
         """Call it again now and then, which keeps `is_alone` and `sharers` up to date."""
         now = self._env.now()
-        if interest is self._interest and 0 <= now - self._listened_at < _COUNT_EVERY_S:
+        if interest is self._interest and 0 <= now - self._listened_at < self._listens_for_s:
             return
 
         def woken() -> None:
@@ -127,6 +100,7 @@ class Bulletin:
         else:
             self.leave()
         self.others_awake()
+        self._listens_for_s = _COUNT_EVERY_S * max(1, min(self._neighbours, _MANY_NEIGHBOURS) / _FEW_NEIGHBOURS)
         self.is_following = interest not in (None, Interest.VERDICTS)
         self.is_alone = self.is_following and not self._neighbours
         if interest and is_new and 0 < self._neighbours <= _GREETED:
@@ -141,6 +115,7 @@ class Bulletin:
         if not 0 <= self._env.now() - self._counted_at < _COUNT_EVERY_S:
             others = [name for name in self._wakeups.listeners() if not name.startswith(self.name)]
             self._awake = {name.partition("-")[0] for name in others if not name.endswith(Interest.VERDICTS)}
+            self._tags = list(map(_tag_of, others))
             self._counted_at, self._neighbours = self._env.now(), len(others)
             self.sharers = len(self._awake | {self.name.partition("-")[0]})
         return self._awake
@@ -161,7 +136,7 @@ class Bulletin:
 
     def news(self) -> News | None:
         """None unless it is younger than a checkout's own last poll could be."""
-        news = None if self._is_unheard else self.read("news", News)
+        news = None if self._is_unheard else self._news.read()
         if news is None or news.sent_at > self._env.now():
             return None
         is_recent = self._env.age_s(Moment(news.sent_at, news.sent_wall)) < self._env.tuning.idle_poll_s
@@ -181,33 +156,31 @@ class Bulletin:
         if old and is_outrun and now - old.heard_at < _RACING_S:
             return
         frames = after_round(frames, header.history_round) if frames and frames[-1].chain == at.chain else []
-        log, woke_at, woke_bytes, is_system = b"", -math.inf, (0, 0), True
+        extended, waking, is_system = None, Waking(), True
         if old and old.header.history_round == header.history_round:  # or it may hold what must now be erased
             before = old.header.position
             added = after_round(frames, before.round)
             if before == at or (added and added[0].follows(before)):
-                frames, log, woke_at, woke_bytes = added, old.log, old.woke_at, old.woke_bytes
-                is_system = old.is_system_unheard or any(frame.may_change_system for frame in frames)
+                frames, extended, waking = added, old, old.waking
+                is_system = any(frame.may_change_system for frame in frames)
                 is_system |= before.log_bytes // _UNHEARD_BYTES != at.log_bytes // _UNHEARD_BYTES
-        log += b"".join([frame.data for frame in frames])
-        log = log[-min(_MOST_BYTES, max(_KEPT_BYTES, at.log_bytes - woke_bytes[0])) :]
-        woken = set[Interest]()
-        if woke_bytes[1] != at.log_bytes and not (self._is_crowded and now - woke_at < _CROWDED_WAKE_S):
-            woken = {Interest.ALL, Interest.SYSTEM} if is_system else {Interest.ALL}
-            woke_at, woke_bytes, is_system = now, (woke_bytes[1], at.log_bytes), False
+        kept_bytes = min(_MOST_BYTES, max(_KEPT_BYTES, at.log_bytes - waking.log_bytes[0]))
+        ids = b"".join(map(Frame.id_bytes, frames))
+        if self._is_crowded or waking.answered:
+            waking = waking.answering([tag for tag in self._tags if self._is_crowded and tag in ids], now)
+        # The next chance to wake them is likely to be as far off as the last was.
+        gap_s = self.load.advance_gap_s(header.combining) - abs(now - extended.heard_at) if extended else 0.0
+        waking, woken = waking.hearing(at.log_bytes, is_system, self._is_crowded, gap_s, now)
         told = confirmation.etag, confirmation.sent_at, confirmation.sent_wall
-        self._posted = News(header, *told, now, woke_at, woke_bytes, is_system, log, confirmation.vouched, mirror)
-        self._can_post = self.write("news", self._posted)
+        self._posted = News(header, *told, now, waking, confirmation.vouched, mirror)
+        self._can_post = self._news.write(self._posted, b"".join([it.data for it in frames]), extended, kept_bytes)
         if self._can_post and (woken or frames) and not self.is_alone:
-            self._wake(woken, frames)
+            self._wake(woken, ids, waking.answered)
 
-    def _wake(self, interests: set[Interest], frames: Sequence[Frame]) -> None:
-        endings, ids = tuple(interests), b"".join(map(Frame.id_bytes, frames))
-
+    def _wake(self, interests: tuple[Interest, ...], ids: bytes, answered: Container[bytes]) -> None:
         def is_concerned(name: str) -> bool:
-            with suppress(ValueError, IndexError):
-                return name.endswith(endings) or bytes.fromhex(name.split("-")[1]) in ids
-            return False
+            is_passed_over = (tag := _tag_of(name)) in answered and name.endswith(Interest.ALL)
+            return tag in ids or (name.endswith(interests) and not is_passed_over)
 
         self._wakeups.wake_others(is_concerned)
 
@@ -232,3 +205,12 @@ class Bulletin:
             if data := self._files.read(name) or self._files.read(name):
                 return unpack(data, kind)
         return None
+
+
+@lru_cache(maxsize=256)
+def _tag_of(listener: str) -> bytes:
+    """Which is in the ids of its writes."""
+    try:
+        return bytes.fromhex(listener.split("-")[1])
+    except (ValueError, IndexError):
+        return listener.encode(errors="replace")

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from bucketlog.replica.mirror.mirror import Mirror
 
 _DOZE_S: Final = 4.0, 5.0
+_LEAST_DOZERS, _MOST_DOZERS = 8, 20  # checkouts on a machine. Among so many, one is always about to look
 _SPIKE_S: Final = 0.3
 _REPEATING_S: Final = 2.0  # for so long, a lone process that hears nothing new polls without planning
 _READING_S: Final = 3.0  # after its last read, a process that is not watched leaves the news until its next
@@ -50,7 +51,7 @@ class Poller:
         self._error: Error | None = None
         self._children = Children()
         self._woken, self._landed = Flag(), Signal()
-        self._is_dozing = False
+        self._doze_s = 0.0  # for so long it leaves the polls to its neighbours, without a look at the rota
         self._resting: dict[Flag, float] = {}  # each with the time from which it may be woken
         self._due_at = -math.inf  # of the next poll, while the plan for it stands
         self._repeats: _Repeats | None = None
@@ -124,6 +125,16 @@ class Poller:
         return 0.0
 
     @property
+    def advance_gap_s(self) -> float:
+        """That it should leave between advances, which is 0 unless many are writing and its host is short of cores."""
+        header, bulletin = self._replica.known.header, self._replica.bulletin
+        return bulletin.load.advance_gap_s(header.combining) if header and bulletin else 0.0
+
+    @property
+    def _is_dozing(self) -> bool:
+        return self._doze_s > 0 and not self._watchers[Interest.VERDICTS]
+
+    @property
     def is_awake(self) -> bool:
         is_read = self._env.now() - self._read_at < self._env.tuning.idle_after_s
         return is_read or sum(self._watchers.values()) > self._watchers[Interest.VERDICTS]
@@ -162,7 +173,7 @@ class Poller:
         if interest is Interest.IDLE:
             self._read_at = -math.inf  # the reads with which it started up
         self._watchers[interest] += 1
-        if self._interest() is not before:
+        if self._interest() is not before or (self._doze_s and interest is Interest.SYSTEM):
             self._wake()
 
     def _end_watching(self, interest: Interest) -> None:
@@ -239,14 +250,15 @@ class Poller:
                     if not (bulletin.is_alone or schedule.is_asked or self._wholes):  # news would outrun the reply
                         await replica.take_news()
                 now = self._env.now()
-                if self._due_at < now + _STANDING_PLAN_S or replica.lacks_news or self._is_dozing:
+                if is_due := self._due_at < now + max(_STANDING_PLAN_S, self._doze_s / 4) or replica.lacks_news:
                     self._plan(now)
-                self._end_rests(now)
+                if is_due or not self._is_dozing:
+                    self._end_rests(now)
                 await self._woken.wait(math.inf)
             if bulletin := replica.bulletin:
                 bulletin.leave()
         finally:
-            self.may_lack_news = self._is_dozing = False
+            self.may_lack_news, self._doze_s = False, 0.0
             self._set_alarm(math.inf)
 
     def _plan(self, now: float) -> None:
@@ -263,21 +275,27 @@ class Poller:
         if bulletin and facts.rota and due.is_deputy and facts.rota.deputy_at != due.at:
             bulletin.sign(replace(facts.rota, deputy=facts.name, deputy_at=due.at))
         self._repeats = _Repeats(due.gap_s, now + _REPEATING_S, max(1, schedule.flying)) if due.gap_s else None
-        self._due_at, self._is_dozing = due.at, self._may_doze(facts, due)
-        self._set_alarm(max(due.at - now, self._env.random.uniform(*_DOZE_S) if self._is_dozing else 0))
+        self._doze_s = (share := self._share_of_a_doze(facts, due)) and share * self._env.random.uniform(*_DOZE_S)
+        self._due_at = max(due.at, now + self._doze_s)
+        self._set_alarm(self._due_at - now)
 
     def _set_alarm(self, delay_s: float) -> None:
         if self._alarm:
             self._alarm.cancel()
         self._alarm = asyncio.get_running_loop().call_later(delay_s, self._ring) if delay_s < math.inf else None
 
-    def _may_doze(self, facts: Facts, due: Next) -> bool:
-        """Whether a poller and its deputy are both at work, and will wake this process for all that it wants."""
+    def _share_of_a_doze(self, facts: Facts, due: Next) -> float:
+        """0 unless a poller and its deputy are both at work, and will wake this process for all that it wants."""
         rota = facts.rota
-        if not rota or facts.name in (rota.poller, rota.deputy) or self._interest() is not Interest.IDLE:
-            return False
-        is_well = facts.knows_time and not (facts.lacks_news or facts.is_stuck or due.is_retry or due.is_deputy)
-        return is_well and rota.deputy_at > self._env.now()
+        if not rota or facts.name in (rota.poller, rota.deputy) or rota.deputy_at <= self._env.now():
+            return 0.0
+        if not facts.knows_time or facts.lacks_news or facts.is_stuck or due.is_retry or due.is_deputy:
+            return 0.0
+        if self._interest() is Interest.IDLE:
+            return 1.0
+        is_among_many = facts.sharers >= _LEAST_DOZERS and not self._watchers[Interest.SYSTEM]
+        is_covered = due.at >= self._env.now() + _STANDING_PLAN_S and rota.deputy_at <= due.at < math.inf
+        return min(1.0, facts.sharers / _MOST_DOZERS) if is_among_many and is_covered else 0.0
 
     def _facts(self) -> Facts:
         replica, client, bulletin, stamp = self._replica, self._client, self._replica.bulletin, -math.inf
@@ -299,7 +317,9 @@ class Poller:
             client.distance_s,
             client.latency_s,
             bulletin.sharers if bulletin else 1,
-            *((bulletin.name, bulletin.rota()) if bulletin else ("", None)),
+            bulletin.name if bulletin else "",
+            bulletin.rota() if bulletin else None,
+            0.0 if bulletin and bulletin.has_neighbours else self.advance_gap_s,
         )
 
     def serving_mirror(self) -> "Mirror | None":

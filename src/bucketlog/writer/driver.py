@@ -31,7 +31,7 @@ from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
-from bucketlog.writer.timing import LINGER_S, ROUND_S, is_calm, shards_for, shares_posts
+from bucketlog.writer.timing import GATHERING_S, LINGER_S, ROUND_S, is_calm, shards_for, shares_posts
 from bucketlog.writer.turns import Turns
 from bucketlog.writer.vocabulary import (
     Action,
@@ -54,6 +54,9 @@ _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S = 0.1
 _PROVEN_RIGHTS_S = 30.0
+_GATHERINGS_SHARE = (
+    0.08  # of the gap between advances on a full host, where writers that are woken together run in turn
+)
 
 
 class Writer:
@@ -231,7 +234,7 @@ class Writer:
             heard = listener.heard(now, header.combining.extra_ms / 1000)
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.clock.fine_time() if known.header else 0
-        strains = self._strain.starved_s, self._poller.download_s
+        strains = self._strain.starved_s, self._poller.download_s, self._poller.advance_gap_s
         is_whole = self._local.keep_prefixes is None
         known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
         return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains, is_whole)
@@ -327,7 +330,7 @@ class Writer:
 
         async def send() -> None:
             if outbox:
-                await letter.gather_from(outbox)
+                await letter.gather_from(outbox, GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s)
             ending = await letter.send()
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at

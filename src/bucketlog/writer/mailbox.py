@@ -92,10 +92,10 @@ class Letter:
         """False if it must still be sent."""
         return outbox.leave(self._puts[-1][1])
 
-    async def gather_from(self, outbox: Outbox) -> None:
-        """Take along the posts that neighbours leave in the next moment. The outbox must be open."""
+    async def gather_from(self, outbox: Outbox, seconds: float) -> None:
+        """Take along the posts that neighbours leave in that time. The outbox must be open."""
         try:
-            await asyncio.sleep(timing.GATHERING_S)
+            await asyncio.sleep(seconds)
         finally:
             carried = outbox.collect()
         if carried:

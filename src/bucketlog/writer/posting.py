@@ -12,6 +12,7 @@ from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send,
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _IGNORED_PATIENCES: Final = 8
 _LATEST_FIRST_LOOK_S: Final = 0.6
+_LOOKS_SHARE: Final = 0.2  # of the gap between advances on a full host, by which a crowd looks later
 _PROMPT_S, _LATEST_S = 0.005, 0.1  # of a wake-up
 _WAKES_A_LOOK, _WAKES_A_ROUND = 4, 12
 _DEPUTYS_GAP_S: Final = ROUND_S / 2
@@ -58,7 +59,7 @@ class Posting:
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
         first_look_s = timing.first_look_s(info, facts.known.waits_for_spares)
         if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
-            first_look_s = max(first_look_s, self._in_vain_s)
+            first_look_s = max(first_look_s, self._in_vain_s) + _LOOKS_SHARE * facts.advance_gap_s
         self._in_vain_s *= 0.75
         look_at = max(now + first_look_s, min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
         self._was_all_sent = len(due) == len(facts.writes)
@@ -87,6 +88,7 @@ class Posting:
             actions.append(Look(timing.shared_look_s(crowd) if now >= self._look_at else now - overdue_at))
             self._checked_at = self._checked_at if now >= self._look_at else now
             gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s) * max(1, facts.slowdown / 2.5)
+            gap_s += 0 if timing.is_calm(crowd) else _LOOKS_SHARE * facts.advance_gap_s / 2
             self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._late_s) * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S

@@ -63,6 +63,7 @@ class Facts(NamedTuple):
     is_outdated: bool = False  # the copy is damaged, or is not where `known` says
     starved_s: float = 0.0  # for how long its host has kept it from serving a crowd
     download_s: float = 0.0  # how long polls take, if they are bringing much
+    advance_gap_s: float = 0.0  # that its copy should leave, on a host that is short of cores
     is_whole: bool = True  # its copy has every record
 
     @property

@@ -82,6 +82,8 @@ class VirtualEnvironment(Environment):
         self.random = Random(f"environment {seed}")
         self.clock = clock or Clock(f"boot of {seed}", uptime_s=Random(f"uptime {seed}").uniform(10, 100_000))
         self.offload_s = 0.0  # how long offloaded work takes
+        self.core_wait_s = 0.0  # that it reports for each of its turns. Nothing is delayed
+        self._run_queue = 0.0, 0
         self.free_bytes = 1 << 40
         self.cache: Path | None = None
         self.listening: dict[tuple[str, str], Callable[[], object]] = {}  # shared by those with one cache
@@ -94,6 +96,10 @@ class VirtualEnvironment(Environment):
 
     def cpu_s(self) -> float:
         return 0.0
+
+    def run_queue(self) -> tuple[float, int]:
+        self._run_queue = self._run_queue[0] + 10 * self.core_wait_s, self._run_queue[1] + 10
+        return self._run_queue
 
     def boot_id(self) -> str:
         return self.clock.boot_id
