@@ -50,6 +50,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Layers in a checkout](layers-in-a-checkout.md) | How reads, catch-ups, rewinds and imports use layers | |
 | [One copy on a machine](one-copy-on-a-machine.md) | How checkouts share what they sort and fold | |
 | **Upkeep** | | |
+| [Records on demand](records-on-demand.md) | What such a copy holds, and why a miss cannot pass for an absence | |
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. Most snapshots are now [layers](layered-snapshots.md). |
 | [Layered snapshots](layered-snapshots.md) | Why history begins only at a base, how layers are merged, and what else format 3 changes | |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. Most are now [layers](layers-in-a-checkout.md#rewinds-and-imports). |

@@ -1,5 +1,6 @@
 """The simulation with checkouts on demand keeps every promise, and catches each way to take a miss for the truth."""
 
+import os
 from contextlib import nullcontext
 
 import pytest
@@ -12,7 +13,9 @@ from bucketlog.local.holding import Miss
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.remote_table import RemoteTable
 from bucketlog.protocol.judge import Judge
+from bucketlog_lab.simulation.command import simulate_all
 
+SEEDS = range(200 if os.environ.get("CI") == "true" else 20)
 MOST_SEEDS = 60
 COLD = {"empty disk", "spoilt pieces", "snapshot"}
 
@@ -78,6 +81,11 @@ PLANTS = {
         {"put", "swap", "increment"},
     ),
 }
+
+
+def test_no_seed_breaks_a_promise():
+    results = simulate_all(SEEDS, len(os.sched_getaffinity(0)), has_on_demand=True)
+    assert {result.seed: result.violations for result in results if result.violations} == {}
 
 
 @pytest.mark.parametrize("name", PLANTS)
