@@ -52,9 +52,9 @@ class Report:
         self.rows.append((label, text))
         self.figures |= {name: round(value, 3) if type(value) is float else value for name, value in figures.items()}
 
-    def add_floor(self, name: str, floor: float, wording: str) -> None:
+    def add_floor(self, name: str, floor: float, wording: str, *, models_mirror: bool = False) -> None:
         """Beside the figure `name`, and as the figure `floor_<name>`. `wording` is a format for the number."""
-        if self.results.options.get("mirror"):  # the floors are modelled for one bucket
+        if self.results.options.get("mirror") and not models_mirror:
             return
         label, text = self.rows[self._row_of[name]]
         self.rows[self._row_of[name]] = label, f"{text}  [{wording.format(floor)}]"

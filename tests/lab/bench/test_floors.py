@@ -7,17 +7,20 @@ from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.layout import LINKS, Layout, evenly
 from bucketlog_lab.bench.workloads import burst
 from bucketlog_lab.bench.workloads.everyday import plan
-from bucketlog_lab.store.settings import PROFILES
+from bucketlog_lab.store.settings import EXPRESS_PROFILES, PROFILES
 
 S3, FULL = PROFILES["s3"], Layout.reference(2000)
 
 
-@pytest.mark.parametrize(("dollars", "p99_s"), [(100, None), (2000, 0.70), (2750, 0.56)])
-def test_what_a_bill_buys(dollars, p99_s):
+@pytest.mark.parametrize(
+    ("mirror", "dollars", "p99_s"),
+    [(None, 100, None), (None, 2000, 0.70), (None, 2750, 0.56), (EXPRESS_PROFILES["s3"], 1500, 0.37)],
+)
+def test_what_a_bill_buys(mirror, dollars, p99_s):
     options = {"seed": 1, "checkouts": 2000, "awake": None, "rate": 2, "peak_rate": 50, "peak_s": 2, "seconds": 300}
     calls = [call[:3] for call in plan(options | {"fault": None, "fault_every_s": 15})]
     load = everyday.Load(list(range(2000)), calls, 300, 1 / 30, 0.01)
-    floor_s = everyday.visible_p99_s(Setting(S3, FULL, LINKS), load, dollars)
+    floor_s = everyday.visible_p99_s(Setting(S3, FULL, LINKS, mirror), load, dollars)
     assert floor_s == pytest.approx(p99_s, abs=0.02)
 
 

@@ -220,7 +220,7 @@ def add_floor(report: Report, setting: Setting) -> None:
     if calls:
         load = floor.Load(awake(options), calls, seconds, peak_share, options["failing"])
         if p99_s := floor.visible_p99_s(setting, load, report.figures["monthly_dollars"]):
-            report.add_floor("visible_p99_s", p99_s, "floor of the p99 at this bill {:.2f} s")
+            report.add_floor("visible_p99_s", p99_s, "floor of the p99 at this bill {:.2f} s", models_mirror=True)
 
 
 def report(results: Results) -> Report:
