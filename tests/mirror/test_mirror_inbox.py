@@ -1,14 +1,18 @@
 """Writers post to the mirror while they and the combiner can reach it, and to the store otherwise."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
-from mirror.mirror_world import fleet, founder
+from mirror.mirror_world import fleet, founder, polls_per_s
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
-from bucketlog.writer import timing
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.replica import schedule
+from bucketlog.replica.mirror.mirror import Mirror
+from bucketlog.writer import driver, timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
 from bucketlog_lab.simulation.loop import true_time
@@ -43,6 +47,10 @@ async def inboxes_used(world, writers):
         posts = [sent for sent in world.bucket.requests[first:] if sent.method == "PUT" and names.INBOX in sent.key]
         keys += {sent.client: sent.key for sent in reversed(posts)}.values()
     return {"mirror" if key.startswith(EXPRESS) else "store" for key in keys}
+
+
+def small_crowds():
+    return patch.multiple(timing, _RINGING_CROWD=4, _SHARDED_CROWD=4)
 
 
 def world_of_s3():
@@ -86,7 +94,7 @@ async def test_a_crowd_at_the_mirror_spares_most_listings_of_the_stores_inbox_un
         await longest_wait_s(writers, 10)
         return (world.bucket.count("LIST", names.INBOX) - before[0]) / (world.bucket.count("LIST", EXPRESS) - before[1])
 
-    with world_of_s3() as world, patch.multiple(timing, _RINGING_CROWD=4, _SHARDED_CROWD=4):
+    with world_of_s3() as world, small_crowds():
         await founder(world, follow=False)
         _, writers = await combiner_and_writers(world, 10)
         assert await stores_share_of_listings() < 0.4
@@ -152,3 +160,66 @@ async def test_a_post_that_fails_at_once_is_sent_to_the_mirror_again():
         await longest_wait_s([writer], 1)
         assert sum(bool(sent.fault) for sent in world.bucket.requests) == 2
         assert world.bucket.count("PUT", names.INBOX) == before
+
+
+@virtual
+async def test_a_new_combiner_that_polls_the_mirror_says_at_once_that_it_hears_it():
+    with world_of_s3() as world:
+        await founder(world, follow=False)
+        terms = []
+        world.bucket.on_write = lambda key, body: key == "head" and terms.append(HeadBytes(body).header.combining)
+        await combiner_and_writers(world)
+        assert {info.hears_mirror for info in terms if info.combiner} == {True}
+
+
+@virtual
+async def test_a_crowd_posts_again_as_soon_as_its_combiner_cannot_list_the_mirror():
+    with world_of_s3() as world, small_crowds():
+        await founder(world, follow=False)
+        _, writers = await combiner_and_writers(world, 10)
+        writing = asyncio.create_task(longest_wait_s(writers, 15))
+        await asyncio.sleep(1)
+        world.bucket.inject("outage", "LIST", EXPRESS)
+        with patch.object(timing, "_RINGING_CROWD", 0):  # as if others kept the crowd up
+            assert await writing < 1.5
+
+
+@pytest.mark.parametrize("is_crowd", [False, True])
+@virtual
+async def test_a_round_that_its_combiner_did_not_live_to_copy_is_soon_found_in_head(is_crowd):
+    with World() as world, small_crowds() if is_crowd else nullcontext():
+        await founder(world, follow=False)
+        combiner, writers = await combiner_and_writers(world, 10)
+        writing = asyncio.create_task(longest_wait_s(writers, 30))
+        await asyncio.sleep(1)
+        swapped = asyncio.Event()
+        world.bucket.on_write = lambda key, _: key == "head" and swapped.set()
+        with patch.object(Mirror, "_is_turn", lambda *_: False):
+            await swapped.wait()
+            combiner.crash()
+            last = HeadBytes(world.bucket.read("head")).header.position.commit
+            await asyncio.sleep(0.25)
+            assert any(writer.db.position.commit == last for writer in writers)
+        await writing
+
+
+@pytest.mark.parametrize("reaches_mirror", [False, True])
+@virtual
+async def test_only_writers_that_use_the_mirror_outrun_the_stores_pace_of_posts(reaches_mirror):
+    slow = timing.STORES_PACING._replace(posts_per_s=5)
+    with world_of_s3() as world, small_crowds(), patch.object(driver, "STORES_PACING", slow):
+        await founder(world, follow=False)
+        _, (writer, *others) = await combiner_and_writers(world, 10)
+        if not reaches_mirror:
+            world.bucket.inject("outage", prefix=EXPRESS, client=writer.name)
+        longest_s, _ = await asyncio.gather(longest_wait_s([writer], 10), longest_wait_s(others, 40))
+        assert (longest_s < 1) == reaches_mirror
+
+
+@virtual
+async def test_a_crowd_does_not_slow_the_polls_of_a_mirror():
+    with world_of_s3() as world, small_crowds(), patch.object(schedule, "_STRETCH_S_A_WRITER", 0.03):
+        await founder(world, follow=False)
+        _, (reader, *writers) = await combiner_and_writers(world, 10)
+        (_, of_mirror), _ = await asyncio.gather(polls_per_s(world, 3, reader.name), longest_wait_s(writers, 20))
+        assert of_mirror > 7

@@ -86,10 +86,10 @@ class Poller:
         if self.schedule.flying:
             await self._landed.wait()
 
-    def want_fresh(self, max_age_s: float) -> None:
+    def want_fresh(self, max_age_s: float, is_of_head: bool = False) -> None:
         """Poll, unless a process of this machine has done so within that time."""
-        if (info := self._replica.known.combining).combiner and not info.hears_mirror:
-            self._head_polled_at = -math.inf  # its rounds may reach the mirror only when somebody mends that
+        if is_of_head:
+            self._head_polled_at = -math.inf
         self.schedule.look(self._env.now() - max_age_s)
         self._wake()
 
@@ -320,6 +320,7 @@ class Poller:
             bulletin.name if bulletin else "",
             bulletin.rota() if bulletin else None,
             0.0 if bulletin and bulletin.has_neighbours else self.advance_gap_s,
+            is_mirrored=self._serving is not None,
         )
 
     def serving_mirror(self) -> "Mirror | None":

@@ -56,6 +56,7 @@ class Facts(Struct, gc=False):
     name: str = ""  # of this process in the rota
     rota: Rota | None = None  # None if the machine shares nothing
     advance_gap_s: float = 0.0  # that a process with no neighbours should leave, on a host that is short of cores
+    is_mirrored: bool = False  # polls go to a mirror, which has reads to spare
 
 
 class Next(Struct, gc=False):
@@ -186,7 +187,7 @@ class Schedule:
     def gap_s(self, facts: Facts, now: float) -> float:
         """Between polls, as this process wants them."""
         tuning, failures, stretch_s = self._tuning, self.failures, 0.0
-        if now - facts.known.advanced_at < _NAP_S:
+        if now - facts.known.advanced_at < _NAP_S and not facts.is_mirrored:
             stretch_s = _STRETCH_S_A_WRITER * facts.known.combining.crowd
         gap_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning))
         if now < self._heat.until and not self._interval_s:

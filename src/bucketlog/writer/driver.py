@@ -31,7 +31,16 @@ from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.strain import Strain
-from bucketlog.writer.timing import GATHERING_S, LINGER_S, ROUND_S, is_calm, shards_for, shares_posts
+from bucketlog.writer.timing import (
+    GATHERING_S,
+    LINGER_S,
+    MIRRORS_PACING,
+    ROUND_S,
+    STORES_PACING,
+    is_calm,
+    shards_for,
+    shares_posts,
+)
 from bucketlog.writer.turns import Turns
 from bucketlog.writer.vocabulary import (
     Action,
@@ -184,8 +193,8 @@ class Writer:
                     self._send(cast(Sequence[Write], writes), ahead)
                 case Peek() | Ask():
                     self._request(action)
-                case Look(max_age_s):
-                    self._poller.want_fresh(max_age_s)
+                case Look(max_age_s, is_of_head):
+                    self._poller.want_fresh(max_age_s, is_of_head)
                 case Read(whole):
                     await self._read(whole)
                 case Swap():
@@ -237,7 +246,10 @@ class Writer:
         strains = self._strain.starved_s, self._poller.download_s, self._poller.advance_gap_s
         is_whole = self._local.keep_prefixes is None
         known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
-        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains, is_whole)
+        # On a full host, quicker looks would only take the combiner's CPU.
+        is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
+        pacing = MIRRORS_PACING if is_quick else STORES_PACING
+        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains, is_whole, pacing)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:
@@ -300,6 +312,12 @@ class Writer:
 
     def _mirror_client(self) -> BucketClient | None:
         return mirror.client if (mirror := self._log.mirror.current()) else None
+
+    def _will_hear_mirror(self) -> bool:
+        """Until it has tried that inbox, its polls are the evidence. Or each new term would send writers to `head`."""
+        if (listener := self._listener) and (listener.hears_mirror or listener.is_deaf_to_mirror):
+            return listener.hears_mirror
+        return (mirror := self._log.mirror.current()) is not None and mirror.serves
 
     def _inbox_for(self, writes: Sequence[Write], info: CombinerInfo) -> Inbox:
         """A write that has hung at the mirror, or has waited there in vain, goes to the store's own."""
@@ -369,7 +387,7 @@ class Writer:
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []
-        if listener and listener.hears_mirror and swap.info.combiner == self.machine.id:
+        if swap.info.combiner == self.machine.id and self._will_hear_mirror():
             swap = swap._replace(info=replace(swap.info, hears_mirror=True))
         if listener and not listener.room.is_empty:
             listener.recent = recent = self._recent(listener.recent, head.position)

@@ -44,6 +44,10 @@ class MirroredListener(Listener):
     def hears_mirror(self) -> bool:
         return self._second is not None and self._second.hears
 
+    @property
+    def is_deaf_to_mirror(self) -> bool:
+        return self._second is not None and self._second._is_deaf(self._env.now())
+
     def heard(self, now: float, extra_s: float) -> Heard:
         heard = super().heard(now, extra_s)
         if not (second := self._kept_up()):

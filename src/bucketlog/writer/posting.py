@@ -16,6 +16,7 @@ _LOOKS_SHARE: Final = 0.2  # of the gap between advances on a full host, by whic
 _PROMPT_S, _LATEST_S = 0.005, 0.1  # of a wake-up
 _WAKES_A_LOOK, _WAKES_A_ROUND = 4, 12
 _DEPUTYS_GAP_S: Final = ROUND_S / 2
+_UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have died before it copied its last round
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
 
@@ -43,7 +44,7 @@ class Posting:
         if now >= self._wake_at:
             self._late_s = min(_LATEST_S, max(0.75 * self._late_s, now - self._wake_at - _PROMPT_S))
         info, self._wake_at = facts.known.combining, math.inf
-        gap_s = timing.post_gap_s(info.crowd, info.carried_percent) * facts.slowdown
+        gap_s = timing.post_gap_s(info.crowd, info.carried_percent, facts.pacing) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
         due = [write for write in _first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
@@ -54,10 +55,10 @@ class Posting:
         self._unanswered_posts += 1
         for write in due:
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
-            write.left_in_round = None
+            write.left_in_round, write.may_be_at_mirror = None, info.hears_mirror
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
-        first_look_s = timing.first_look_s(info, facts.known.waits_for_spares)
+        first_look_s = timing.first_look_s(info, facts.known.waits_for_spares, facts.pacing)
         if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
             first_look_s = max(first_look_s, self._in_vain_s) + _LOOKS_SHARE * facts.advance_gap_s
         self._in_vain_s *= 0.75
@@ -77,17 +78,22 @@ class Posting:
         if any(write.sends for write in facts.writes):
             self._in_vain_s = min(_LATEST_FIRST_LOOK_S, max(self._in_vain_s, facts.known.confirmed_at - self._sent_at))
         overdue_at = self._waited_from(facts) + self._patience_s(facts) + 0.002
-        is_still = timing.is_calm(crowd) and facts.known.confirmed_at > self._waited_from(facts) + timing.KEEP_ALIVE_S
+        silent_s = facts.known.confirmed_at - self._waited_from(facts)
+        is_still = timing.is_calm(crowd) and silent_s > timing.KEEP_ALIVE_S
         if self._checked_at < overdue_at <= now and facts.distance_s >= timing.FAR_S and is_still:
             self._checked_at = now
             return [Read(whole=True)]  # which its claim would need next, at the cost of another trip
         if self.is_deputy and now >= self._watched_at + _DEPUTYS_GAP_S:
-            actions.append(Look(_DEPUTYS_GAP_S / 2))
+            actions.append(Look(_DEPUTYS_GAP_S / 2, is_of_head=silent_s > ROUND_S))
             self._watched_at = now
         if now >= self._look_at or self._checked_at < overdue_at <= now:
-            actions.append(Look(timing.shared_look_s(crowd) if now >= self._look_at else now - overdue_at))
+            max_age_s = timing.shared_look_s(crowd, facts.pacing) if now >= self._look_at else now - overdue_at
+            is_late = timing.is_calm(crowd) and silent_s > _UNCOPIED_S and facts.distance_s < timing.FAR_S
+            actions.append(Look(max_age_s, is_of_head=is_late))
             self._checked_at = self._checked_at if now >= self._look_at else now
-            gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s) * max(1, facts.slowdown / 2.5)
+            gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s, facts.pacing) * max(
+                1, facts.slowdown / 2.5
+            )
             gap_s += 0 if timing.is_calm(crowd) else _LOOKS_SHARE * facts.advance_gap_s / 2
             self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._late_s) * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
@@ -113,6 +119,8 @@ class Posting:
         resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4) + _WAKES_A_ROUND * self._late_s
         if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
             resend_s = _CARRIED_S + _WAKES_A_ROUND * self._late_s
+        if write.may_be_at_mirror and not facts.known.combining.hears_mirror:
+            resend_s = 0.0
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))

@@ -4,7 +4,7 @@ They follow from the time of a round, a process's distance from the bucket, and 
 """
 
 import math
-from typing import Final
+from typing import Final, NamedTuple
 
 from bucketlog.protocol import names
 from bucketlog.protocol.head import CombinerInfo
@@ -19,8 +19,6 @@ LINGER_S: Final = 2.0  # how long a combiner serves several writers after it is 
 GATHERING_S: Final = 0.015  # for how long a carrier takes in its neighbours' posts
 MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
 
-_POSTS_PER_S: Final = 3350  # of the 3,500 writes that one S3 partition allows
-_LOOKS_PER_S: Final = 12_000  # that a crowd wants. A machine's writers share theirs, so the bucket sees a third
 _RINGING_CROWD: Final = 40  # a larger one would only overwrite one another's rings
 _SHARDED_CROWD: Final = 100
 _CARRYING_CROWD: Final = 320
@@ -28,6 +26,19 @@ _BACKLOG: Final = 4000  # proposals, which take a combiner under a second
 _LEAST_POSTED: Final = 3
 _CHALLENGERS_PER_S: Final = 200
 _MOST_GUESSED_MS: Final = 800  # of extra time from takeovers alone, since those deposed may have been dead, not slow
+
+
+class Pacing(NamedTuple):
+    """Of a crowd, which depends on the bucket that takes its posts and looks."""
+
+    posts_per_s: float
+    looks_per_s: float  # that it wants. A machine's writers share theirs, so the bucket sees a third
+    shared_look_s: float
+    heard_s: float  # from a post until a round may take it
+
+
+STORES_PACING: Final = Pacing(3350, 12_000, ROUND_S, 1.5 * ROUND_S)  # one S3 partition allows 3,500 writes
+MIRRORS_PACING: Final = Pacing(10_000, 36_000, ROUND_S / 3, ROUND_S)  # as many posts as a combiner could read
 
 
 def spare_s(waits_for_spares: bool) -> float:
@@ -55,9 +66,9 @@ def shares_posts(crowd: int) -> bool:
     return crowd >= _CARRYING_CROWD and not is_calm(crowd)
 
 
-def post_gap_s(crowd: int, carried_percent: int = 0) -> float:
+def post_gap_s(crowd: int, carried_percent: int = 0, pacing: Pacing = STORES_PACING) -> float:
     """Between one writer's posts, on average. This is what keeps a burst under the bucket's limits."""
-    return crowd * (1 - carried_percent / 100) / _POSTS_PER_S
+    return crowd * (1 - carried_percent / 100) / pacing.posts_per_s
 
 
 def most_posted(crowd: int) -> int:
@@ -65,26 +76,26 @@ def most_posted(crowd: int) -> int:
     return max(_LEAST_POSTED, _BACKLOG // max(4, crowd))
 
 
-def first_look_s(info: CombinerInfo, waits: bool) -> float:
+def first_look_s(info: CombinerInfo, waits: bool, pacing: Pacing = STORES_PACING) -> float:
     """After a post leaves. A look crosses the same link, so this does not depend on the writer's distance."""
-    heard_s = ROUND_S / 4 if info.crowd and is_calm(info.crowd) else 1.5 * ROUND_S  # a new combiner has counted nobody
+    heard_s = ROUND_S / 4 if info.crowd and is_calm(info.crowd) else pacing.heard_s  # a new combiner has counted nobody
     heard_s += spare_s(waits) / 2  # the round under way ends later
-    return heard_s + ROUND_S + 2 * max(0, info.distance_ms / 1000 - 0.01) + info.crowd / _LOOKS_PER_S / 2
+    return heard_s + ROUND_S + 2 * max(0, info.distance_ms / 1000 - 0.01) + info.crowd / pacing.looks_per_s / 2
 
 
-def look_gap_s(crowd: int, waited_s: float, distance_s: float) -> float:
+def look_gap_s(crowd: int, waited_s: float, distance_s: float, pacing: Pacing) -> float:
     """Between later looks. It grows, so that a long wait costs few requests."""
-    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 4)), crowd / _LOOKS_PER_S)
+    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 4)), crowd / pacing.looks_per_s)
 
 
-def shared_look_s(crowd: int) -> float:
+def shared_look_s(crowd: int, pacing: Pacing) -> float:
     """How old a neighbour's poll may be, to serve in place of a look."""
-    return ROUND_S / 5 if is_calm(crowd) else ROUND_S
+    return ROUND_S / 5 if is_calm(crowd) else pacing.shared_look_s
 
 
 def turnaround_s(crowd: int) -> float:
     """What a crowd adds to the time from one of a writer's posts to its next."""
-    return post_gap_s(crowd) + crowd / _LOOKS_PER_S
+    return post_gap_s(crowd) + crowd / STORES_PACING.looks_per_s
 
 
 def resend_s(info: CombinerInfo, distance_s: float, latency_s: float, waits: bool) -> float:

@@ -7,13 +7,14 @@ from typing import NamedTuple
 
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.replica.state import Known
-from bucketlog.writer.timing import ROUND_S
+from bucketlog.writer.timing import ROUND_S, STORES_PACING, Pacing
 
 
 class Errand:
     """One waiting write, as the machine sees it."""
 
     sent_at = -math.inf  # when its last post was stored; infinite while one is on its way
+    may_be_at_mirror = False  # that post
     first_sent_at = math.inf
     sends = 0
     left_in_round: int | None = None  # if its last post was left with a carrier, which may never send it
@@ -65,6 +66,7 @@ class Facts(NamedTuple):
     download_s: float = 0.0  # how long polls take, if they are bringing much
     advance_gap_s: float = 0.0  # that its copy should leave, on a host that is short of cores
     is_whole: bool = True  # its copy has every record
+    pacing: Pacing = STORES_PACING
 
     @property
     def serving_distance_s(self) -> float:
@@ -110,6 +112,7 @@ class Ask(NamedTuple):
 
 class Look(NamedTuple):
     max_age_s: float
+    is_of_head: bool = False  # even if a mirror serves
 
 
 class Read(NamedTuple):
