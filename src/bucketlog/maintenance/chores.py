@@ -3,12 +3,13 @@
 import enum
 from contextlib import suppress
 
+from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
-from bucketlog.maintenance.waiting import must_download, tuning_of_chores
+from bucketlog.maintenance.waiting import must_download
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, SnapshotRef
 from bucketlog.tuning import Tuning
@@ -25,7 +26,7 @@ class Chore(enum.StrEnum):
 
 def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
-    clock, tuning = checkout.clock, tuning_of_chores(checkout)
+    clock, tuning = checkout.clock, checkout.env.tuning
     now = clock.time()
     is_crowded = head.header().is_crowded(now, tuning)
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
@@ -36,7 +37,7 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
         Chore.SNAPSHOT: is_layer_due or (has_time_for_base and _is_base_due(head, now, tuning, only_overdue)),
-        Chore.COLLECT: _is_collection_due(checkout, head, _OVERDUE if only_overdue else 1),
+        Chore.COLLECT: _is_collection_due(head, clock, tuning, _OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]
 
@@ -68,7 +69,7 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
 
 def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -> bool:
     """Whether the next snapshot should be one. A process that may soon end makes a layer first, which is quick."""
-    now, tuning = checkout.clock.time(), tuning_of_chores(checkout)
+    now, tuning = checkout.clock.time(), checkout.env.tuning
     if (only_overdue or not checkout.is_whole) and _is_layer_due(head, now, tuning, only_overdue):
         return False
     if only_overdue:
@@ -121,10 +122,9 @@ def _is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
     return max(head.replay_bytes(base), covering_bytes) >= due_bytes
 
 
-def _is_collection_due(checkout: Checkout, head: Head, factor: int) -> bool:
-    clock, tuning = checkout.clock, checkout.env.tuning
+def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:
     index, now = head.index, clock.time()
     last = index.collected or index.snapshots[0].position
     has_grown = head.position.log_bytes - last.log_bytes >= tuning.collect_least_bytes
-    is_time = has_grown and abs(now - last.time) >= tuning_of_chores(checkout).collect_every_s * factor
+    is_time = has_grown and abs(now - last.time) >= tuning.collect_every_s * factor
     return is_time or len(unwanted_snapshots(index, time_to_age_by(head, clock), index.history_s, tuning)) >= factor

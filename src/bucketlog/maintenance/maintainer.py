@@ -3,6 +3,7 @@
 Whoever sealed the newest segment has just seen all of `head`, can write, and is the only one: it goes first.
 The others step in only if a chore stays due through a random wait, which few draw short.
 In a large store, one that is far from the bucket first gives the nearer ones time to take a snapshot.
+One on demand does so for the full ones.
 The lease only spares them duplicate work. Safety rests on the edits of the index, which any of them may propose.
 """
 
@@ -17,8 +18,9 @@ from bucketlog.leases import grants
 from bucketlog.maintenance.chores import Chore, calls_for_base, chores_for, due_chores, is_sealer, prefixes_to_sweep
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
-from bucketlog.maintenance.waiting import far_wait_s, rest_after, staggered_s
+from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import SHORTAGES, stop
 from bucketlog.tuning import Tuning
@@ -42,7 +44,7 @@ class Maintainer:
         self._act_at: float | None = None
         self._waits_for_generation: int | None = None  # None while it waits only to look
         self._examined = 0  # the last generation whose heartbeat it read
-        self._snapshot_due: tuple[str, float] | None = None  # the newest then, and when it first saw the next due
+        self._seen_due: dict[str, tuple[Position | None, float]] = {}  # the last of a kind, and when the next fell due
         self._expirer = Expirer(checkout)
 
     async def run(self) -> None:
@@ -85,15 +87,21 @@ class Maintainer:
         return False
 
     def _has_chores(self, head: Head, *, is_sealer: bool = False) -> bool:
-        return not all(self._leaves_to_nearer(it, head) for it in due_chores(self._checkout, head, is_sealer=is_sealer))
+        return not all(self._leaves_to_others(it, head) for it in due_chores(self._checkout, head, is_sealer=is_sealer))
 
-    def _leaves_to_nearer(self, chore: Chore, head: Head) -> bool:
-        if chore is not Chore.SNAPSHOT or not head.index.takes_layers(self._tuning):
+    def _leaves_to_others(self, chore: Chore, head: Head) -> bool:
+        checkout, index, now = self._checkout, head.index, self._env.now()
+        if chore is Chore.MERGE or not index.takes_layers(self._tuning):
             return False
-        newest, now = head.index.snapshots[-1].key, self._env.now()
-        if self._snapshot_due is None or self._snapshot_due[0] != newest:
-            self._snapshot_due = newest, now
-        return now - self._snapshot_due[1] < far_wait_s(self._checkout)
+        if chore is Chore.COLLECT:
+            kind, last, wait_s = "collection", index.collected, 0.0
+        elif not checkout.is_whole and calls_for_base(checkout, head):  # its layers go first, and must not put it off
+            kind, last, wait_s = "base", index.base.position, far_wait_s(checkout)
+        else:
+            kind, last, wait_s = "snapshot", index.snapshots[-1].position, far_wait_s(checkout)
+        if kind not in self._seen_due or self._seen_due[kind][0] != last:
+            self._seen_due[kind] = last, now
+        return now - self._seen_due[kind][1] < wait_s + on_demand_wait_s(checkout)
 
     def _has_moved_far(self, before: HeadHeader, now: HeadHeader) -> bool:
         """Polls read only the end of `head`, which does not show what is due."""
@@ -125,7 +133,7 @@ class Maintainer:
             if not self._has_chores(self._head):
                 return False
             await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
-        done = await keep_up(self._checkout, leaves=self._leaves_to_nearer)
+        done = await keep_up(self._checkout, leaves=self._leaves_to_others)
         self._head = self._checkout.health.head or self._head
         if not done and generation and self._holder() == generation:
             # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.

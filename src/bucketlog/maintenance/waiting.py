@@ -3,14 +3,11 @@
 import math
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.protocol.records import prefix_end
-from bucketlog.tuning import Tuning
 
 _LONGEST_REST_S = 3600.0
 _LARGEST_CROWD = 10_000
@@ -36,24 +33,9 @@ def must_download(checkout: Checkout, prefix: bytes) -> bool:
     return False
 
 
-def tuning_of_chores(checkout: Checkout) -> Tuning:
-    """Chores fall due later for a checkout on demand, so a full one does them if any is up.
-
-    A wait would not do, since each process on demand may end before it is over.
-    """
-    tuning = checkout.env.tuning
-    if checkout.is_whole:
-        return tuning
-    return replace(
-        tuning,
-        layer_log_bytes=2 * tuning.layer_log_bytes,
-        layer_every_s=2 * tuning.layer_every_s,
-        layers_share=1.25 * tuning.layers_share,
-        snapshot_share=1.25 * tuning.snapshot_share,
-        snapshot_least_bytes=round(1.25 * tuning.snapshot_least_bytes),
-        kept_snapshots=max(1, tuning.kept_snapshots - 1),
-        collect_every_s=1.25 * tuning.collect_every_s,
-    )
+def on_demand_wait_s(checkout: Checkout) -> float:
+    """Time for any full checkout to hear of a chore, look, and begin. A runner that ends sooner begins none."""
+    return 0.0 if checkout.is_whole else 4 * checkout.env.tuning.upkeep_stagger_s
 
 
 async def rest_after(error: BaseException, checkout: Checkout, retry: Retry) -> None:

@@ -8,12 +8,11 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
-from bucketlog.maintenance.waiting import far_wait_s, must_download, rest_after, staggered_s
+from bucketlog.maintenance.waiting import far_wait_s, must_download, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.documents import key_range
 from bucketlog.protocol.expiry import rules_in
 from bucketlog.tasks import SHORTAGES, Children
 
-_FOR_A_FULL_CHECKOUT_S: Final = 60.0
 _LOOK_S: Final = 5.0  # for changes to the rules: half of the shortest `keep`
 
 
@@ -86,7 +85,7 @@ class Expirer:
         tuning, half_s = self._env.tuning, longest_wait_s(keep_s) / 2
         is_large_fleet = self._checkout.health.pace_s > tuning.quickest_poll_s
         stagger_s = tuning.upkeep_stagger_s if is_large_fleet else min(tuning.upkeep_stagger_s, half_s)
-        yielding_s = _FOR_A_FULL_CHECKOUT_S * must_download(self._checkout, prefix.encode()) + far_wait_s(
-            self._checkout
-        )
+        yielding_s = far_wait_s(self._checkout)
+        if must_download(self._checkout, prefix.encode()):
+            yielding_s += on_demand_wait_s(self._checkout)
         return staggered_s(self._env, stagger_s) + min(yielding_s, half_s)
