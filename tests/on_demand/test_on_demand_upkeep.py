@@ -101,6 +101,15 @@ async def test_a_fleet_with_no_full_checkout_makes_layers_and_bases():
 
 
 @virtual
+async def test_upkeep_that_is_asked_for_makes_the_base_that_is_due():
+    with World(tuning=replace(WITH_BASES, upkeep_check_s=1e6)) as world:
+        await varied_store(world)
+        await asyncio.sleep(10)
+        await (runner := await on_demand(world)).run(runner.db.keep_up())
+        assert head_of(world).index.snapshots[-1].is_base
+
+
+@virtual
 async def test_snapshots_are_left_to_a_full_checkout_that_is_up():
     with World(tuning=UNASKED) as world:
         await (full := await varied_store(world)).db.snapshot(full=True)

@@ -67,10 +67,10 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
     return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.health.is_combining]
 
 
-def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False) -> bool:
+def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False, eager: bool = False) -> bool:
     """Whether the next snapshot should be one. A process that may soon end makes a layer first, which is quick."""
     now, tuning = checkout.clock.time(), checkout.env.tuning
-    if (only_overdue or not checkout.is_whole) and _is_layer_due(head, now, tuning, only_overdue):
+    if (only_overdue or not (eager or checkout.is_whole)) and _is_layer_due(head, now, tuning, only_overdue):
         return False
     if only_overdue:
         return True

@@ -163,13 +163,15 @@ async def keep_up(
     async def do_the_rest() -> None:
         for chore in Chore:  # each may make the next due, and the last holder may just have done them all
             if chore in own_chores(head := await checkout.head()):
-                done.append(await _do(checkout, head, chore, only_overdue, fences))
+                done.append(
+                    await _do(checkout, head, chore, calls_for_base(checkout, head, only_overdue, eager), fences)
+                )
 
     try:
         head = await checkout.head()
         chores = own_chores(head)
         if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
-            done.append(await _do(checkout, head, chores.pop(0), only_overdue, fences))
+            done.append(await _do(checkout, head, chores.pop(0), False, fences))
         if chores:
             lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
             working, lost = asyncio.create_task(do_the_rest()), asyncio.create_task(lease.lost())
@@ -192,7 +194,7 @@ def _ttl_s(tuning: Tuning) -> float:
     return min(grants.DEFAULT_TTL_S, tuning.max_ttl_s)
 
 
-async def _do(checkout: Checkout, head: Head, chore: Chore, only_overdue: bool, fences: Sequence[Fence]) -> Chore:
+async def _do(checkout: Checkout, head: Head, chore: Chore, as_base: bool, fences: Sequence[Fence]) -> Chore:
     from bucketlog.history.reading import replanning
     from bucketlog.maintenance.collection import collect
     from bucketlog.maintenance.snapshots import take_snapshot
@@ -202,7 +204,7 @@ async def _do(checkout: Checkout, head: Head, chore: Chore, only_overdue: bool, 
         case Chore.MERGE:
             await replanning(checkout, lambda head: merge_segments(checkout, head, fences), checkout.health.head)
         case Chore.SNAPSHOT:
-            await take_snapshot(checkout, as_base=calls_for_base(checkout, head, only_overdue), fences=fences)
+            await take_snapshot(checkout, as_base=as_base, fences=fences)
         case Chore.COLLECT:
             await collect(checkout, fences=fences)
     return chore

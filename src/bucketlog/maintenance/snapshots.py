@@ -70,7 +70,7 @@ async def take_snapshot(
     goal = head.position.commit
     if as_base is None:
         is_old = is_base_old(head, checkout.clock.time(), head.index.history_s, checkout.env.tuning)
-        as_base = full or is_old or calls_for_base(checkout, head)
+        as_base = full or is_old or calls_for_base(checkout, head, eager=True)
 
     def report(position: Position, commit: int, manifest: Manifest) -> Snapshot:
         records, changes = (sum(ref.count for ref in refs) for refs in (manifest.parts, manifest.layer_tables))
