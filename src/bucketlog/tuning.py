@@ -43,7 +43,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     burst_crowd: int = 150  # with this many writers at once, followers slow down instead. Two peaks stay under it
     idle_after_s: float = 60.0
     idle_poll_s: float = 15.0
-    mirror_poll_s: float = 0.08  # the quickest, of a mirror
+    mirror_poll_s: float = 0.125  # the quickest, of a mirror: each poll costs a laptop about 1 ms of CPU
     mirror_budget_factor: float = 3.0  # it takes this many times the store's budget, at a seventh of the price,
     most_mirror_polls_per_s: float = 20_000.0  # and by default no more than this
     mirror_checks_per_s: float = 20.0  # the fleet's reads of `head` meanwhile,

@@ -14,7 +14,7 @@ def test_a_mirror_is_set_reported_followed_and_removed(cli, store):
     assert cli.json("status")["mirror"] == {
         "url": mirror,
         "copies": 1,
-        "poll_s": 0.08,
+        "poll_s": 0.125,
         "state": "current",
         "problem": None,
     }

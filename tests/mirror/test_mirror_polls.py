@@ -2,20 +2,24 @@
 
 import asyncio
 from bisect import bisect_left
+from unittest.mock import patch
 
 import pytest
 from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
 
+from bucketlog.maintenance import census
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
 
+PACE_S = Tuning().mirror_poll_s
+
 
 async def require_mirror_polled(world, machines):
     of_head, of_mirror = await polls_per_s(world, 5)
-    assert of_head < 1.3 * machines and of_mirror > 11 * machines
+    assert of_head < 1.3 * machines and of_mirror > 0.88 * machines / PACE_S
 
 
 @virtual
@@ -25,7 +29,7 @@ async def test_running_followers_take_up_a_mirror_and_leave_it():
         owner, mirror = await founder(world, follow=False)
         await asyncio.sleep(2)
         await require_mirror_polled(world, 4)
-        assert max([await visible_s(owner, readers) for _ in range(10)]) < 0.16
+        assert max([await visible_s(owner, readers) for _ in range(10)]) < PACE_S + 0.08
 
         await owner.run(owner.db.remove_mirror())
         assert await visible_s(owner, readers) < 1.1
@@ -41,8 +45,8 @@ async def test_a_machine_polls_the_mirror_once_for_all_its_checkouts():
             world.machine(f"m{number}").beside(world.machine("m0"))
         readers = await fleet(world, 8)
         of_head, of_mirror = await polls_per_s(world, 10)
-        assert of_head < 2 and 12 < of_mirror < 18
-        assert await visible_s(owner, readers) < 0.16
+        assert of_head < 2 and 0.96 < of_mirror * PACE_S < 1.44
+        assert await visible_s(owner, readers) < PACE_S + 0.08
 
 
 @virtual
@@ -56,7 +60,7 @@ async def test_a_short_command_copies_its_round_before_it_ends():
         saved = await command.run(command.db.put("key", 1))
         await command.run(command.db.close())
         command.crash()
-        await asyncio.sleep(0.15)
+        await asyncio.sleep(PACE_S + 0.07)
         assert reader.db.position.commit == saved.commit
 
 
@@ -120,7 +124,8 @@ async def test_vouches_keep_reads_local_for_a_machine_that_never_reads_head(comm
 async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(fault, method, within_s):
     """A scale model of 10,000 checkouts, whose machines may poll `head` every 2 s."""
     scaled = Tuning(census_period_s=10, least_polls_per_s=20, most_polls_per_s=20, mirror_checks_per_s=6)
-    with World(tuning=scaled) as world:
+    # With so quick a census, dozens renew an old count at once, and their looks for verdicts would pass for polls.
+    with World(tuning=scaled) as world, patch.object(census, "_is_old", lambda *_: False):
         owner, _ = await founder(world, follow=False)
         readers = await fleet(world, 40)
         await asyncio.sleep(8)
@@ -193,6 +198,6 @@ async def test_machines_spread_their_polls_over_the_copies():
     with World() as world:
         owner, _ = await founder(world, copies=3, follow=False)
         readers = await fleet(world, 15)
-        assert max([await visible_s(owner, readers) for _ in range(5)]) < 0.16
+        assert max([await visible_s(owner, readers) for _ in range(5)]) < PACE_S + 0.08
         polls = [world.bucket.count("GET", f"{EXPRESS}head-{number}") for number in range(3)]
         assert min(polls) > sum(polls) / 10
