@@ -223,3 +223,17 @@ async def test_a_crowd_does_not_slow_the_polls_of_a_mirror():
         _, (reader, *writers) = await combiner_and_writers(world, 10)
         (_, of_mirror), _ = await asyncio.gather(polls_per_s(world, 3, reader.name), longest_wait_s(writers, 20))
         assert of_mirror > 7
+
+
+@virtual
+async def test_a_writer_whose_neighbour_polls_for_it_posts_to_the_mirror_after_a_quiet_spell():
+    with World() as world:
+        await founder(world, follow=False)
+        for number in range(1, 10):
+            world.machine(f"m{number}").beside(world.machine("m0"))
+        _, writers = await combiner_and_writers(world, 10)
+        before = world.bucket.count("PUT", names.INBOX)
+        for writer in writers:
+            await asyncio.sleep(1.8)
+            await longest_wait_s([writer], 1)
+        assert world.bucket.count("PUT", names.INBOX) == before

@@ -153,6 +153,8 @@ class Writer:
 
     async def _drive(self) -> None:
         with self._poller.watching(Interest.VERDICTS):
+            if self._replica.known.combining.hears_mirror:  # nobody is woken to hear that it still answers
+                await self._replica.take_news(may_wait=False)
             while True:
                 is_repairing = self._replica.is_damaged
                 try:
