@@ -251,7 +251,7 @@ def report(results: Results) -> Report:
     first_ms, last_ms = marks["start"].pace_ms, marks["billed"].pace_ms
     if first_ms or last_ms:
         report.add("the pace", f"{first_ms:,} ms at the start, and {last_ms:,} at the end", pace_ms=last_ms)
-    if setting := Setting.of(results):
+    if not size and (setting := Setting.of(results)):
         add_floor(report, setting)
     report.add_traffic("start", "billed")
     report.add_cpu(results.lead.marks["billed"].time)
