@@ -150,21 +150,23 @@ def workers(monkeypatch):
 @pytest.mark.parametrize("trouble", ["killed", "cannot start", "prints", "none"])
 @virtual
 async def test_no_trouble_with_workers_shortens_an_answer_or_leaves_one_running(
-    workers, monkeypatch, tmp_path, trouble
+    workers, monkeypatch, tmp_path, capfd, trouble
 ):
     world, started = workers
     view = await (await filled(world)).view()
     if trouble == "cannot start":
         monkeypatch.setattr(sys, "executable", str(tmp_path / "missing"))
     elif trouble == "prints":
-        (tmp_path / "python").write_text(f'#!/bin/sh\nprintf "hello\\nthere"; exec "{sys.executable}" "$@"')
+        (tmp_path / "python").write_text(
+            f'#!/bin/sh\nprintf "hello\\nthere"; echo MemoryError >&2; exec "{sys.executable}" "$@"'
+        )
         (tmp_path / "python").chmod(0o755)
         monkeypatch.setattr(sys, "executable", str(tmp_path / "python"))
     keys = view.scan(where=ODD).keys()
     first = next(keys)
     for worker in started if trouble == "killed" else ():
         worker.kill()
-    assert [first, *keys] == list(RECORDS)[1::2]
+    assert [first, *keys] == list(RECORDS)[1::2] and "MemoryError" not in capfd.readouterr().err
     assert [worker.returncode is not None for worker in started] == [True] * (0 if trouble == "cannot start" else 2)
 
 

@@ -51,13 +51,17 @@ def worker_count() -> int:
     return min(_MAX_WORKERS, usable_cores())
 
 
-def start_worker(module: str, path: Path, cleanup: ExitStack, stdout: int | None = None) -> "subprocess.Popen[bytes]":
+def start_worker(
+    module: str, path: Path, cleanup: ExitStack, stdout: int | None = None, stderr: int | None = None
+) -> "subprocess.Popen[bytes]":
     """Runs the module's `_main(path)` until `cleanup` kills it, in a session that Ctrl-C does not reach."""
     # -P, so that no file in the user's working directory can stand in for a module.
     program = f"import pathlib, sys, {module} as worker; worker._main(pathlib.Path(sys.argv[1]))"
     command = [sys.executable, "-P", "-c", program, str(path)]
     environ = with_python_path(os.environ)
-    worker = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=stdout, env=environ, start_new_session=True)
+    worker = subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=stdout, stderr=stderr, env=environ, start_new_session=True
+    )
     cleanup.enter_context(worker)
     cleanup.callback(worker.kill)
     return worker

@@ -31,7 +31,7 @@ def side_by_side(function: Callable[[A], T], arguments: Iterable[A], count: int)
     try:
         with suppress(OSError):
             for _ in range(wanted if (wanted := min(worker_count(), count)) > 1 else 0):
-                workers.append(start_worker(__name__, Path(), cleanup, subprocess.PIPE))
+                workers.append(start_worker(__name__, Path(), cleanup, subprocess.PIPE, subprocess.DEVNULL))
         yield _results(workers, function, iter(arguments), count)
     finally:
         for worker in workers:  # all at once, since each takes a while to go
