@@ -3,6 +3,7 @@
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
+from bucketlog.questions import search
 from bucketlog.questions.filters import Filter
 from bucketlog.questions.indexes import lookup, sidecars
 from bucketlog_lab.simulation import virtual
@@ -109,6 +110,29 @@ async def test_an_erasure_takes_the_files_that_held_the_value(world, cache):
     await node.db.gc(keep_history=0)
     assert not holders()
     assert await ask(node) == FOUND and not holders()
+
+
+@virtual
+async def test_it_hides_no_warning_by_the_types_of_other_records(world, monkeypatch):
+    node, tested, matches = await start(world), [], Filter.matches
+    monkeypatch.setattr(search, "_MOST_RECORDS_WITHOUT_A_FIELD", 20)
+    monkeypatch.setattr(Filter, "matches", lambda self, batch: tested.extend(batch[0]) or matches(self, batch))
+
+    async def warned(prefix, *where):
+        tested.clear()
+        scan = await node.db.scan(prefix, where=[("owner", "==", "nobody"), *where])
+        assert not list(scan)
+        return " ".join(scan.warnings)
+
+    await node.db.patch("k/099", {"rare": 2})
+    await bulk_import(node.db, {"k/098": {"n": None}})
+    for condition in ("n", ">", 1), ("n", "==", None), ("rare", "==", 1):
+        assert not await warned("k/", condition) and len(tested) < len(RECORDS) / 2
+    assert "has the field 'typo'" in await warned("k/01", ("typo", "==", 1))
+    await bulk_import(node.db, {f"k/csv/{n}": {"owner": "ann", "n": str(n)} for n in range(100)})
+    assert "always text" in await warned("k/csv/", ("n", ">", 1))
+    await node.db.commit(patch={key: {"n": "1"} for key in RECORDS})
+    assert "always text" in await warned("k/", ("n", ">", 1))
 
 
 @pytest.mark.parametrize("trouble", ["full disk", "not TOML", "no fields", "too many candidates"])

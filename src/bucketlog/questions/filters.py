@@ -25,7 +25,7 @@ class Filter:
     def matches(self, batch: Columns) -> Columns:
         """The first condition usually leaves few records, so only those have their other fields read."""
         conditions = self.conditions
-        if any(each.types.isdisjoint(self.met[each.field]) for each in conditions):
+        if self.never_met():
             return self._meeting(conditions, batch)
         for text in self._texts:
             batch = _may_hold(text, batch)
@@ -43,6 +43,14 @@ class Filter:
                 column = [column[place] for place in places]
             places = list(compress(places, condition.test(column, type_names(column))))
         return _picked(batch, places)
+
+    def never_met(self) -> list[Condition]:
+        """Those whose field has not yet had their type."""
+        return [each for each in self.conditions if each.types.isdisjoint(self.met[each.field])]
+
+    def has_met_only_another_type(self) -> bool:
+        """In some field. Null does not count on either side, since a field of any type may be null now and then."""
+        return any(it.types - {"null"} and self.met[it.field] - {ABSENT, "null"} for it in self.never_met())
 
     def note(self, met: Mapping[str, Iterable[str]]) -> None:
         """What a worker or an index has met."""

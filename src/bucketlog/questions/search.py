@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Final, TypeVar
 
 from msgspec import Struct
 
@@ -21,6 +21,9 @@ from bucketlog.questions.passes import Step, pass_over
 from bucketlog.questions.slices import KeyRange
 
 T = TypeVar("T")
+
+_SCANNED: Final = "the records scanned"
+_MOST_RECORDS_WITHOUT_A_FIELD: Final = 500
 
 logger = logging.getLogger("bucketlog")
 
@@ -128,12 +131,33 @@ class Search(Source):
             yield from pass_over(
                 self._view, question.keys, question.reverse, filter, step, self.env.tuning, question.limit is not None
             )
+            warnings = filter.warnings(_SCANNED)
         else:
-            yield from map(step, map(filter.matches, candidates))
-        for warning in filter.warnings(
-            "the records scanned" if candidates is None else "the records found in the index"
-        ):
+            has_matched = False
+            for batch in map(filter.matches, candidates):
+                has_matched |= bool(batch[0])
+                yield step(batch)
+            warnings = filter.warnings("the records found in the index")
+            if not (has_matched or warnings):
+                warnings = yield from self._check_types(step)
+        for warning in warnings:
             self.warn(warning)
+
+    def _check_types(self, step: Step[T]) -> Generator[T, None, list[str]]:
+        """The warnings of a pass, since an index's types are also those of overwritten records, and of other ranges.
+
+        The first batch usually shows that there are none. A field that is only rare must not cost a whole pass.
+        """
+        filter, read = Filter(self._question.conditions), 0
+        for batch in self._view.batches(*self._question.keys):
+            if read >= _MOST_RECORDS_WITHOUT_A_FIELD and not filter.has_met_only_another_type():
+                return []
+            filter.matches(batch)
+            if not filter.never_met():
+                return []
+            read += len(batch[0])
+            yield step(([], [], []))
+        return filter.warnings(_SCANNED)
 
 
 def _unchanged(batch: Columns) -> Columns:
