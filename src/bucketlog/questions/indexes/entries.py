@@ -19,6 +19,8 @@ _ABOVE: Final = b"\xff"  # no value's bytes start with it, and no place's
 _SIGN: Final = 1 << 63
 _DOUBLE: Final = struct.Struct(">d")
 
+Spans = dict[str, tuple[bytes, bytes]]  # the least and the greatest bytes of each field
+
 
 class Entries:
     """Those of one table, or of one layer of the tail, as they are gathered."""
@@ -26,6 +28,7 @@ class Entries:
     def __init__(self, fields: Sequence[str]) -> None:
         self.entries: list[bytes] = []
         self.types: dict[str, set[str]] = {field: set() for field in fields}
+        self.spans: Spans = {}
         self._fields = fields
 
     def add(self, values: list[bytes], places: Iterable[bytes]) -> None:
@@ -33,7 +36,10 @@ class Entries:
         for field, column in zip(self._fields, read_columns(self._fields, values), strict=True):
             self.types[field] |= (types := type_names(column))
             repeats = types <= {"text", "a number"} and 2 * len(distinct := set(column)) < len(column)
-            encoded.append(map({it: _sortable(it) for it in distinct}.__getitem__ if repeats else _sortable, column))
+            known = {it: _sortable(it) for it in distinct} if repeats else {}
+            encoded.append(list(map(known.__getitem__ if known else _sortable, column)))
+            if met := [*(known.values() or encoded[-1]), *self.spans.get(field, ())]:
+                self.spans[field] = min(met), max(met)
         self.entries += map(b"".join, zip(*encoded, places, strict=True))
 
 
@@ -50,6 +56,11 @@ def ranges_for(fields: Sequence[str], conditions: Sequence[Condition]) -> tuple[
     low = max((bound if sign == ">" else bound[:1] for sign, bound in bounds), default=b"")
     high = min((bound + _ABOVE if sign == "<" else bytes([bound[0] + 1]) for sign, bound in bounds), default=_ABOVE)
     return used + bool(bounds), [(start + low, start + high) for start in starts]
+
+
+def spans_for(fields: Sequence[str], conditions: Sequence[Condition]) -> Spans:
+    """Every match lies within these."""
+    return {field: (ranges[0][0], ranges[-1][1]) for field in fields if (ranges := ranges_for([field], conditions)[1])}
 
 
 def _sortable(value: Any) -> bytes:

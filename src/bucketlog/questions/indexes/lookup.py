@@ -19,7 +19,7 @@ from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.records import Changes, prefix_end
 from bucketlog.questions.filters import Filter
 from bucketlog.questions.indexes.definitions import Index
-from bucketlog.questions.indexes.entries import Entries, ranges_for
+from bucketlog.questions.indexes.entries import Entries, ranges_for, spans_for
 from bucketlog.questions.indexes.sidecars import Place, build_sidecar, discard_sidecar, find_sidecar
 from bucketlog.questions.slices import KeyRange, TableFile, estimated_records, tables_in
 from bucketlog.tuning import Tuning
@@ -53,6 +53,7 @@ class Lookup:
         # Each further range costs a search of each sidecar, which takes about as long as a candidate.
         self._room = _FEW_CANDIDATES + int(self._records * _CANDIDATES_SHARE) - len(ranges[1:]) * len(self._tables)
         self._places: dict[Table, list[Place]] = {}
+        self._spans = spans_for(index.fields, filter.conditions)
         self._kept = Kept()
 
     @classmethod
@@ -87,8 +88,9 @@ class Lookup:
     def _search(self, table: Table) -> bool:
         if not (sidecar := find_sidecar(table, self._index, self._env)):
             return False
+        ranges = self._ranges if sidecar.may_reach(self._spans) else []
         try:
-            places = sorted(islice(chain.from_iterable(map(sidecar.places, self._ranges)), max(0, self._room + 1)))
+            places = sorted(islice(chain.from_iterable(map(sidecar.places, ranges)), max(0, self._room + 1)))
         except Error:
             discard_sidecar(table, self._index, self._env)
             return False

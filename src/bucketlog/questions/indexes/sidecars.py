@@ -28,10 +28,10 @@ from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, 
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes, prefix_end
 from bucketlog.questions.indexes.definitions import Index
-from bucketlog.questions.indexes.entries import Entries
+from bucketlog.questions.indexes.entries import Entries, Spans
 from bucketlog.questions.slices import KeyRange, TableFile
 
-_LAYOUT: Final = 1  # raise it with any change to the entries
+_LAYOUT: Final = 2  # raise it with any change to the entries
 _PLACE: Final = struct.Struct(">IHH")  # the numbers of a page, of a block in that, and of a record in that
 _TRAILER_SIZE: Final = struct.Struct(">I")
 _BATCH_ENTRIES: Final = 4096
@@ -42,6 +42,7 @@ Place = tuple[int, int, int]
 class _Trailer(Struct, array_like=True):
     ref: PartRef | None  # None if there are no entries
     types: dict[str, list[str]]  # that each field has in the table
+    spans: Spans
 
 
 class Sidecar:
@@ -54,7 +55,15 @@ class Sidecar:
         data = os.pread(file.number, size, end - size)
         trailer = unpack(unwrap(Kind.LOCAL_STATE, bytes.fromhex(path.stem), data), _Trailer)
         self.types = trailer.types
+        self._spans = trailer.spans
         self._entries = TableFile(path, trailer.ref).open() if trailer.ref else None
+
+    def may_reach(self, wanted: Spans) -> bool:
+        """False spares a search. It is usual when a field, such as a time, grows with the keys."""
+        for field, (least, greatest) in self._spans.items():
+            if (span := wanted.get(field)) and (greatest < span[0] or least > span[1]):
+                return False
+        return True
 
     def places(self, entries: KeyRange) -> Iterator[Place]:
         for batch in self._entries.stream(*entries) if self._entries else ():
@@ -99,7 +108,8 @@ def build_sidecar(table: Table, index: Index, env: Environment) -> None:
         if len(gathered.entries) >= 2 * env.tuning.part_records:  # a run may be far larger than a part
             spilled.append(cast(Table, write_run(scratch, _drained(gathered.entries))))
     run = write_run(scratch, merge([*(each.stream(b"", END) for each in spilled), _drained(gathered.entries)]))
-    trailer = _Trailer(run.ref if run else None, {field: sorted(types) for field, types in gathered.types.items()})
+    types = {field: sorted(met) for field, met in gathered.types.items()}
+    trailer = _Trailer(run.ref if run else None, types, gathered.spans)
     data = wrap(Kind.LOCAL_STATE, bytes.fromhex(path.stem), NO_LINEAGE, pack(trailer))
     with disk_errors(path):
         with (draft := run.path if run else scratch.path / path.name).open("ab") as file:
