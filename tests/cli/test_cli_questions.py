@@ -23,5 +23,5 @@ def test_parquet_without_pyarrow_says_what_to_install(cli, tmp_path):
     (tmp_path / "pyarrow.py").write_text("raise ImportError")
     hidden = {"PYTHONPATH": str(tmp_path)}
     assert "pip install pyarrow" in cli("export", "-o", "out.parquet", code=2, env=hidden).err
-    assert cli("export", "--format", "csv", env=hidden).out == '"key"\n'
+    assert cli("export", "--format", "csv", env=hidden).out == "key\n"
     assert [path.name for path in cli.folder.iterdir()] == [".bucketlog"]

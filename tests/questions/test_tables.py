@@ -3,11 +3,14 @@
 import csv
 import io
 from decimal import Decimal
+from itertools import cycle
 from random import Random
 
+import plain_loop
 import pyarrow
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 from bucketlog import Corrupt, InvalidInput
@@ -52,7 +55,7 @@ async def test_columns_and_types_come_from_every_record(world, tmp_path, monkeyp
 
 @virtual
 async def test_a_failure_midway_leaves_nothing_that_reads_as_a_whole_table(world, monkeypatch):
-    db, convert = (await world.start("a")).db, arrow._record_batch
+    db, convert = (await world.start("a")).db, arrow.buffers_of
     await bulk_import(db, PLAIN)
 
     def fail_late(shape, batch):
@@ -60,7 +63,7 @@ async def test_a_failure_midway_leaves_nothing_that_reads_as_a_whole_table(world
             raise Corrupt("planted")
         return convert(shape, batch)
 
-    monkeypatch.setattr(arrow, "_record_batch", fail_late)
+    monkeypatch.setattr(arrow, "buffers_of", fail_late)
     monkeypatch.setattr(table_exports, "_ROW_GROUP_BYTES", 2000)
     with pytest.raises(Corrupt):
         await db.export(file := io.BytesIO(), format="parquet")
@@ -82,10 +85,72 @@ async def test_any_text_stays_text_in_csv_and_comes_back(world, tmp_path, seed):
     await db.export(path := tmp_path / "out.csv")
     with path.open(newline="") as file:
         assert not [cell for row in csv.reader(file) for cell in row[:3] if cell.lstrip()[:1] in tuple("=+-@")]
-    await db.import_file(path, key="key", prefix="back/", quoting="export", types={"n": "number", "list": "json"})
+    await db.import_file(
+        path, key="key", prefix="back/", quoting=[None, "export"][seed % 2], types={"n": "number", "list": "json"}
+    )
     assert {it.key: it.value async for it in db.scan("back/")} == {
         f"back/{key}": {"key": key, **value} for key, value in records.items()
     }
+
+
+ODD_TEXTS = ["+1 555", "'=1", "[1]", "'[1]", "{} ", "[INFO] up", "null", "true", "007", "-5", "a,\r\n\nb", "[" * 5000]
+ODD_NAMES = ["a", " a", "A", "", "=a", "[]", "a\rb", '","', "key", "_key", "value"]
+
+
+@pytest.mark.parametrize("names", [[], ["value"], ODD_NAMES[:8], ODD_NAMES])
+@virtual
+async def test_a_plain_import_of_a_csv_export_gives_the_same_records(tmp_path, names):
+    random, values = Random(len(names)), [*plain_loop.VALUES, *ODD_TEXTS]
+    records = {
+        f"{key[:9]}/{n}": value
+        for n, (key, value) in enumerate(zip(cycle(ODD_TEXTS), values))
+        if not isinstance(value, dict)
+    }
+    records |= {f"k/{n}": {it: random.choice(values) for it in names if random.random() < 0.6} for n in range(150)}
+    with World(tuning=replace(ON_REQUEST, import_chunk_lines=50)) as world:
+        db = (await world.start("a")).db
+        await db.commit(put=records)
+        before = {f"back/{it.key}": plain_loop.exact(it.value) async for it in db.scan()}
+        await db.export(path := tmp_path / "out.csv.gz")
+        await db.import_file(path, prefix="back/")
+        after = {it.key: plain_loop.exact(it.value) async for it in db.scan("back/")}
+        assert plain_loop.spelling(after) == plain_loop.spelling(before)
+        await db.export(path, "none")
+        assert (await db.import_file(path)).records == 0
+
+
+@pytest.mark.parametrize(
+    "rows", ["a,1,", '"a",1,\n"b",ann,', '"a",1', '"a",1,,', '"a",007,', '"a",1,2', '"",1,', '"a",1,\n"b","cut sh']
+)
+@virtual
+async def test_a_plain_import_refuses_what_export_could_not_have_written(world, rows):
+    db = (await world.start("a")).db
+    with pytest.raises(InvalidInput):
+        await db.import_file(io.BytesIO(f'key,"n",value\n{rows}\n'.encode()), "csv")
+    assert not await db.scan()
+
+
+@virtual
+async def test_with_a_key_only_an_exports_apostrophes_come_off(world):
+    db = (await world.start("a")).db
+    for text, phone in (b'key,"phone","n"\n"a","\'+1",null', "+1"), (b'"key","phone","n"\n"a","\'+1",', "'+1"):
+        await db.import_file(io.BytesIO(text), key="key", types={"n": "int"})
+        assert (await db.get("a")).value == {"key": "a", "phone": phone, "n": None}
+
+
+@virtual
+async def test_arrow_has_every_cell_and_null_in_its_place(world):
+    db, random = (await world.start("a")).db, Random(1)
+    pools = {"text": ["", "é😀", "a"], "bool": [True, False], "int": [0, -(2**63)], "float": [0, 0.1], "json": [[], 0]}
+    records = {
+        f"é/{n:03}": {name: random.choice([*pool, None]) for name, pool in pools.items() if random.random() < 0.9}
+        for n in range(300)
+    }
+    await db.commit(put=records)
+    (table := pyarrow.table(await db.scan())).validate(full=True)
+    for row, (key, value) in zip(table.to_pylist(), records.items(), strict=True):
+        as_json = None if value.get("json") is None else str(value["json"])
+        assert row == dict.fromkeys(pools) | value | {"key": key, "json": as_json}
 
 
 @virtual

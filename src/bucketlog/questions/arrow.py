@@ -5,13 +5,10 @@ from functools import partial
 from typing import Any, Final
 from weakref import WeakKeyDictionary
 
-from msgspec import UNSET
-
 from bucketlog.errors import InvalidInput
-from bucketlog.local.view import Columns
-from bucketlog.questions.fields import encode_decimally
+from bucketlog.questions.arrow_buffers import Buffers, buffers_of
 from bucketlog.questions.search import Source
-from bucketlog.questions.tabular import ColumnType, Shape
+from bucketlog.questions.tabular import Shape
 
 try:
     import pyarrow as pyarrow
@@ -28,18 +25,15 @@ _shapes: WeakKeyDictionary[Source, Shape] = WeakKeyDictionary()  # DuckDB asks f
 def arrow_reader(source: Source, between_batches: Callable[[], object] = bool) -> Any:
     """A `RecordBatchReader`."""
     shape = _shapes[source] = _shapes.get(source) or Shape.of(source, between_batches)
-    batches = (batch for batch in source.map(partial(_record_batch, shape)) if between_batches() or batch.num_rows)
-    return pyarrow.RecordBatchReader.from_batches(_record_batch(shape, ([], [], [])).schema, batches)
+    laid_out = source.map(partial(buffers_of, shape))
+    schema = pyarrow.schema(zip(shape.names, map(_ARROW_TYPES.get, shape.types), strict=True))
+    batches = (_record_batch(schema, rows, columns) for rows, columns in laid_out if between_batches() or rows)
+    return pyarrow.RecordBatchReader.from_batches(schema, batches)
 
 
-def _record_batch(shape: Shape, batch: Columns) -> Any:
-    return pyarrow.record_batch(list(map(_array, shape.columns(batch), shape.types)), names=shape.names)
-
-
-def _array(column: list[Any], type: ColumnType) -> Any:
-    if type in ("float", "json"):
-        convert = float if type == "float" else encode_decimally
-        column = [None if each is UNSET or each is None else convert(each) for each in column]
-    else:
-        column = [None if each is UNSET else each for each in column]
-    return pyarrow.array(column, _ARROW_TYPES[type])
+def _record_batch(schema: Any, rows: int, columns: list[Buffers]) -> Any:
+    arrays = [
+        pyarrow.Array.from_buffers(type, rows, [None if each is None else pyarrow.py_buffer(each) for each in buffers])
+        for type, buffers in zip(schema.types, columns, strict=True)
+    ]
+    return pyarrow.RecordBatch.from_arrays(arrays, schema=schema)

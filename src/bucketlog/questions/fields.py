@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from decimal import MAX_EMAX, MIN_EMIN, Context, Decimal
 from functools import lru_cache
+from itertools import repeat
 from operator import attrgetter
 from types import NoneType
 from typing import Any, Final
@@ -102,6 +103,8 @@ _reader_of = lru_cache(256)(_Reader)
 
 
 def field_of_each(column: list[Any], name: str) -> list[Any]:
+    with suppress(TypeError):  # some are not objects
+        return list(map(dict.get, column, repeat(name), repeat(UNSET)))
     return [each.get(name, UNSET) if type(each) is dict else UNSET for each in column]
 
 

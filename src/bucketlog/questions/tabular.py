@@ -44,10 +44,10 @@ class Shape(NamedTuple):
         names = [_unused("key", met), *(_unused("value", met) if field is None else field for field in met)]
         return cls(source.fields, list(met), names, ["text", *map(_type_for, met.values())])
 
-    def columns(self, batch: Columns) -> list[list[Any]]:
-        """With `UNSET` where a record lacks the field."""
-        keys, found = batch[0], _by_field(self.chosen, batch[1])
-        return [list(map(bytes.decode, keys)), *(found.get(field) or [UNSET] * len(keys) for field in self.fields)]
+    def columns(self, values: list[bytes]) -> list[list[Any]]:
+        """Those after the key's, with `UNSET` where a record lacks the field."""
+        found = _by_field(self.chosen, values)
+        return [found.get(field) or [UNSET] * len(values) for field in self.fields]
 
 
 def _by_field(chosen: Sequence[str] | None, values: list[bytes]) -> dict[_Field, list[Any]]:

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import MAX_VALUE_BYTES, encode_text, require_value_limits
 from bucketlog.protocol.json_text import encode_decoded
-from bucketlog.transfer.formulas import unescape_formula
 from bucketlog.transfer.json_lines import Pairs
 from bucketlog.transfer.options import Options, convert_cell
 from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
+from bucketlog.transfer.text_marks import unmark_text
 
 if TYPE_CHECKING:
     from _csv import Reader
@@ -30,7 +30,7 @@ _LATE_MARK: Final = (
     "This row starts with a byte-order mark, like a second file, whose columns may be in another order. "
     "Import each file apart, or remove the mark"
 )
-_BATCH_ROWS: Final = 1000
+BATCH_ROWS: Final = 1000
 _SAMPLE_ROWS: Final = 100
 _CELL_WITH_QUOTE: Final = rb'(?m)(?:^(?:\xef\xbb\xbf)?|%b)(?:"(?:[^"]++|"")*+(?:"|\Z)|[^"%b\n]++("))'
 _ESCAPING_CELL: Final = re.compile(rb'(?:^|\t)"[^"\t\n]++""', re.MULTILINE)  # as only a writer that quotes makes one
@@ -81,7 +81,7 @@ def _rows(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str]]
                     raw_lines = raw_lines or chunk.data.split(b"\n")
                     if not raw_lines[line - chunk.first_line].startswith(b'"'):
                         raise BadLine(line, _LATE_MARK)
-                yield line, next_line, list(map(unescape_formula, cells)) if dialect.quoting == "export" else cells
+                yield line, next_line, list(map(unmark_text, cells)) if dialect.quoting == "export" else cells
             line = next_line
     except UnicodeDecodeError:
         text_of(chunk.data, chunk.first_line)
@@ -205,10 +205,10 @@ def _split(chunk: Chunk, line: int) -> tuple[Chunk, Chunk]:
     return Chunk(chunk.first_line, chunk.data[: len(chunk.data) - len(rest)]), Chunk(line, rest)
 
 
-def _whole_rows(chunks: Iterator[Chunk], dialect: Dialect) -> Iterator[Chunk]:
+def cut_between_rows(chunks: Iterator[Chunk], dialect: Dialect, most_lines: int) -> Iterator[Chunk]:
     """A quoted cell may hold line breaks, so a row that a chunk ends in moves to the next."""
     rest = Chunk(0, b"")
-    for chunk in chunks:
+    for chunk in _shortened(chunks, max(1, most_lines)):
         if rest.data:
             chunk, rest = Chunk(rest.first_line, rest.data + chunk.data), Chunk(0, b"")
         try:
@@ -297,11 +297,12 @@ class CsvRows(Struct, frozen=True, tag=True):
                     self._require_no_new_order(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
-                    row[column] = convert_cell(row.get(column, "").strip(), column, type)
+                    is_null = (cell := row.get(column, "").strip()) == "null" and self.dialect.quoting == "export"
+                    row[column] = None if is_null else convert_cell(cell, column, type)
                 values.append(require_value_limits(row, encode_decoded(row), key))
             except InvalidInput as error:
                 raise BadLine(line, error) from None
-            if len(keys) == _BATCH_ROWS:
+            if len(keys) == BATCH_ROWS:
                 yield keys, values
                 keys, values = [], []
         yield keys, values
@@ -369,7 +370,7 @@ def read_header(
             layout, body = replace(layout, dialect=dialect), chain(settled)
         held = _first(body)
         layout, body = _with_style_of(Chunk(1, b"".join(chunk.data for chunk in held)), layout), chain(held, body)
-        rows = _whole_rows(_shortened(body, max(1, most_bytes // layout.names_bytes)), layout.dialect)
+        rows = cut_between_rows(body, layout.dialect, most_bytes // layout.names_bytes)
         may_be_unquoted = not (dialect.quoting or dialect.is_spaced or _has_quoted_cell(header_text.data, dialect))
         dialect = replace(dialect, width=dialect.width + layout.spare_cells)
         return layout, _quoted_one_way(header_text, rows, dialect) if may_be_unquoted else rows

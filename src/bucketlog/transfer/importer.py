@@ -9,6 +9,8 @@ from itertools import chain, islice
 from math import isqrt
 from typing import Final, TypeVar
 
+from msgspec.structs import replace
+
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
@@ -23,9 +25,10 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import END, Writes
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.transfer.csv_tables import CsvRows, read_header
+from bucketlog.transfer.exported_csv import ExportedRows, is_exported, read_exported_header
 from bucketlog.transfer.json_lines import JsonLines
 from bucketlog.transfer.landing import Landing
-from bucketlog.transfer.options import Options
+from bucketlog.transfer.options import NAME_THE_KEY, Options
 from bucketlog.transfer.sorting import Merge, Repeats, Run, Sort, do_jobs, largest_value, refs_of, tables_of, tallies
 from bucketlog.transfer.source import Chunk, File, Source, opened
 from bucketlog.transfer.workspace import Workspace, name_of
@@ -114,16 +117,19 @@ class Importer:
             self._chunk_ends.append(source.bytes_read)
             yield Sort(layout, chunk)
 
-    def _layout(self, chunks: Iterator[Chunk]) -> tuple[JsonLines | CsvRows, Iterator[Chunk]]:
-        options, is_json = self._options, self._options.format == "jsonl"
-        if options.format is None:
-            firsts = list(islice((chunk for chunk in chunks if not chunk.data.isspace()), 1))
-            is_json = any(_JSON_START.match(chunk.data) for chunk in firsts)
-            chunks = chain(_popped(firsts), chunks)
-        if options.key and not is_json:
-            return read_header(chunks, options.key, options, self._env.tuning.import_chunk_bytes)
-        options.require_no_columns()
-        return JsonLines(options.key, options.prefix), chunks
+    def _layout(self, chunks: Iterator[Chunk]) -> tuple[JsonLines | CsvRows | ExportedRows, Iterator[Chunk]]:
+        options, most_bytes = self._options, self._env.tuning.import_chunk_bytes
+        firsts = list(islice((chunk for chunk in chunks if not chunk.data.isspace()), int(options.format != "jsonl")))
+        if options.format == "jsonl" or (not options.format and any(_JSON_START.match(it.data) for it in firsts)):
+            options.require_no_columns()
+            return JsonLines(options.key, options.prefix), chain(_popped(firsts), chunks)
+        if options.has_header and any(map(is_exported, firsts)):
+            if not options.key:
+                return read_exported_header(firsts.pop(), chunks, options.prefix, most_bytes)
+            options = replace(options, quoting=options.quoting or "export")
+        if not options.key:
+            raise InvalidInput(NAME_THE_KEY)
+        return read_header(chain(_popped(firsts), chunks), options.key, options, most_bytes)
 
     def _workspace_for(self, firsts: list[Sort]) -> Workspace:
         """A short import has nothing worth resuming, and spares the workspace of a long one that was interrupted."""

@@ -13,6 +13,8 @@ from bucketlog.protocol.documents import encode_text
 from bucketlog.protocol.json_text import decode_input
 from bucketlog.protocol.numbers import read_fraction
 
+NAME_THE_KEY: Final = "Name the column or field that holds the keys: give --key COLUMN, or key=."
+
 _FORMAT_BY_SUFFIX: Final = {".csv": "csv", ".tsv": "tsv", ".jsonl": "jsonl", ".ndjson": "jsonl"}
 _INTEGER: Final = re.compile(r"[+-]?[0-9]+")
 _THOUSANDS: Final = re.compile(r"[+-]?[1-9][0-9]{0,2}\.000")  # as much of Europe writes them
@@ -44,8 +46,11 @@ class Options(Struct, frozen=True):
         if not isinstance(self.has_header, bool):
             raise InvalidInput(f"`header` must be True or False, not {self.has_header!r}.")
         is_table = self.format in ("csv", "tsv") or not self.has_header
-        if (is_table or self.key is not None) and not (self.key and isinstance(self.key, str)):
-            raise InvalidInput("Name the column or field that holds the keys: give --key COLUMN, or key=.")
+        may_be_exported = self.format == "csv" and self.has_header and not (self.types or self.quoting)
+        if ((is_table and not may_be_exported) or self.key is not None) and not (
+            self.key and isinstance(self.key, str)
+        ):
+            raise InvalidInput(NAME_THE_KEY)
         if self.format == "jsonl":
             self.require_no_columns()
         try:

@@ -29,6 +29,7 @@ from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes
 from bucketlog.transfer.csv_tables import CsvRows
+from bucketlog.transfer.exported_csv import ExportedRows
 from bucketlog.transfer.json_lines import JsonLines
 from bucketlog.transfer.source import BadLine, Chunk
 from bucketlog.transfer.workspace import Workspace, name_of
@@ -67,13 +68,13 @@ class Run(Struct):
 class Sort(Struct, tag=True):
     """The job of parsing one chunk and sorting it into a run."""
 
-    layout: JsonLines | CsvRows
+    layout: JsonLines | CsvRows | ExportedRows
     chunk: Chunk
 
     @property
     def size(self) -> int:
         """About what its records will come to."""
-        names_bytes = self.layout.names_bytes if isinstance(self.layout, CsvRows) else 0
+        names_bytes = 0 if isinstance(self.layout, JsonLines) else self.layout.names_bytes
         return len(self.chunk.data) + (names_bytes and names_bytes * self.chunk.data.count(b"\n"))
 
     def do(self, table_set: TableSet, stop: threading.Event) -> Run:

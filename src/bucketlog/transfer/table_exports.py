@@ -7,14 +7,11 @@ from importlib import import_module
 from itertools import chain
 from typing import IO, Any, Final
 
-from msgspec import UNSET
-
 from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
-from bucketlog.questions.fields import encode_decimally
 from bucketlog.questions.search import Source
 from bucketlog.questions.tabular import Shape
-from bucketlog.transfer.formulas import escape_formula
+from bucketlog.transfer.exported_csv import cell_of
 from bucketlog.transfer.streams import write_until_stopped
 
 _ROW_GROUP_BYTES: Final = 32 << 20
@@ -22,7 +19,9 @@ _ROW_GROUP_BYTES: Final = 32 << 20
 
 def write_csv(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
     shape, count = Shape.of(source, partial(raise_if_stopped, stop)), 0
-    write_until_stopped(stream, stop, f"{','.join(map(_cell, shape.names))}\n".encode())
+    named = zip([None, *shape.fields], shape.names, strict=True)
+    header = ",".join(name if field is None else cell_of(name) for field, name in named)
+    write_until_stopped(stream, stop, f"{header}\n".encode())
     for rows, lines in source.map(partial(_csv_lines, shape)):
         raise_if_stopped(stop)
         write_until_stopped(stream, stop, lines)
@@ -32,24 +31,9 @@ def write_csv(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
 
 
 def _csv_lines(shape: Shape, batch: Columns) -> tuple[int, bytes]:
-    rows = zip(*(map(_cell, column) for column in shape.columns(batch)), strict=True)
+    columns = [list(map(bytes.decode, batch[0])), *shape.columns(batch[1])]
+    rows = zip(*(map(cell_of, column) for column in columns), strict=True)
     return len(batch[0]), "\n".join([*map(",".join, rows), ""]).encode()
-
-
-def _cell(value: Any) -> str:
-    """Text is always quoted, or a spreadsheet that splits at semicolons could find a formula inside it."""
-    if type(value) is str:
-        return _quoted(escape_formula(value))
-    if type(value) is int:
-        return str(value)
-    if value is None or value is UNSET:
-        return ""
-    text = encode_decimally(value).decode()
-    return _quoted(text) if text[0] in "[{" else text
-
-
-def _quoted(text: str) -> str:
-    return '"' + text.replace('"', '""') + '"'
 
 
 def write_parquet(source: Source, stream: IO[bytes], stop: threading.Event) -> int:

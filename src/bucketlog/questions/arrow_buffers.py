@@ -1,0 +1,46 @@
+"""Lays a batch out as Arrow's buffers. A worker would take longer to import pyarrow than to do its share."""
+
+from array import array
+from itertools import accumulate, repeat
+from operator import is_not
+from types import NoneType
+from typing import Any, Final
+
+from msgspec import UNSET, UnsetType
+
+from bucketlog.local.view import Columns
+from bucketlog.questions.fields import encode_decimally
+from bucketlog.questions.tabular import ColumnType, Shape
+
+Buffers = list[bytes | None]  # of one column: which cells are not null, and then the values
+
+_UNDER_A_NULL: Final = {"text": "", "bool": False, "int": 0, "float": 0, "json": 0}
+_AS_DIGITS: Final = bytes.maketrans(b"\0\1", b"01")
+
+
+def buffers_of(shape: Shape, batch: Columns) -> tuple[int, list[Buffers]]:
+    """The number of rows, and each column."""
+    keys = batch[0]
+    return len(keys), [[None, *_strings(keys)], *map(_column, shape.columns(batch[1]), shape.types[1:])]
+
+
+def _column(cells: list[Any], column_type: ColumnType) -> Buffers:
+    validity = None
+    if not {NoneType, UnsetType}.isdisjoint(map(type, cells)):
+        cells, filler = [None if each is UNSET else each for each in cells], _UNDER_A_NULL[column_type]
+        validity = _bitmap(bytes(map(is_not, cells, repeat(None))))
+        cells = [filler if each is None else each for each in cells]
+    match column_type:
+        case "bool":
+            return [validity, _bitmap(bytes(cells))]
+        case "int" | "float":
+            return [validity, array("q" if column_type == "int" else "d", cells).tobytes()]
+    return [validity, *_strings(list(map(str.encode if column_type == "text" else encode_decimally, cells)))]
+
+
+def _strings(cells: list[bytes]) -> tuple[bytes, bytes]:
+    return array("i", list(accumulate(map(len, cells), initial=0))).tobytes(), b"".join(cells)
+
+
+def _bitmap(flags: bytes) -> bytes:
+    return int(b"0" + flags[::-1].translate(_AS_DIGITS), 2).to_bytes(len(flags) // 8 + 1, "little")
