@@ -8,6 +8,7 @@ RUNS = [
     "import --pipe",
     "join --repeats 1 --alone",
     "reads --changes 600 --gets 100",
+    "questions --repeats 1",
     "snapshot --changes 600 --writers 2 --gap-s 0.02 --seconds 1",
     "rewind --changes 600",
     "scattered-import --changes 600",

@@ -37,6 +37,7 @@ WORKLOADS = {
     "cold-start": "a new process on an empty disk reads a record, saves a write or runs a job, beside peers",
     "on-demand": "what a checkout on demand downloads to follow batches, and how quickly it reads, beside a full one",
     "reads": "local gets, a prefix scan and an export, with a million changes since the snapshot",
+    "questions": "filters with and without an index, totals and Arrow, through both APIs and the command",
     "snapshot": "a snapshot after a million changes, beside other writers",
     "rewind": "what a follower downloads after a rewind of a few commits",
     "scattered-import": "what a follower downloads after an import that touches every part",
