@@ -33,9 +33,13 @@ The tail is indexed in memory, by the second question that meets a layer. A comm
 | SQLite | 0.02 ms | 0.02 ms | Not run |
 | As a command; a `get` | 178 ms; 160 ms | 191 ms; 146 ms | 216 ms; 169 ms |
 
-The targets were 2 ms, and a `get`'s time at any size. The time grows by about 25 µs for each part, so a large store misses both. A summary over all
-sidecars might mend that, and was not tried. The async call also misses. It goes to a thread, since it may have to build. Going there once in place of twice
+The targets were 2 ms, and a `get`'s time at any size. The time grows by about 25 µs for each part, so a large store misses both. The
+async call also misses. It goes to a thread, since it may have to build. Going there once in place of twice
 gained nothing that could be measured, and was taken out.
+
+Each sidecar now records the least and greatest value of each field, and is not searched if a condition lies outside those. In *tests* the time grows with
+the keys. Three alternating runs at 40 million gave 1.4 to 2.1 ms, from 4.7 to 6.9. The command and the build did not change beyond the noise.
+It gains nothing where fields are unrelated to keys, as in `bucketlog-lab bench questions`.
 
 After 210,000 scattered changes, in three runs and a tail, *tests* answered in 2.6 ms. The first question after a small commit took 4 ms, and after
 one of 2,000 records 16 ms. The worst took 0.6 s.

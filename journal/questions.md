@@ -74,6 +74,13 @@ DuckDB asks for the stream more than once. That is also why a `Scan` gives a who
 
 Parquet's writer adds its footer even after an error, so it writes to a buffer, and only a finished export passes the footer on.
 
-CSV could have been made lossless, by marking all text that looks like JSON. Every number that was imported as text would then come out as `'42`.
-So only formulas are marked, and the manual says what is lost. `import` takes the marks off only with `--quoting export`, since in another
-program's file an apostrophe may be data.
+Each worker then spent 0.3 s importing pyarrow, and 0.35 s more on pandas, which pyarrow imports if it can. Workers now lay out Arrow's buffers
+themselves. In three alternating runs, two fields reached DuckDB in 2.3 to 2.7 s, from 2.8 to 3.4, and all fields in 5.8 to 6.8 s, from 7.3 to 9.0.
+That includes taking a field from each object with no Python step, which was not timed apart. One pass would have to hold the whole table, so there are still two.
+
+CSV could have been made lossless by marking all text that looks like JSON, but every number that was imported as text would then come out as `'42`.
+At first only formulas were marked, and [an import changed the records](bugs/questions-01-importing-a-csv-export-changes-records.md).
+Text is always quoted, so the quotes can give the type, and only text that spells a list or an object needs a further mark. The price is that `null`
+is written out, so DuckDB needs `nullstr` for it. *Tests* took 9 s to export and 20 s to import, and came back byte for byte.
+
+Reading Parquet was not built. It has one null for both `null` and a missing field, and rounds long fractions, so it could not give the same records.

@@ -17,13 +17,13 @@ from bucketlog.transfer.exporting import is_descriptor
 @takes(
     Option("FILE", "JSON Lines, CSV or TSV; gzip or plain; - is standard input"),
     Option("--format FORMAT", "jsonl, csv or tsv, if the file does not tell", choices=["jsonl", "csv", "tsv"]),
-    Option("--key FIELD", 'the column or field that holds the keys; not for lines of {"key", "value"}'),
+    Option("--key FIELD", "the column or field that holds the keys; not for what `export` wrote"),
     Option("--no-header", "the first row is a record too; the columns are column_1, column_2 and so on"),
     Option("--prefix PREFIX", "put this before every key", default=""),
     Option("--encoding NAME", "the file's encoding if it is not UTF-8, such as cp1252 or utf-16"),
     Option(
         "--quoting STYLE",
-        "none if quotes are just text, double if they enclose cells, export if `export` wrote it",
+        "none if quotes are just text, double if they enclose cells, export for an export saved anew",
         choices=["none", "double", "export"],
     ),
     Option(
