@@ -72,6 +72,16 @@ async def test_the_gap_is_bounded_and_ends_with_the_shortage(core_wait_s, crowd,
     assert gap_s == 0
 
 
+@pytest.mark.parametrize(
+    ("core_wait_s", "crowd", "is_slowed"), [(0.004, 20, False), (0.05, 20, True), (0.004, 400, True)]
+)
+@virtual
+async def test_with_a_mirror_only_a_long_wait_for_a_core_slows_an_everyday_peak(core_wait_s, crowd, is_slowed):
+    load, combining = HostLoad(env := VirtualEnvironment()), CombinerInfo(b"other", 0, crowd, hears_mirror=True)
+    env.core_wait_s = core_wait_s
+    assert (load.advance_gap_s(combining) > Tuning().mirror_poll_s / 2) == is_slowed
+
+
 def test_a_system_that_does_not_count_waits_for_a_core_seems_idle(monkeypatch, tmp_path):
     monkeypatch.setattr("bucketlog.environment._SCHEDULER_COUNTS", counts := tmp_path / "schedstat")
     assert Environment().run_queue() == (0, 0)
