@@ -39,3 +39,41 @@ A row only extends what its reader was last told directly, by the order's number
 
 The runner still spends some tens of microseconds on each job for each table, by estimate. If it falls behind, commands are frozen until it has caught up, and no
 lease is lost. A frozen command's keeper still looks 20 times a second. That takes no more of a core than the command did, and nothing waits for it.
+
+## What it gains
+
+The test of 64 jobs, on a shared machine. It fails if a lease lapses, which takes 2.75 s without a renewal, or if it takes over 120 s. Each figure is one run.
+*Cold* runs compile their bytecode on the crowded core, which took about half of their time. The gap between renewals was seen by polling the store.
+
+| Rivals | 0f6ba7e, with lowered priority | A shared heartbeat too | Also the table, and no lowered priority (chosen) | Its longest gap |
+|---|---|---|---|---|
+| In sessions, cold: 8 | 56 jobs suspended | 73 s | | |
+| 24 | Overran | 106 s | 100 s | |
+| 32 | Overran | | 113 s | |
+| In sessions: none | 37 s | | 31 s, 33 s | 1.1 s |
+| 8 | 46 s | | 42 s | 1.1 s |
+| 32 | 103 s | | 71 s, 74 s | 1.2 s |
+| 48 | | | 114 s | 1.4 s |
+| 64 | | | Overran, with no lapse | |
+| In a CPU control group: 32 | 6 jobs suspended | | 57 s, 58 s | 1.1 s |
+| 64 | | | 105 s | 1.3 s |
+
+What now limits the test is the CPU that starting the runner and its jobs takes.
+
+Requests under `leases/` by one holder whose slots are always full, over two hours on the virtual bucket. Jobs' lengths are lognormal, with a median of
+3 minutes, and a heartbeat takes new grants for 55 minutes, as at five rounds a second. The bill is modelled from those, for 500,000 jobs a day of 370 s on average.
+
+| Slots | PUTs and DELETEs before | Now | A month before | Now |
+|---|---|---|---|---|
+| 1 | 764, 15 | 765, 15 | $2,940 | $2,950 |
+| 4 | 3,076, 90 | 962, 4 | $2,960 | $930 |
+| 20 | 15,372, 403 | 1,079, 2 | $2,960 | $210 |
+
+So the bill follows the number of runners that are busy. Jobs that are spread one to a runner cost what they did.
+
+## What it costs
+
+- A lease whose release failed, beside others that go on, is free up to a third of the TTL later than before.
+- A damaged or deleted heartbeat ends all of its leases.
+- A stray heartbeat is deleted after 18,432 rounds, and not 2,048. A grant's record is 24 to 57 bytes longer, before compression.
+- Enough other programs can still starve any holder.

@@ -581,8 +581,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-23](fences-23-checker-ends-a-lease-too-soon.md) | the checker calls a documented refusal a fault | fixed |
 | [clients-09](clients-09-host-resends-past-a-rewind.md) | a host sends a handed-off write again past a rewind | fixed |
 | [clients-10](clients-10-host-ignores-a-bad-expiry.md) | a host serves a command whose keys have an unreadable expiry | fixed |
-| [renewer-07](renewer-07-jobs-that-compute-later-start-twice.md) | jobs start twice if hundreds wait at first and then all compute | open |
-| [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | open |
+| [renewer-07](renewer-07-jobs-that-compute-later-start-twice.md) | jobs start twice if hundreds wait at first and then all compute | fixed |
+| [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | fixed |
 | [mirror-01](mirror-01-wipe-during-the-probe.md) | a wipe during `mirror set` is taken for an unsafe server | fixed |
 | [job-39](job-39-large-submission-out-of-order.md) | the jobs of a large submission start in the order of their ids | fixed |
 | [mirror-02](mirror-02-garbled-reply-passes-for-a-spare.md) | a garbled reply passes for a spare that is missing | fixed |

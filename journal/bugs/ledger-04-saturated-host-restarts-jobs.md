@@ -20,7 +20,7 @@ use, since each would change how every job runs.
 | All keepers in one session | 0 | 0 | 0 | A keeper relies on its session to know its job's process groups, and a job that signals its session would end the others. It can help only where the kernel shares the core by session. |
 | Keepers and jobs at nice 10, with their sessions | 0 | 0 | 94 | A keeper shares its job's session, so it too gets a ninth of the weight, and it must freeze the job on time. Jobs would yield to all else on the machine. |
 
-Fix: The [renewer](../renewer.md) has a session of its own, and a crowded runner's [commands yield to it](../priority.md).
+Fix: The [renewer](../renewer.md) has a session of its own, and a runner's jobs [share one heartbeat](../shared-heartbeats.md).
 A runner that is too slow to pass
 a renewal on only has its jobs frozen for a moment.
 

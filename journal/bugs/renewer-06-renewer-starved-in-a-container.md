@@ -8,6 +8,6 @@ Showed: With 64 computing jobs on one core and a TTL of 3 s, most leases lapsed 
 
 Cause: The renewer got a fifth of the CPU that it needed.
 
-Fix: A crowded runner's [commands yield to its renewals](../priority.md). The [first fix](../admission.md) hung jobs that wait for one another.
+Fix: A runner's jobs [share one heartbeat](../shared-heartbeats.md). The [first fix](../admission.md) hung jobs that wait for one another.
 
 Test: `tests/cli/test_cli_crowded_runners.py`, and ledger-04's.

@@ -1,6 +1,6 @@
 # renewer-07: jobs start twice if hundreds wait at first and then all compute
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,13 +8,11 @@ Showed: A runner on one shared core took 250 commands that waited for a lock, at
 runner saw 221 leases expire, and had started 24 jobs again when the run was stopped. With 64 jobs at a TTL of 3 s, and with 128 at 5 s,
 leases lapsed but no job started twice. Each is one run.
 
-Cause: Each job adds a lease to renew, and takes a share of the core from the renewer. Commands now [yield to it](../priority.md), but that
-has no effect where Linux shares the cores by session. Once 250 jobs are frozen, their keepers' looks fill the core too.
+Cause: Each job added a lease to renew, and took a share of the core from the renewer. [Lowering commands' priority](../priority.md)
+had no effect where Linux shares the cores by session.
 
-Since that change the test has passed in a CPU control group and outside one. That proves little, as it passed in both just before.
+Fix: A runner's jobs [share one heartbeat](../shared-heartbeats.md).
 
-Options: [One heartbeat for many leases](../shared-heartbeats.md) has not been built. [Limiting the jobs](../admission.md) hung those that
-wait for one another.
-
-Test: `test_no_job_starts_twice_if_many_wait_at_first_and_then_all_compute` in `tests/known_issues/test_open_starved_renewals.py`.
-It would starve other tests, so it runs only with `OVERLOAD=1`.
+Test: `test_renewals_do_not_grow_with_the_leases` in `tests/leases/test_shared_heartbeats.py`. The workload itself is in
+`tests/cli/test_cli_starved_holders.py`, which runs only with `OVERLOAD=1`. It passed alone, and beside eight busy programs on its core.
+Beside those, the code before the fix had not started all 250 jobs after 120 s. The second starts were not seen again, so they prove nothing either way.

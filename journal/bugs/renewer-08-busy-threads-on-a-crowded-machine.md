@@ -1,6 +1,6 @@
 # renewer-08: dozens of busy threads on a crowded machine cost a Python process its leases
 
-State: open
+State: fixed
 
 Found by: a test, and traced by a tester, a model.
 
@@ -20,8 +20,20 @@ On a crowded machine each of those also waits for a core. Single requests took u
 
 *Wrong guess:* that the markers, which are written without short turns, held the renewals up. They were done within 15 s either way.
 
-Options: The [renewer](../renewer.md) escapes the GIL, but serves only jobs and their locks. Using it for every `db.lease` would cost each
-holder a process and 15 MB, and one that hung with the GIL would keep its leases. That has not been built, nor has
-[one heartbeat for many leases](../shared-heartbeats.md).
+Fix: On Linux, a program that holds a lock and has 16 threads gives its heartbeats to a [renewer](../renewer.md), which escapes the GIL.
+Threads are counted at each grant and before each starts, since a thread that is already starved could not start a process either.
+Each cell is the leases lost in one run, on one core, with all threads let go at once:
 
-Test: `test_leases_outlive_any_number_of_busy_threads` in `tests/known_issues/test_open_starved_renewals.py`.
+| Busy threads, TTL, other busy programs | Before | [One heartbeat](../shared-heartbeats.md) | Also the renewer |
+|---|---|---|---|
+| 48, 30 s, 9 | 16 of 16 | 0 | Not run |
+| 48, 30 s, 24 | Not run | 16 | 0 |
+| 128, 4 s, none | 32 of 32 | 32 | 0 |
+| 512, 4 s, none | Not run | Not run | 0 |
+
+Not built: A renewer for every `db.lease`. It would cost each holder a process and 15 MB.
+
+Left: Threads that `threading` did not start are not counted, and other systems have no renewer. A program with many threads that hangs
+with the GIL now keeps its locks, as one that hangs in any other way does.
+
+Test: `tests/cli/test_cli_threaded_holders.py`, and with `OVERLOAD=1`, `tests/cli/test_cli_starved_holders.py`.

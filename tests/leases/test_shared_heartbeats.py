@@ -169,7 +169,7 @@ async def test_a_lock_shares_no_heartbeat_with_a_job_which_its_waiter_would_not_
         a = await world.start("a")
         names = "job/1", "job/2", "lock/code of job 3", "lock/x", "upkeep"
         keys = [(await a.run(claim(checkout_of(a), name, TTL))).grant.heartbeat for name in names]
-        assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 3]
+        assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 4]
 
 
 @virtual

@@ -8,7 +8,7 @@ all of the process's leases, so they leave alone whatever a test or a tracer has
 import os
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context
 from functools import partial
@@ -39,6 +39,8 @@ _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_as
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
 _JOBLIBS_POOL: Final = "joblib.externals.loky.process_executor"  # it keeps its workers from one block to the next
 _PROCESS_POOLS: Final = "concurrent.futures.process", "multiprocessing.pool", _JOBLIBS_POOL
+
+before_thread: Callable[[], object] = bool  # is called before any thread is started
 
 
 def wrap_standard_library() -> None:
@@ -253,6 +255,7 @@ def _shared_origin() -> Origin:
 
 
 def _start_thread(original: Function, thread: threading.Thread) -> None:
+    before_thread()
     came_from = _shared_origin()
     if came_from != Origin() and thread.ident is None and not origin.get().starts_worker:
         run = thread.run

@@ -48,8 +48,8 @@ class HeldHeartbeat:
     """A `Renewable`, made before its first grant is sent. It is renewed until all of its leases have ended."""
 
     def __init__(self, checkout: Checkout, side: SideLoop, first: Terms) -> None:
-        self._checkout, self._side = checkout, side
-        self._loop = asyncio.get_running_loop()
+        self.checkout, self._side = checkout, side
+        self.loop = asyncio.get_running_loop()
         self.first, self.key, self.place = first, first.heartbeat, checkout.bucket
         self.generation = 0  # of its newest grant
         self.lineage = b""  # the newest that is known to carry its first grant
@@ -69,6 +69,10 @@ class HeldHeartbeat:
         return self._renewal.etag
 
     @property
+    def has_delegate(self) -> bool:
+        return self._delegate is not None
+
+    @property
     def has_written(self) -> bool:
         self.deadline.refresh()
         writers = self._renewal, self._delegate, self._lapsed and self._lapsed.renewal
@@ -76,14 +80,14 @@ class HeldHeartbeat:
 
     def refresh_if_stale(self) -> None:
         """One look at the delegate serves all of its leases. Safe from any thread."""
-        if (now := self._checkout.env.now()) > self._refreshed_at + _FRESH_S:
+        if (now := self.checkout.env.now()) > self._refreshed_at + _FRESH_S:
             self.deadline.refresh()
             self._refreshed_at = now
 
     def can_take(self, last_round: int) -> bool:
         """Whether a grant that is decided by that round may share it, and would outlast as long an outage as any."""
         deadline = self.deadline
-        if last_round > self.first.heartbeat_round or self.place is not self._checkout.bucket:
+        if last_round > self.first.heartbeat_round or self.place is not self.checkout.bucket:
             return False
         deadline.refresh()
         return deadline.left_s >= deadline.timing.least_left_s and not deadline.has_ended
@@ -108,7 +112,7 @@ class HeldHeartbeat:
             self.ended.pop(token, None)
             return
         self.tell_delegate()
-        call_on(self._loop, self.end_unless_needed)
+        call_on(self.loop, self.end_unless_needed)
 
     def forget(self, token: str) -> None:
         """A lease whose grant is closed, or was refused."""
@@ -128,7 +132,7 @@ class HeldHeartbeat:
         """A watcher may have written one that its holder never did. What one try leaves behind, a sweeper deletes."""
         self.end_unless_needed()
         if not self.leases and (was_watched or self.has_written):
-            await Heartbeat(self._checkout, self.key).delete()
+            await Heartbeat(self.checkout, self.key).delete()
 
     def keep_renewing(self) -> None:
         """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
@@ -144,10 +148,12 @@ class HeldHeartbeat:
             self._side.cancel(self._renewal.run)
 
     def hand_to(self, delegate: Delegate | None) -> None:
-        """Before its first grant is sent."""
+        """Once, from any thread."""
         if delegate:
             self._delegate, self.deadline.refresh = delegate, delegate.refresh
             self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
+            if self.deadline.has_ended:  # perhaps just too soon for `on_end`
+                delegate.withdraw()
 
     def tell_delegate(self) -> None:
         if self._delegate:
@@ -173,7 +179,7 @@ class HeldHeartbeat:
 
     async def stir(self, every_s: float) -> None:
         """Make watchers count again if it has lapsed. It moves no deadline, and revives nothing that was revoked."""
-        heartbeat, now, timeout_s = Heartbeat(self._checkout, self.key), self._checkout.env.now(), self.first.ttl_s / 2
+        heartbeat, now, timeout_s = Heartbeat(self.checkout, self.key), self.checkout.env.now(), self.first.ttl_s / 2
         if self.deadline.has_ended and now >= self._stirred_at + every_s:
             self._stirred_at = now
             if isinstance(found := await heartbeat.read(timeout_s), Renewed):

@@ -14,7 +14,7 @@ from bucketlog.environment import Moment
 from bucketlog.errors import Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE, LOG_UNREAD
 from bucketlog.leases.expiry import delete_if_spent
-from bucketlog.leases.grants import BROKEN, JOB_LEASES, Grant, Terms, read_grant
+from bucketlog.leases.grants import BROKEN, Grant, Terms, read_grant
 from bucketlog.leases.held_heartbeat import Delegate, HeldHeartbeat
 from bucketlog.leases.holder import HeldLease, LeaseState
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
@@ -65,7 +65,7 @@ class Holdings:
     def _heartbeat_for(self, grant: Grant) -> HeldHeartbeat:
         """A watcher of one grant revokes them all, so only those share one that every watcher spares equally long."""
         delegate = Holdings.delegate if grant.may_be_regained else None
-        kind = grant.ttl_s, grant.may_be_regained, grant.name.startswith(JOB_LEASES), delegate
+        kind = grant.ttl_s, grant.may_be_regained, grant.name.partition("/")[0], delegate
         self._heartbeats = {heartbeat: its for heartbeat, its in self._heartbeats.items() if heartbeat.leases}
         for heartbeat, its_kind in self._heartbeats.items():
             if its_kind == kind and heartbeat.can_take(grant.last_round):

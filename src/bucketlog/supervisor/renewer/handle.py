@@ -24,6 +24,7 @@ from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process
+from bucketlog.tasks import call_on
 from bucketlog.threads import start_daemon
 
 # It is orphaned, since a job may wait for all of its process's children. A service manager signals every process at
@@ -44,15 +45,31 @@ def use_renewer(checkout: Checkout, may_start: Callable[[], bool] = lambda: True
     Its process starts with the first grant, and so delays no claim. `may_start` is false once that would run another
     release. None where there can be no renewer.
     """
-    global _current
-    is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
     with _lock, suppress(OSError):
-        if sys.platform == "linux" and is_python and _is_real(checkout):
-            renewer = _current = _current or Renewer(may_start)
-            Holdings.delegate = renewer.take
+        if renewer := _renewer_for(checkout, may_start):
             renewer.place_of(checkout)
             return renewer
     return None
+
+
+def hand_over(heartbeat: HeldHeartbeat) -> None:
+    """Start a renewer for one that this process has renewed so far. Safe from any thread."""
+    with _lock, suppress(OSError):
+        is_wanted = not (heartbeat.has_delegate or heartbeat.deadline.has_ended)
+        if is_wanted and (renewer := _renewer_for(heartbeat.checkout, lambda: True)):
+            renewer.place_of(heartbeat.checkout, heartbeat.loop)
+            heartbeat.hand_to(renewer.take(heartbeat.checkout, heartbeat))
+            heartbeat.tell_delegate()
+
+
+def _renewer_for(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer | None":
+    global _current
+    is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
+    if not (sys.platform == "linux" and is_python and _is_real(checkout)):
+        return None
+    _current = _current or Renewer(may_start)
+    Holdings.delegate = _current.take
+    return _current
 
 
 def _is_real(checkout: Checkout) -> bool:
@@ -61,7 +78,7 @@ def _is_real(checkout: Checkout) -> bool:
 
 
 class Renewer:
-    """Safe from any thread, except that a checkout is first named on its own loop."""
+    """Safe from any thread."""
 
     def __init__(self, may_start: Callable[[], bool]) -> None:
         self._may_start = may_start
@@ -85,11 +102,16 @@ class Renewer:
                 return Delegation(self, self.place_of(checkout), heartbeat)
         return None
 
-    def place_of(self, checkout: Checkout) -> int:
+    def place_of(self, checkout: Checkout, loop: asyncio.AbstractEventLoop | None = None) -> int:
+        """A first call that is not on the checkout's loop must name that."""
+
+        def forget_when_closed() -> None:
+            checkout.in_background(_for_ever()).add_done_callback(lambda _: self._forget(checkout))
+
         with _lock:
             if checkout not in self._checkouts:
                 self._checkouts[checkout] = next(self._numbers)
-                checkout.in_background(_for_ever()).add_done_callback(lambda _: self._forget(checkout))
+                call_on(loop, forget_when_closed) if loop else forget_when_closed()
             self._post_place(checkout)
             return self._checkouts[checkout]
 

@@ -1,14 +1,15 @@
-"""Open bugs of holders that get too little CPU to renew their leases."""
+"""Holders keep their leases with very little CPU."""
 
 import fcntl
 import os
 import sys
 
 import pytest
-from cli.shell import COMMAND
-from open_bugs import comes_true, expect, open_bug
+from shell import COMMAND, until
 
 import bucketlog
+
+pytestmark = pytest.mark.skipif(not os.environ.get("OVERLOAD"), reason="they starve other tests: set OVERLOAD=1")
 
 BUSY_HOLDER = """
 import contextlib, contextvars, os, threading, time
@@ -33,8 +34,6 @@ os._exit(0)
 """
 
 
-@pytest.mark.skipif(not os.environ.get("OVERLOAD"), reason="it starves other tests, so run it alone with OVERLOAD=1")
-@open_bug("renewer-07", always_shows=False)
 def test_no_job_starts_twice_if_many_wait_at_first_and_then_all_compute(cli):
     jobs, starts = 250, cli.folder / "starts"
     script = "echo >> starts; flock -s gate true; exec timeout 40 sha1sum /dev/zero"
@@ -45,15 +44,15 @@ def test_no_job_starts_twice_if_many_wait_at_first_and_then_all_compute(cli):
         db.commit(submit=[{"name": "spin", "id": str(n)} for n in range(jobs)])
         one_core = ["taskset", "-c", str(max(os.sched_getaffinity(0))), *COMMAND]
         cli.start("work", "-j", str(jobs), "--ttl", "15", command=one_core, stdout=None, stderr=None)
-        if not comes_true(30, lambda: starts.stat().st_size >= jobs):
-            pytest.skip("the core is too crowded for the runner to take them all")
+        until(lambda: starts.stat().st_size >= jobs)
         cli.start("work", "--ttl", "15", stdout=None, stderr=None)
-    expect(not comes_true(45, lambda: starts.stat().st_size > jobs), "another runner started a job again")
+        fcntl.flock(gate, fcntl.LOCK_UN)
+        until(lambda: starts.stat().st_size > jobs or len(db.jobs.list("failed")) == jobs)
+    assert starts.stat().st_size == jobs
 
 
-@open_bug("renewer-08", always_shows=False)
 def test_leases_outlive_any_number_of_busy_threads(cli):
     """More threads and a short TTL stand in for a crowded machine."""
     printed, errors = cli.start(command=[sys.executable, "-c", BUSY_HOLDER]).communicate(timeout=200)
     assert printed, errors
-    expect(int(printed) == 0, f"{int(printed)} of 32 leases were lost")
+    assert int(printed) == 0

@@ -1,0 +1,73 @@
+"""A Python program with many threads has a renewer keep its locks, for as long as it is running."""
+
+import os
+import signal
+import sys
+
+import pytest
+from shell import PATIENCE_S, until
+from test_cli_blocked_runners import renewers
+from test_cli_renewer import await_renewals, renewer_of
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="there is a renewer only on Linux")
+
+# A call that keeps the GIL stands in for any number of busy threads.
+HOLDER = """
+import ctypes, os, sys, threading, time
+import bucketlog
+
+def start_threads(count):
+    for _ in range(int(count)):
+        threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+
+def wait_for_byte(library):
+    library(None).read(pipe, ctypes.create_string_buffer(1), 1)
+
+before, after, in_fork = sys.argv[1:]
+pipe = os.open("gate", os.O_RDWR)
+start_threads(before)
+with bucketlog.open() as db, db.lease("x", ttl=9):
+    start_threads(after)
+    if int(in_fork) and os.fork() == 0:
+        start_threads(in_fork)
+        open("forked", "w").close()
+        wait_for_byte(ctypes.CDLL)
+        os._exit(0)
+    open("held", "w").close()
+    wait_for_byte(ctypes.CDLL)
+    wait_for_byte(ctypes.PyDLL)
+"""
+
+
+def start(cli, before=0, after=0, in_fork=0):
+    os.mkfifo(cli.folder / "gate")
+    holder = cli.start(command=[sys.executable, "-c", HOLDER, str(before), str(after), str(in_fork)])
+    until((cli.folder / "held").exists)
+    return holder
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_lock_outlives_the_gil_if_many_threads_were_started(cli, store, url, when):
+    holder = start(cli, **{when: 16})
+    await_renewals(store, url, 3)
+    (cli.folder / "gate").write_text("x")
+    await_renewals(store, url)
+    (cli.folder / "gate").write_text("x")
+    assert holder.wait(PATIENCE_S) == 0
+    until(lambda: not renewers(cli))
+
+
+def test_a_stopped_program_loses_the_lock_that_its_renewer_kept(cli):
+    holder = start(cli, after=16)
+    renewer_of(cli)
+    holder.send_signal(signal.SIGSTOP)
+    cli("lock", "x", "-w", "100", "--", "true")
+
+
+def test_a_program_with_few_threads_has_no_renewer_whatever_its_fork_starts(cli, store, url):
+    start(cli, after=8, in_fork=16)
+    until((cli.folder / "forked").exists)
+    await_renewals(store, url, 1)
+    found = renewers(cli)
+    (cli.folder / "gate").write_text("xxx")
+    assert not found
