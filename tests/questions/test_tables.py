@@ -116,7 +116,7 @@ async def test_a_plain_import_of_a_csv_export_gives_the_same_records(tmp_path, n
         after = {it.key: plain_loop.exact(it.value) async for it in db.scan("back/")}
         assert plain_loop.spelling(after) == plain_loop.spelling(before)
         await db.export(path, "none")
-        assert (await db.import_file(path)).records == 0
+        assert (await db.import_file(io.BytesIO(path.read_bytes()))).records == 0  # with no name to tell its format
 
 
 @pytest.mark.parametrize(

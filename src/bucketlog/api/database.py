@@ -583,7 +583,7 @@ class AsyncDatabase(AsyncAdministration):
         from bucketlog.transfer.options import Options, format_of
 
         message = require_message(message)
-        format = format_of(file, key) if format is None else format
+        format = format_of(file) if format is None else format
         options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates, header)
         importer = Importer(self._checkout, file, options, progress)
         with naming_writes():  # it may be interrupted as it tidies up after its commit

@@ -120,13 +120,14 @@ class Importer:
     def _layout(self, chunks: Iterator[Chunk]) -> tuple[JsonLines | CsvRows | ExportedRows, Iterator[Chunk]]:
         options, most_bytes = self._options, self._env.tuning.import_chunk_bytes
         firsts = list(islice((chunk for chunk in chunks if not chunk.data.isspace()), int(options.format != "jsonl")))
-        if options.format == "jsonl" or (not options.format and any(_JSON_START.match(it.data) for it in firsts)):
-            options.require_no_columns()
-            return JsonLines(options.key, options.prefix), chain(_popped(firsts), chunks)
         if options.has_header and any(map(is_exported, firsts)):
             if not options.key:
                 return read_exported_header(firsts.pop(), chunks, options.prefix, most_bytes)
             options = replace(options, quoting=options.quoting or "export")
+        seems_json = not options.key or any(_JSON_START.match(chunk.data) for chunk in firsts)
+        if options.format == "jsonl" or (not options.format and seems_json):
+            options.require_no_columns()
+            return JsonLines(options.key, options.prefix), chain(_popped(firsts), chunks)
         if not options.key:
             raise InvalidInput(NAME_THE_KEY)
         return read_header(chain(_popped(firsts), chunks), options.key, options, most_bytes)

@@ -51,7 +51,7 @@ class Options(Struct, frozen=True):
             self.key and isinstance(self.key, str)
         ):
             raise InvalidInput(NAME_THE_KEY)
-        if self.format == "jsonl":
+        if self.format == "jsonl" or not (self.format or self.key):
             self.require_no_columns()
         try:
             io.TextIOWrapper(io.BytesIO(), "utf-8" if self.encoding is None else self.encoding)
@@ -65,9 +65,9 @@ class Options(Struct, frozen=True):
             raise InvalidInput("Types and quoting are for CSV and TSV. JSON Lines are stored as they are written.")
 
 
-def format_of(file: object, key: str | None) -> str | None:
+def format_of(file: object) -> str | None:
     name = str(file if isinstance(file, str | PurePath) else getattr(file, "name", "")).lower().removesuffix(".gz")
-    return _FORMAT_BY_SUFFIX.get(PurePath(name).suffix, "jsonl" if key is None else None)
+    return _FORMAT_BY_SUFFIX.get(PurePath(name).suffix)
 
 
 def _require_choice(what: str, given: object, *choices: str | None) -> None:
