@@ -66,6 +66,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Reading the past](reading-the-past.md) | How old records are found, and what a revert may undo | |
 | [False reads](false-reads.md) | What proves damage or absence, and how slow is told from dead | |
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
+| [Expiry](expiry.md) | How old a record is, and who deletes it | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work), and leases [share heartbeats](shared-heartbeats.md). |
 | [Failing safe](failing-safe.md) | Which leases a write is under when nothing has labelled it | |
@@ -86,6 +87,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **The code** | | |
 | [Start-up](start-up.md) | What a command imports, and how it gets keys and connections | The central table of options is [gone](reshaping.md#the-command-line), and the package now loads on first use. |
 | [The hand-off](hand-off.md) | How an open process runs a script's commands, and nothing lands twice | A caller with a `credential_process` [can now be served](shell-jobs.md). |
+| [Serving other languages](serve.md) | The order of a client's calls, its leases, and what a read costs | |
 | [Shell jobs](shell-jobs.md) | Overlapping a write's read, and handing off with keys from a program | |
 | [The code review](code-review.md) | What a second reader found | A large commit no longer costs a lease: see [renewals](renewals.md). |
 | [Reshaping](reshaping.md) | How the packages were cut, and the old names | |
