@@ -69,3 +69,23 @@ def test_one_that_is_read_sees_every_commit_at_once(world, starts):
             assert checkout_of(runner.db).position.commit == saved.commit
 
     run(scenario())
+
+
+def test_one_that_is_watched_takes_no_step_for_users_records(world, starts):
+    async def watch(db):
+        async for _ in db.follow():
+            pass
+
+    async def scenario():
+        db, runners = await idle_machine(world, starts, 12)
+        for runner in runners:
+            runner.spawn(watch(runner.db))
+        with mock.patch.object(Runner, "_step", autospec=True, side_effect=Runner._step) as steps:
+            for number in range(50):
+                await db.put("k", number)
+                await asyncio.sleep(0.1)
+        assert steps.call_count < 5 * len(runners)
+        await db.jobs.submit("job", "a")
+        await until(lambda: starts.ids == ["a"], seconds=1)
+
+    run(scenario())

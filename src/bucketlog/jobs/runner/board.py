@@ -10,6 +10,7 @@ from itertools import chain
 from typing import Final
 
 from bucketlog.checkout import Checkout
+from bucketlog.errors import Error
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.keys import Lane
@@ -136,6 +137,20 @@ class Board:
                     self.position = frames[-1].position(before.store_id)
                     return
         self._load(checkout.local.view(), now)
+
+    def skip_users_rounds(self, checkout: Checkout) -> bool:
+        """Reach the local copy's position, if it has advanced only by rounds that leave the ledger alone."""
+        before = self.position
+        try:
+            frames = checkout.local.frames_after(before.round) if before else None
+        except (Error, OSError):  # `catch_up` will meet it too
+            return False
+        if not (before and frames and frames[0].follows(before)):
+            return False
+        if any(frame.is_reset or frame.may_change_system for frame in frames):
+            return False
+        self.position = frames[-1].position(before.store_id)
+        return True
 
     def release_due(self, bucket_time: float, now: float) -> None:
         self._levels = {priority: level for priority, level in self._levels.items() if level}

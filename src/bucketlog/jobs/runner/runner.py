@@ -211,7 +211,7 @@ class Runner:
                     elif not self._awaits_turn:
                         attention.close()
                     is_attentive = self._awaits_turn
-                    await changed.wait(min(wake_at - self._env.now(), _LONGEST_NAP_S))
+                    await self._nap(min(wake_at, self._env.now() + _LONGEST_NAP_S))
         finally:
             self._control.listeners.remove(wake)
             await stop(*self._tasks.values())
@@ -219,6 +219,16 @@ class Runner:
                 attempt.abandon()
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
+
+    async def _nap(self, until: float) -> None:
+        """In a process that is woken for users' records, a runner with nothing to do sleeps through them."""
+        is_at_rest = not (self._tasks or self._attempts or self._awaits_turn or self._marked)
+        while True:
+            await self._checkout.changed.wait(until - self._env.now())
+            if not is_at_rest or self._is_leaving or self._env.now() >= until:
+                return
+            if not self._board.skip_users_rounds(self._checkout):
+                return
 
     def _step_if_able(self, until_idle: bool) -> float | None:
         """Running jobs go on while the machine is short of files or room."""
