@@ -249,3 +249,21 @@ async def test_a_large_write_gets_through_a_full_link(records):
         saved = await promptly(far, far.db.commit(put=records, add={"n": 1}, delete_prefix=["old/"]), within_s=6)
         assert (saved.totals, saved.deleted) == ({"n": 2}, 2) and far.db.position.commit < saved.commit
         await world.near[0].db.verify()
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+@virtual
+async def test_a_new_process_is_answered_once_it_has_caught_up(was_killed):
+    async with behind() as (world, far):
+        if was_killed:
+            far.spawn(far.db.put("k", 0))
+            await asyncio.sleep(0.4)
+            far.crash()
+            await asyncio.sleep(30)  # so it needs `head`, and then segments
+        else:
+            await far.run(far.db.close())
+        command = await world.start("far", follow=False)
+        world.bucket.inject("drip_body", "GET", client=command.name, seconds=LAG_S, spared_bytes=1024)
+        await promptly(command, command.db.put("k", 1), (1 + was_killed) * LAG_S + 3)
+        await asyncio.sleep(1)
+        assert (await world.near[0].db.get("k")).value == 1

@@ -73,3 +73,25 @@ async def test_only_posts_are_deleted():
         await asyncio.gather(*writing)
         await asyncio.sleep(1)
         assert set(foreign) <= set(posts_in(world.bucket)) and front(world).position.commit == 125
+
+
+@virtual
+async def test_in_a_calm_log_the_next_listing_finds_a_post_that_came_late_and_unrung():
+    with s3_world() as world:
+        nodes, writing = await start_writers(world, 5, 100)
+        await the_combiner(nodes)
+        for _ in range(8):
+            before = set(posts_in(world.bucket))
+            leave_posts(world, 1)
+            [key] = set(posts_in(world.bucket)) - before
+            body = world.bucket.objects.pop(key).body
+            await asyncio.sleep(0.8)
+            world.bucket.write(key, body)
+            listings = world.bucket.count("LIST", names.INBOX)
+            while world.bucket.count("LIST", names.INBOX) == listings:
+                await asyncio.sleep(0.005)
+            later_ones = world.bucket.inject("latency", "LIST", names.INBOX, seconds=0.4)
+            await asyncio.sleep(0.3)
+            assert world.bucket.count("GET", key)
+            world.bucket.heal(later_ones)
+        await asyncio.gather(*writing)

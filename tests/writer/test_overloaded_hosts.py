@@ -12,8 +12,8 @@ from bucketlog.writer.posting import Posting
 from bucketlog.writer.vocabulary import Errand, Facts, Look, Send
 
 
-def wait_in_vain(posting, crowd, now, seconds, late_s=0.0):
-    """When it posts and looks, and when it would claim the role, while `head` stands still."""
+def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False):
+    """When it posts and looks, and when it would claim the role, while `head` stands still or misses it."""
     header = replace(first_head(genesis(bytes(16), bytes(8), 0)).header(), combining=CombinerInfo(b"other", 0, crowd))
     began, write, posts, looks, claims_at = now, Errand(), [], [], math.inf
     while now < began + seconds:
@@ -22,6 +22,7 @@ def wait_in_vain(posting, crowd, now, seconds, late_s=0.0):
         if any(isinstance(action, Send) for action in actions):
             posts.append(now - began)
             write.sent_at = now
+            header = replace(header, position=replace(header.position, round=header.position.round + is_missed))
         looks += [now - began for action in actions if isinstance(action, Look)]
         if posting.is_let_down(facts, now):
             claims_at = min(claims_at, now - began)
@@ -34,6 +35,11 @@ def test_one_whose_timers_run_late_looks_posts_and_claims_later_but_not_without_
     late_posts, late_looks, late_claims_at = wait_in_vain(Posting(Random(0)), 1, 0, 2, late_s=0.06)
     assert len(late_looks) < len(looks) / 2 and late_posts[1] > posts[1] + 0.5 and late_claims_at > claims_at + 0.5
     assert wait_in_vain(Posting(Random(0)), 1, 0, 5, late_s=0.5)[2] < claims_at + 2
+
+
+def test_one_that_a_calm_round_has_missed_posts_again_however_late_its_timers_run():
+    usual_s = wait_in_vain(Posting(Random(0)), 1, 0, 2, is_missed=True)[0][1]
+    assert wait_in_vain(Posting(Random(0)), 1, 0, 2, late_s=0.06, is_missed=True)[0][1] < usual_s + 0.07
 
 
 def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_again():

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 
@@ -23,3 +23,23 @@ async def test_a_far_writer_that_keeps_winning_lets_the_others_through(waits_for
         nodes = [await world.start(name, timeout=600) for name in names]
         await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
         assert set(order[:20]) == set(names)
+
+
+@pytest.mark.parametrize("readers_wait", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+@virtual
+async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(seed, readers_wait):
+    async def write(node):
+        for _ in range(5):
+            began_at = true_time()
+            await node.db.commit(add={"n": 1})
+            waits.append(true_time() - began_at)
+
+    with World(seed) as world:
+        world.bucket.profile, world.bucket.is_behind_proxy, waits = "s3", True, []
+        (await world.start("founder")).crash()
+        world.bucket.is_behind_proxy = readers_wait
+        nodes = [await world.start(f"far{n}", timeout=120) for n in range(10)]
+        world.bucket.distances_s |= {node.name: 1.2 for node in nodes}
+        await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
+        assert max(waits) < 3 + 12 * 1.26

@@ -175,6 +175,9 @@ class Committer:
 
     def _settle(self, id: bytes, seen: Position | None = None) -> asyncio.Task[None]:
         async def settle() -> None:
+            if not self._replica.known.header:  # its window has often passed, which spares a search of the log
+                with suppress(Unavailable):
+                    await self.writer.read_ahead()
             if seen and self._is_behind:  # its answer will come long before the log does
                 await self._cancel(id, seen, self._client.patience_s)
             # Once its window has passed it cannot land, and what became of it is only its caller's concern.

@@ -23,6 +23,7 @@ from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, Asker
 from bucketlog.writer.inbox import Inbox
+from bucketlog.writer.lag import is_fresh_for_post
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import Letter, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
@@ -105,7 +106,8 @@ class Writer:
         if self.machine.state is State.IDLE:
             self._listen(InboxMode.BELL, self._replica.known.combining)
         await self._log.whole_head()
-        self.machine.read_ended(True, self._env.now())
+        if is_fresh_for_post(self._env.now() - self._replica.known.confirmed_at, self._client.distance_s):
+            self.machine.read_ended(True, self._env.now())
 
     def add(self, write: Write) -> None:
         self._pending.add(write)

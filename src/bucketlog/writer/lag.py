@@ -21,6 +21,10 @@ _POLL_REQUESTS: Final = 3  # if the origin has moved
 _LONGEST_LINK_S: Final = 0.25  # any more of a distance is the bucket's slowness
 
 
+def is_fresh_for_post(asked_s_ago: float, trip_s: float) -> bool:
+    return asked_s_ago < timing.FRESH_FOR_POST_S + trip_s
+
+
 class _Question(NamedTuple):
     """One post that wants an answer."""
 
@@ -66,8 +70,13 @@ class Lag:
         if not self._is_outrun(facts, now):
             return None
         known = self._newest(facts.known)
-        is_fresh = now - known.confirmed_at < timing.FRESH_FOR_POST_S + self._trip_s
+        is_fresh = is_fresh_for_post(now - known.confirmed_at, self._trip_s)
         return facts._replace(known=known, latency_s=self._trip_s) if is_fresh else None
+
+    def awaits_peek(self, facts: Facts, now: float) -> bool:
+        """A long download ends at an old position. A post made there may be dead, and only the log could show that."""
+        is_old = not is_fresh_for_post(now - facts.known.confirmed_at, facts.distance_s)
+        return is_old and self.was_outrun(now) and not any(write.is_large for write in facts.writes)
 
     def requests(self, facts: Facts, now: float) -> list[Action]:
         """Those that are due. None of them is waited for."""

@@ -53,13 +53,14 @@ class _Shard:
         self.flying = 0
         self.listed_at = -math.inf
 
-    def next_start(self, now: float) -> str:
+    def next_start(self, now: float, is_calm: bool) -> str:
+        """A calm log's listings all look far back: they are short, and the next may be seconds away."""
         starts = self.starts
         while len(starts) > 1 and starts[1][0] <= now - timing.LOOKBACK_S:
             starts.popleft()
         self._listings += 1
         shallow = (round for at, round in reversed(starts) if at <= now - _SHALLOW_LOOKBACK_S)
-        round = next(shallow, starts[0][1]) if self._listings % _DEEP_LISTING_EVERY else starts[0][1]
+        round = next(shallow, starts[0][1]) if self._listings % _DEEP_LISTING_EVERY and not is_calm else starts[0][1]
         return names.inbox_round(self.number, round)
 
 
@@ -244,7 +245,8 @@ class Listener:
             self._children.start(self._list(shard, now, round))
 
     async def _list(self, shard: _Shard, began_at: float, round: int) -> None:
-        prefix, after, token = names.inbox_shard(shard.number), shard.next_start(began_at), None
+        prefix, token = names.inbox_shard(shard.number), None
+        after = shard.next_start(began_at, timing.is_calm(self._crowd))
         while True:
             most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
             if isinstance(page := await self._inbox.page(prefix, after, token, most), Unknown):

@@ -35,7 +35,9 @@ _FRESH_S: Final = 0.05  # a head heard of this lately is swapped without being r
 _FOLLOWED_FRESH_S: Final = 1.0  # or this lately, by a process that polls, unless a read might refuse a write for free
 _BUSY_S: Final = 3.0  # a log whose last round is younger may be keeping someone out. Dates are known to a second
 _EAGER_CHALLENGERS: Final = 8  # of those who are nearer than the combiner
-_READ_FIRST_S: Final = 0.3  # the longest that a claim waits for the inbox
+_READ_FIRST_S: Final = 0.3  # the longest that a near writer's swap waits for the inbox
+_SLOW_LINK_S: Final = 0.3  # from further, a winner that only read the bell would keep others waiting for too long
+_LASTING_S: Final = 10.0  # a process that has followed the log for so long is no script with one write
 _LONGEST_RUN: Final = 32  # of a racer's rounds without a read
 _LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a waiting writer takes over
 _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
@@ -88,7 +90,10 @@ class Machine:
 
     def is_staying(self, now: float) -> bool:
         """Whether it is fit to stand by for the role."""
-        return self.following_since <= now and self.leave_at == math.inf and now > self._gave_way_at + _UNFIT_S
+        return self.following_since <= now and self.leave_at == math.inf and not self._is_unfit(now)
+
+    def _is_unfit(self, now: float) -> bool:
+        return now <= self._gave_way_at + _UNFIT_S
 
     # Events
 
@@ -158,6 +163,7 @@ class Machine:
             return [Wait(held_until)]
         self._give_way_if_unfit(facts, now)
         self._posting.is_deputy = facts.known.combining.deputy == self.id and self.is_staying(now)
+        self._posting.is_unfit = self._is_unfit(now)
         ahead = self.ahead(facts, now)
         if (state := State.POSTING if ahead else self._state_for(facts, now)) is not self.state:
             self._enter(state, facts, now)
@@ -203,7 +209,7 @@ class Machine:
         if is_open:
             return State.RACING
         is_nearer = facts.distance_s and timing.is_clearly_nearer(facts.serving_distance_s, info.distance_ms)
-        is_in_line = self._posting.rank * info.crowd < _EAGER_CHALLENGERS and now > self._gave_way_at + _UNFIT_S
+        is_in_line = self._posting.rank * info.crowd < _EAGER_CHALLENGERS and not self._is_unfit(now)
         is_claim = self._posting.is_let_down(facts, now) or (is_nearer and is_in_line and not info.guest)
         return State.CLAIMING if is_claim else State.POSTING
 
@@ -237,7 +243,8 @@ class Machine:
             is_outpaced = self._lost_last_swap and facts.latency_s >= FAR_S and _has_company(facts, now)
             posts = self._posting.send(facts, now) if is_beaten or is_outpaced or self.state is State.CLAIMING else []
             return posts + self._race(facts, age_s, now)
-        if self._must_read or (age_s > FRESH_FOR_POST_S and not all(write.sends for write in facts.writes)):
+        is_stale = age_s > FRESH_FOR_POST_S or self.lag.awaits_peek(facts, now)
+        if self._must_read or (is_stale and not all(write.sends for write in facts.writes)):
             return [Read(whole=False)]
         return self._posting.send(facts, now) + self._posting.watch(facts, now)
 
@@ -273,19 +280,27 @@ class Machine:
             return [*self._overhear(facts), Read(whole=not (is_claim and self._must_read and self._losses))]
         # This round may be the process's last, so it first hears who is waiting, if they are few.
         is_unread = facts.heard.is_unread or (is_claim and now == self._entered_at)
-        is_few = is_calm(known.combining.crowd) and facts.latency_s < (FAR_S if is_following else _READ_FIRST_S)
-        read_by = self._entered_at + _READ_FIRST_S if is_claim else self._heard_at + _FRESH_S / 2
-        if facts.heard.is_fetching:
-            read_by = max(read_by, self._entered_at + _READ_FIRST_S)
-        if is_unread and is_few and now < read_by and (is_claim or _is_busy(facts)):
+        if is_unread and is_calm(known.combining.crowd) and now < (read_by := self._read_by(facts, now)):
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
-        if known.is_own and known.waits_for_spares and swap.info.combiner == self.id:
-            return [
-                InboxMode.GLANCE,
-                swap,
-            ]  # or its first round as the combiner, which is a long one, would serve nobody
-        return [*(self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []), swap]
+        ears = self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []
+        if known.waits_for_spares:  # its round is a long one, so the next must serve all who are waiting
+            takes_role = swap.info.combiner == self.id
+            if known.is_own and takes_role:
+                ears = [InboxMode.GLANCE]
+            elif facts.latency_s > _SLOW_LINK_S and (takes_role or (known.is_own and _is_busy(facts))):
+                ears.append(InboxMode.GLANCE)
+        return [*ears, swap]
+
+    def _read_by(self, facts: Facts, now: float) -> float:
+        """Until when a swap without the role waits for the inbox."""
+        if self.state is State.CLAIMING:  # a far process that is likely to stay can serve them in its next round
+            is_lasting = facts.latency_s >= FAR_S and now - self.following_since >= _LASTING_S
+            return -math.inf if is_lasting else self._entered_at + _READ_FIRST_S + 2 * facts.distance_s
+        if facts.latency_s >= (FAR_S if self.following_since <= now else _READ_FIRST_S) or not _is_busy(facts):
+            return -math.inf
+        fetched_by = self._entered_at + _READ_FIRST_S if facts.heard.is_fetching else -math.inf
+        return max(fetched_by, self._heard_at + _FRESH_S / 2)
 
     def _overhear(self, facts: Facts) -> list[Action]:
         return [InboxMode.BELL] if self.state is State.RACING and _is_busy(facts) else []

@@ -11,6 +11,7 @@ from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send,
 
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _IGNORED_PATIENCES: Final = 8
+_LAST_IN_LINE_S: Final = 1.5
 _LATEST_FIRST_LOOK_S: Final = 0.6
 _LOOKS_SHARE: Final = 0.2  # of the gap between advances on a full host, by which a crowd looks later
 _PROMPT_S, _LATEST_S = 0.005, 0.1  # of a wake-up
@@ -26,6 +27,7 @@ class Posting:
         self._random = random
         self.rank = random.random()  # its place in line, among those who might take over
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
+        self.is_unfit = False  # it could not read the inbox lately, so it is last in line, behind far writers too
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
         self._look_at = math.inf
         self._wake_at = math.inf
@@ -95,7 +97,7 @@ class Posting:
                 1, facts.slowdown / 2.5
             )
             gap_s += 0 if timing.is_calm(crowd) else _LOOKS_SHARE * facts.advance_gap_s / 2
-            self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._late_s) * self._random.uniform(0.85, 1.15)
+            self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._overload_s(facts)) * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S
         watch_at = self._watched_at + _DEPUTYS_GAP_S if self.is_deputy else math.inf
@@ -116,15 +118,21 @@ class Posting:
 
     def _send_at(self, write: Errand, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
-        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4) + _WAKES_A_ROUND * self._late_s
+        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
         if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
-            resend_s = _CARRIED_S + _WAKES_A_ROUND * self._late_s
+            resend_s = _CARRIED_S
+        resend_s += _WAKES_A_ROUND * self._overload_s(facts)
         if write.may_be_at_mirror and not facts.known.combining.hears_mirror:
             resend_s = 0.0
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
         return max(self._paced_until - _HEAD_START_S, self._sent_at + gap_s, write.sent_at + resend_s)
+
+    def _overload_s(self, facts: Facts) -> float:
+        """Its lateness, unless a round since its post shows that few are writing. They overload nothing."""
+        are_few = timing.is_calm(facts.known.combining.crowd) and facts.known.round > self._unanswered[0]
+        return 0.0 if are_few else self._late_s
 
     def _waited_from(self, facts: Facts) -> float:
         """Since when the combiner has had a reason to make a round."""
@@ -137,7 +145,8 @@ class Posting:
 
     def _patience_s(self, facts: Facts) -> float:
         known = facts.known
-        return _WAKES_A_ROUND * self._late_s + timing.patience_s(
+        more_s = _WAKES_A_ROUND * self._late_s + _LAST_IN_LINE_S * self.is_unfit
+        return more_s + timing.patience_s(
             known.combining,
             None if self.is_deputy else self.rank,
             facts.distance_s,

@@ -80,7 +80,7 @@ class Rounds:
             return Made(RequestResult.OUTDATED)
         if not (agenda.proposals or swap.even_if_empty):
             return Made(RequestResult.HELD_BACK)
-        info = _with_turn_for_unserved(_info(head, agenda, swap), posted, agenda)
+        info = _with_turn_for_unserved(_info(head, agenda, swap), head, posted, agenda)
         try:
             new_head, attachments = self.builder.build(head, view, agenda, recent, info)
         except Miss as miss:
@@ -127,9 +127,10 @@ class Rounds:
         guest.withdraw(error)
 
 
-def _with_turn_for_unserved(info: CombinerInfo, posted: list[Proposal], agenda: Agenda) -> CombinerInfo:
-    """A round that names no combiner may be this process's last, and a large commit takes longer than that to fetch."""
-    for proposal in () if info.combiner or info.guest else posted:
+def _with_turn_for_unserved(info: CombinerInfo, head: Head, posted: list[Proposal], agenda: Agenda) -> CombinerInfo:
+    """A round made without the role may be this process's last, and a large commit takes longer than that to fetch."""
+    keeps_role = info.combiner and info.combiner == head.combining.combiner
+    for proposal in () if keeps_role or info.guest else posted:
         if proposal.request and proposal.request.forejudged and proposal not in agenda.proposals:
             return replace(info, guest=proposal.writer, extra_ms=proposal.request.forejudged.turn_ms)
     return info

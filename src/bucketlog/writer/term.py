@@ -11,6 +11,7 @@ from bucketlog.writer.vocabulary import Facts, Heard, Swap, Wait
 
 _LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapping
 _COUNTING_S: Final = 1.0  # until then, it is too soon to have heard from everyone
+_STANDING_TRIPS: Final = 7  # from one of a writer's posts until its next is heard, on the slowest links
 _STARVED_S: Final = 0.5
 _DEPUTY_S: Final = 15.0
 _UNCOUNTED_STALL: Final = 0.3  # beyond it, writers who have not been heard from may still be there
@@ -35,7 +36,8 @@ class Term:
         crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
         if heard.stall > _UNCOUNTED_STALL:
             crowd = max(crowd, old.crowd)
-        retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + self._standing_s)
+        standing_s = max(self._standing_s, _STANDING_TRIPS * facts.latency_s)
+        retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + standing_s)
         may_leave = leave_at < math.inf and not (heard.is_unread or replace(old, crowd=crowd).is_shared)
         is_needless = heard.lone_posts >= _LONE_POSTS and not (facts.writes or heard.turn)
         is_heir = not is_calm(self._inherited_crowd)  # perhaps every host is starved, and each handover costs
