@@ -1,6 +1,6 @@
 # spares-11: in a store that waits, far writers that contend can take longer than promised
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -13,7 +13,7 @@ Cause: A lost race costs three trips in place of two, and the winner's round thr
 read the bell only if the last round was under 3 s old, which its own never was, and kept the others out for as long as it wrote.
 At 3 s from the bucket, a store that does not wait did the same.
 
-Fix: In part. That limit now grows with the writer's latency. And in a store that waits, a winner lists the inbox beside the swap
+Fix: That limit now grows with the writer's latency. And in a store that waits, a winner lists the inbox beside the swap
 that makes it the combiner. Below, simulated writers make five writes each, over eight seeds. Each cell has the median and the
 longest wait in seconds, and how many writes were over the bound.
 
@@ -29,11 +29,22 @@ Medians rise because a writer that had the log to itself now shares it. A first 
 That changed the course of a near crowd, for no gain, so the limit is now the same as before up to 0.5 s. Raising the bound on a
 prompt spare from 2 s to 8 s gained nothing.
 
-What is left is that the others are served only in the winner's fourth round, after 13 trips. It could hear them a round sooner by reading
-the bell while it confirms its first. That has not been tried.
+After those, the others were still served only in the winner's fourth round. Now a writer whose requests take over 0.3 s also lists the inbox
+beside each swap in a busy log. So its next round serves them all. And a combiner stands for at least
+seven of its own trips: at 3 s it used to retire before its writers could post again.
 
-Since [readers wait for spares](../showing-only-saved-rounds.md), ten writers at 1.2 s keep the bound in ten of ten seeds on other
-servers, and in four on Amazon S3.
+| The longest wait, and the writes over the bound | Bound | Before: on Amazon S3; elsewhere | After |
+|---|---|---|---|
+| 3 writers at 1.2 s | 18.1 | 19.5, 1; 20.2, 1 | 13.1, none; 16.4, none |
+| 10 at 1.2 s | 18.1 | 20.1, 4; 20.7, 8 | 15.6, none; 15.4, none |
+| 10 at 3 s | 39.7 | 62, 70; 55, 81 | 42, 2; 45, 24 |
 
-Test: `test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits`, expected to fail, and
-`test_a_far_writer_that_keeps_winning_lets_the_others_through`.
+Still open: links of 2 s and more. A spare that comes over 2 s after its swap needs another read of `head`, so a round takes three trips, and
+the bound has room for three. A fourth is needed whenever the winner changes. With the link slow from the start, ten writers at 2 s took up to 33 s
+against 27.7, and at 3 s up to 60. The next swap could overlap that third trip, which has not been tried.
+
+Cost: a listing for each round of a lone writer on such a link, while it writes without a rest.
+
+Test: `test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits` and
+`test_a_far_writer_that_keeps_winning_lets_the_others_through`, in `tests/writer/test_slow_links.py`. The rest is
+`test_writers_on_the_slowest_links_keep_their_bound_in_a_store_that_waits`, expected to fail.

@@ -27,8 +27,12 @@ async def test_a_far_writer_that_keeps_winning_lets_the_others_through(waits_for
 
 @pytest.mark.parametrize("readers_wait", [False, True])
 @pytest.mark.parametrize("seed", range(3))
+def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(seed, readers_wait):
+    assert longest_wait_of_ten_writers(seed, 1.2, readers_wait) < 3 + 12 * 1.26
+
+
 @virtual
-async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(seed, readers_wait):
+async def longest_wait_of_ten_writers(seed, distance_s, readers_wait):
     async def write(node):
         for _ in range(5):
             began_at = true_time()
@@ -40,6 +44,6 @@ async def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(seed
         (await world.start("founder")).crash()
         world.bucket.is_behind_proxy = readers_wait
         nodes = [await world.start(f"far{n}", timeout=120) for n in range(10)]
-        world.bucket.distances_s |= {node.name: 1.2 for node in nodes}
+        world.bucket.distances_s |= {node.name: distance_s for node in nodes}
         await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
-        assert max(waits) < 3 + 12 * 1.26
+        return max(waits)

@@ -288,7 +288,7 @@ class Machine:
             takes_role = swap.info.combiner == self.id
             if known.is_own and takes_role:
                 ears = [InboxMode.GLANCE]
-            elif facts.latency_s > _SLOW_LINK_S and (takes_role or (known.is_own and _is_busy(facts))):
+            elif facts.latency_s > _SLOW_LINK_S and (takes_role or self._losses or _is_busy(facts)):
                 ears.append(InboxMode.GLANCE)
         return [*ears, swap]
 

@@ -1,0 +1,11 @@
+"""Open bugs in which something waits for longer than it should."""
+
+from open_bugs import expect, open_bug
+from writer.test_slow_links import longest_wait_of_ten_writers
+
+
+@open_bug("spares-11")
+def test_writers_on_the_slowest_links_keep_their_bound_in_a_store_that_waits():
+    for seed in range(8):
+        wait_s = longest_wait_of_ten_writers(seed, 3.0, readers_wait=True)
+        expect(wait_s < 3 + 12 * 3.06, f"a write took {wait_s:.0f} s")
