@@ -245,7 +245,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
 | [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
-| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
+| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | fixed |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
@@ -554,7 +554,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spares-08](spares-08-gap-left-by-an-older-release.md) | rounds that an older release left without spares cut off later writes | fixed |
 | [spares-09](spares-09-recovery-killed-before-its-mark.md) | after a recovery that was killed, the old `head` can come back and take writes | fixed |
 | [spares-10](spares-10-far-writer-outrun-before-its-swap.md) | a far writer that is outrun while it checks a spare never posts | fixed |
-| [spares-11](spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | open |
+| [spares-11](spares-11-far-writers-in-a-store-that-waits.md) | in a store that waits, far writers that contend can take longer than promised | partly fixed |
 | [spares-12](spares-12-write-under-a-held-recovery.md) | a recovery whose swap is held up leaves out a saved write | fixed |
 | [spares-13](spares-13-writes-that-pass-the-end-mark.md) | two kinds of write get past a held recovery's end mark | fixed |
 | [purge-01](purge-01-earlier-erasure-takes-last-copy.md) | going back to a place deletes the last copy of commits that were never erased | fixed |
@@ -567,7 +567,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [renewer-02](renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
 | [renewer-03](renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
 | [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
-| [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | open |
+| [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | fixed |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
 | [spares-16](spares-16-unanswered-spare-outlives-an-erasure.md) | a spare whose upload got no reply outlives an erasure | fixed |

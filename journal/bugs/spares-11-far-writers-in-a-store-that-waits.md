@@ -35,9 +35,9 @@ seven of its own trips: at 3 s it used to retire before its writers could post a
 
 | The longest wait, and the writes over the bound | Bound | Before: on Amazon S3; elsewhere | After |
 |---|---|---|---|
-| 3 writers at 1.2 s | 18.1 | 19.5, 1; 20.2, 1 | 13.1, none; 16.4, none |
-| 10 at 1.2 s | 18.1 | 20.1, 4; 20.7, 8 | 15.6, none; 15.4, none |
-| 10 at 3 s | 39.7 | 62, 70; 55, 81 | 42, 2; 45, 24 |
+| 3 writers at 1.2 s | 18.1 | 19.5, 1; 20.2, 1 | 15.0, none; 16.4, none |
+| 10 at 1.2 s | 18.1 | 20.1, 4; 20.7, 8 | 15.4, none; 16.6, none |
+| 10 at 3 s | 39.7 | 62, 70; 55, 81 | 42, 1; 45, 25 |
 
 Still open: links of 2 s and more. A spare that comes over 2 s after its swap needs another read of `head`, so a round takes three trips, and
 the bound has room for three. A fourth is needed whenever the winner changes. With the link slow from the start, ten writers at 2 s took up to 33 s
