@@ -23,7 +23,7 @@ class OldRecords:
 
     def __init__(self, fetcher: Fetcher, budget: Budget, progressed: Flag) -> None:
         self._fetcher = fetcher
-        self._most_reads = int(budget.write.reads) + 1
+        self._most_reads = budget.write.reads + 1
         self._fetching: set[object] = set()
         self._children = Children()
         self.fetched = Signal()
@@ -33,12 +33,14 @@ class OldRecords:
         """If not, it starts to fetch them."""
         terms = chain(request.expect, request.fences, request.adds, request.patches, request.at_least, request.at_most)
         keys = sorted({*request.writes.keys, *more_keys, *(key for key, _ in terms)})
-        ranges = [(check.start, check.end, check.count + 1) for check in request.ranges]
+        ranges: list[tuple[bytes, bytes, float]] = [
+            (check.start, check.end, check.count + 1) for check in request.ranges
+        ]
         ranges += [(prefix, prefix_end(prefix), self._most_reads) for prefix in request.prefixes]
         try:
             view.get_many(keys)
             for start, end, count in ranges:
-                list(islice(view.scan(start, end), max(0, min(count, self._most_reads))))
+                list(islice(view.scan(start, end), max(0, int(min(count, self._most_reads)))))
         except Miss as miss:
             self.fetch(miss)
             return False
