@@ -62,5 +62,5 @@ A full checkout made the same 6,196 requests before and after the change, for 1,
 
 ## Checks
 
-`simulate --on-demand` has some or all checkouts join so, with fetches that fail in each way and a cache that is spoilt. Seeds 0 to 499 pass. It catches five planted bugs: a false absence in a table, in an attachment and after a failed fetch, a short scan,
+`simulate --on-demand` has some or all checkouts join so, with fetches that fail in each way and a cache that is spoilt. Seeds 0 to 499 passed. After other changes had moved their timing, one of 200 found [fetch-01](bugs/fetch-01-awaited-scan-misses-after-a-collection.md). It catches five planted bugs: a false absence in a table, in an attachment and after a failed fetch, a short scan,
 and a precondition that wrongly holds.

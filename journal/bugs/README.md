@@ -597,3 +597,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [questions-01](questions-01-importing-a-csv-export-changes-records.md) | importing a CSV export changes the records | fixed |
 | [questions-02](questions-02-index-hides-a-wrong-type.md) | an index hides the message about a field's type | fixed |
 | [questions-03](questions-03-failed-worker-prints-a-traceback.md) | a scan's worker that is out of memory prints a traceback | fixed |
+| [fetch-01](fetch-01-awaited-scan-misses-after-a-collection.md) | an awaited scan raises `NotFetched` after a collection | fixed |

@@ -102,6 +102,19 @@ async def test_a_scan_goes_on_at_its_commit_if_a_snapshot_from_before_that_has_r
 
 
 @virtual
+async def test_an_awaited_scan_whose_parts_turn_out_to_be_collected_fetches_its_start_again():
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        runner = await on_demand(world, keep=["flags/", "k/2"], follow=False)
+        await scanned(runner.db, end="k/1500")
+        await full.db.commit(put={"k/0100": 1, "k/0700": 1, "k/3010": 1})
+        await runner.db.sync((await full.db.snapshot(full=True)).commit)
+        await full.db.gc(keep_history=0)
+        runner.db._max_staleness = None
+        assert await scanned(runner.db) == await scanned(full.db)
+
+
+@virtual
 async def test_a_full_tail_gives_way_to_a_newer_snapshot():
     with World(tuning=replace(TUNING, tail_rounds=30)) as world:
         full = await varied_store(world)

@@ -166,13 +166,14 @@ class LocalView:
         if (holding := self.tables.holding) is None or holding.covers(start, end):
             return
         for _ in range(_MOST_PASSES):
-            stream = _ResumingStream(self, holding, start, end, reverse)
+            tables, stream = self.tables, _ResumingStream(self, holding, start, end, reverse)
             records_left, bytes_left = math.inf if limit is None else limit, holding.cache.env.tuning.fetched_bytes // 2
             while records_left > 0 and bytes_left > 0 and (batch := await self.fetching(partial(next, stream, None))):
                 records_left -= len(batch.keys)
                 bytes_left -= Writes(batch.keys, batch.values).size()
                 await asyncio.sleep(0)
-            if records_left > 0 or not stream.was_resumed:  # an unbroken one may read further past the limit
+            is_enough = records_left > 0 or not stream.was_resumed  # an unbroken one may read further past the limit
+            if is_enough and tables is self.tables:
                 return
 
     def get(
