@@ -37,6 +37,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
+| [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
 | [Held recoveries](held-recoveries.md) | How a recovery keeps a write that is saved while its swap is held up | |
 | [Showing only saved rounds](showing-only-saved-rounds.md) | Why readers wait for spares too, except on Amazon S3, and what that costs | |

@@ -48,6 +48,8 @@ both zones nobody can seal, so writes stop while Standard is well. And no closin
 
 ## Measurements
 
+These are of the first build. [Tuning the mirror](mirror-tuning.md) has later ones, with real processes.
+
 These come from the product's code on the simulation's clock, so **CPU is free and no connection is cold**. There are 200
 checkouts in the reference layout, polling at the paces of the larger fleet, for a minute with one peak and 1% of requests
 failing. Each cell has three seeds. The bill scales the polls, and has no jobs or upkeep. The same model gives 0.56 s and
