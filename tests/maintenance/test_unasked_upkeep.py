@@ -63,6 +63,7 @@ async def test_bucket_head_and_disk_stay_bounded_under_endless_writes(monkeypatc
 @virtual
 async def test_a_store_of_short_lived_writers_stays_bounded(follow):
     with World(tuning=UNASKED) as world:
+        counts = []
         for n in range(500):
             node = await world.start("a", follow=follow)
             if n == 0:
@@ -72,8 +73,9 @@ async def test_a_store_of_short_lived_writers_stays_bounded(follow):
                 await node.db.keep_up(only_if_overdue=True)
             await node.db.close()
             await asyncio.sleep(1)
-        index = head_of(world).index
-        assert index.snapshots[0].commit > 100 and len(index.segments) < 25 and len(world.bucket.objects) < 100
+            counts.append(len(world.bucket.objects))
+        index, latest = head_of(world).index, sorted(counts[-120:])  # they rise and fall, with a collection every 40
+        assert index.snapshots[0].commit > 100 and len(index.segments) < 25 and latest[60] < 100 and latest[0] < 40
 
 
 @pytest.mark.parametrize("seed", range(8))
