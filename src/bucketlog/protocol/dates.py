@@ -13,7 +13,7 @@ DATES_KEY: Final = SYSTEM + b"dates"
 Date = tuple[int, int]  # a commit, and a time by which it had been made
 
 _ERROR_SHARE: Final = 1 / 40  # of a commit's age, by which thinning may make it seem younger
-_SPACING_S: Final = 3600  # between commits that are made only for dates, while no rule uses them
+_SHORT_HISTORY_S: Final = 3600  # a shorter one is dropped too often to make commits for dates that no rule uses
 
 
 def dates_in(state: State) -> list[Date]:
@@ -41,7 +41,6 @@ class DateTable:
         for commit, time in sorted(self._by_span.values(), key=lambda date: date[1]):
             if commit > (dates[-1][0] if dates else 0):
                 dates.append((commit, time))
-        is_soon = bool(stored) and abs(dates[-1][1] - stored[-1][1]) < _SPACING_S
-        if dates == stored or (costs_a_commit and is_soon and not rules_in(state)):
+        if dates == stored or (costs_a_commit and self._now - dates[-1][1] < _SHORT_HISTORY_S and not rules_in(state)):
             return []
         return [Writes([DATES_KEY], [json.encode(dates)])]
