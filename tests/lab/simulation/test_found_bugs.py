@@ -304,7 +304,7 @@ async def test_a_rewind_that_collection_overtakes_does_not_miss_the_jobs_that_it
             await b.db.gc(keep_history=0)
             return await current(checkout)
 
-        with mock.patch.object(rewind, "current", collect_then_go_on), pytest.raises(HistoryGone):
+        with mock.patch.object(rewind, "current_in_full", collect_then_go_on), pytest.raises(HistoryGone):
             await a.db.rewind(0)
         assert (await a.db.get("photo")).exists
 
