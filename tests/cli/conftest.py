@@ -5,8 +5,10 @@ import bucketlog
 
 
 @pytest.fixture(scope="session")
-def bytecode_folder(tmp_path_factory):
-    return tmp_path_factory.mktemp("bytecode")
+def bytecode_folder(tmp_path_factory, worker_id):
+    """One for all workers, so that no test's work depends on whether it is its worker's first."""
+    own = tmp_path_factory.getbasetemp()
+    return (own if worker_id == "master" else own.parent) / "bytecode"
 
 
 @pytest.fixture(autouse=True)
