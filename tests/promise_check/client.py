@@ -165,13 +165,15 @@ class Client:
             time.sleep(self.random.random() * 0.1)
 
     def join(self, url):
+        keep = self.about.get("keep")
+        options = {"on_demand": keep is not None, "keep": keep or (), "timeout": TIMEOUT_S}
         with self.calling("join") as answer:
             try:
-                answer.update(place(bucketlog.join(url, self.path, timeout=TIMEOUT_S)))
+                answer.update(place(bucketlog.join(url, self.path, **options)))
             except (bucketlog.JoinRefused, bucketlog.Diverged):
                 if not self.about["is_harmed"]:
                     raise
-                answer.update(place(bucketlog.join(url, self.path, set_aside=True, timeout=TIMEOUT_S)))
+                answer.update(place(bucketlog.join(url, self.path, set_aside=True, **options)))
         return answer
 
     def live(self, url, role):
@@ -227,8 +229,8 @@ def forget_lost_leases(driver):
 
 def main(mode, folder, *arguments):
     if mode == "member":
-        path, url, role, staleness, is_harmed = json.loads(arguments[0])
-        Client(folder, path, role=role, staleness=staleness, is_harmed=is_harmed).live(url, role)
+        path, url, role, staleness, is_harmed, keep = json.loads(arguments[0])
+        Client(folder, path, role=role, staleness=staleness, is_harmed=is_harmed, keep=keep).live(url, role)
         os._exit(0)
     generation = int(os.environ["BUCKETLOG_GENERATION"])
     path = arguments[0] if arguments else os.getcwd()

@@ -23,6 +23,7 @@ EXIT_CODES = {
     "LeaseHeld": 5,
     "LeaseLost": 6,
     "Unavailable": 7,
+    "NotFetched": 7,
     "OutcomeUnknown": 8,
     "NotRestored": 9,
     "JoinRefused": 10,
@@ -139,6 +140,7 @@ class Async:
     def scan(self, prefix):
         async def read():
             async with self.db.view() as view:
+                await view.fetch(prefix=prefix)
                 return shown(view, view.scan(prefix))
 
         return self._wait(read)

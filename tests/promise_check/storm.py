@@ -57,6 +57,7 @@ class Member:
         self.role, self.site = storm.cast(number)
         self.path = storm.folder / ("small" if number == 5 else "") / f"member-{number}"
         self.staleness = 0 if self.role == "upkeep" else storm.random.choice(storm.stalenesses)
+        self.keep = storm.kept_by(number)
         self.is_harmed, self.wakes_at, self.backup = False, None, None
         self.start()
 
@@ -66,9 +67,10 @@ class Member:
         if self.role == "work":
             self.storm.define_jobs(self.path)
             script = 'until "$0" join "$1" $3; do sleep 1; done; until "$0" work -j 2 --ttl "$2"; do sleep 1; done'
-            argv = ["sh", "-c", script, COMMAND, world.url, TTL_S, "--set-aside" * self.is_harmed]
+            options = [] if self.keep is None else ["--on-demand", *(f"--keep={prefix}" for prefix in self.keep)]
+            argv = ["sh", "-c", script, COMMAND, world.url, TTL_S, " ".join(options + ["--set-aside"] * self.is_harmed)]
         else:
-            settings = json.dumps([str(self.path), world.url, self.role, self.staleness, self.is_harmed])
+            settings = json.dumps([str(self.path), world.url, self.role, self.staleness, self.is_harmed, self.keep])
             argv = [sys.executable, "-m", self.storm.client_module, "member", folder, settings]
         environ = {"AWS_ACCESS_KEY_ID": self.site} if world.store else {}
         if self.number % 2:
@@ -127,6 +129,9 @@ class Storm:
     def cast(self, number):
         """A member's role, and the access key by which faults single it out."""
         return ROLES[number % len(ROLES)] if number % len(ROLES) or not number else "command", SITES[number % 3]
+
+    def kept_by(self, number):
+        """The prefixes of a member that joins on demand, or None for a full one."""
 
     def define_jobs(self, path):
         command = json.dumps([sys.executable, "-m", "promise_check.client", "job", str(self.folder)])

@@ -180,6 +180,6 @@ class Strained(Writer):
 
 
 if __name__ == "__main__":
-    path, url, role, staleness, is_harmed = json.loads(sys.argv[3])
-    Strained(sys.argv[2], path, role=role, staleness=staleness, is_harmed=is_harmed).live(url, role)
+    path, url, role, staleness, is_harmed, keep = json.loads(sys.argv[3])
+    Strained(sys.argv[2], path, role=role, staleness=staleness, is_harmed=is_harmed, keep=keep).live(url, role)
     os._exit(0)

@@ -11,6 +11,7 @@ import pytest
 from promise_check.audit import Audit
 from promise_check.crowd import STRIKES, Crowd
 from promise_check.mirrored import MirroredStorm
+from promise_check.on_demand import OnDemandStorm
 from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, World
 
@@ -97,6 +98,14 @@ def test_promises_hold_while_the_mirror_fails_too(tmp_path, monkeypatch):
     with LocalStore(tmp_path / "bucket", profile="s3", workers=2) as store:
         world = World(tmp_path, store.url("storm"), store.environ(), store)
         weather(world, monkeypatch, SECONDS / 2, MirroredStorm, members=12)
+
+
+@pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
+@pytest.mark.parametrize("full", [0, 4])
+def test_promises_hold_for_checkouts_on_demand(tmp_path, monkeypatch, full):
+    with LocalStore(tmp_path / "bucket", profile="s3") as store:
+        world = World(tmp_path, store.url("storm"), store.environ(), store)
+        weather(world, monkeypatch, SECONDS / 3, OnDemandStorm, members=OnDemandStorm.on_demand + full)
 
 
 def sees_a_sealed_post(store, url, ended):

@@ -47,6 +47,7 @@ class Role(msgspec.Struct, kw_only=True):
     tuning: dict[str, Any]
     clock_offset_s: float
     start: Start
+    keep: list[str] | None = None  # None for a full checkout
 
 
 class Client(Caller):
@@ -81,10 +82,11 @@ class Client(Caller):
 
     async def open(self, max_staleness: float | None = 5.0, timeout_s: float = 30.0, *, follow: bool = True) -> None:
         """As a service does when it starts. It joins only if it has never restored, and tries until it can."""
-        self._max_staleness = max_staleness
+        self._max_staleness, role = max_staleness, self.role
         while not await self.try_open(timeout_s, follow=follow):
             with suppress(*self.tolerated), self.operation("join"):
-                await aio.join(self.role.url, self.role.path, **self.connection(timeout_s))
+                options = self.connection(timeout_s)
+                await aio.join(role.url, role.path, on_demand=role.keep is not None, keep=role.keep or (), **options)
         self.opened.set()
 
     async def try_open(self, timeout_s: float, *, follow: bool) -> bool:

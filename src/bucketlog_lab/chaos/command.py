@@ -21,6 +21,7 @@ from bucketlog_lab.fleet.harness import count, explaining_failure
 _SIZE_HELP = {
     "checkouts": "over all hosts, each with a process",
     "writers": "of the checkouts",
+    "on_demand": "of the checkouts fetch their records on demand",
     "seconds": "of load",
     "commits_per_s": "in all, beside those of locks and jobs",
     "jobs_per_s": "submitted in all",
@@ -128,4 +129,4 @@ def _complete(args: argparse.Namespace, sizes: dict[str, tuple[int, int]]) -> No
 
 
 def _module(scenario: str) -> ModuleType:
-    return importlib.import_module(f"bucketlog_lab.chaos.scenarios.{scenario}")
+    return importlib.import_module(f"bucketlog_lab.chaos.scenarios.{scenario.replace('-', '_')}")

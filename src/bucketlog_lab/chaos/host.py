@@ -48,6 +48,7 @@ class Host(Harness):
         self.slots: dict[int, Slot] = {}
         self.tuning: dict[str, Any] = {}
         self.machines = 1  # that the members are dealt among, each with a cache of its own
+        self.keep: dict[int, list[str]] = {}  # the prefixes of each checkout that joins on demand
         self._numbers = itertools.count()
 
     def come_to_life(self, out: Path) -> None:
@@ -220,6 +221,7 @@ class Host(Harness):
             script=script,
             options=self.options,
             tuning=self.tuning,
+            keep=self.keep.get(index % self.options["checkouts"]) if script else None,
             clock_offset_s=self.life.clock_offset_s,
             start=self.start,
         )

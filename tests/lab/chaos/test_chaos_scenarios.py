@@ -46,6 +46,13 @@ def test_mirror(tmp_path):
         assert counted(f"fault: mirror {harm}", text), text
 
 
+def test_on_demand(tmp_path):
+    status, text = chaos("on-demand", "--out", tmp_path)
+    assert status == 0, text
+    for fault in "fetches meet missing", "fetches meet corrupt_body", "fetched pieces damaged":
+        assert counted(f"fault: {fault}", text), text
+
+
 def test_commands(runs):
     status, text = runs["commands"].result()
     assert status == 0, text

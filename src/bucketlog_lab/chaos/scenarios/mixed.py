@@ -44,12 +44,15 @@ def tuning(options: dict[str, Any]) -> dict[str, Any]:
     return _TUNING | {"max_ttl_s": max(8.0, options["ttl"])}
 
 
+def scripts(checkouts: int) -> dict[int, Activity]:
+    indexes = [*range(checkouts), *range(checkouts + 1, 2 * checkouts, 3)]  # a third have two processes
+    return {index: act if index else keep_house for index in indexes}
+
+
 def play(host: Host) -> None:
     options = host.options
     host.tuning = tuning(options)
-    checkouts = options["checkouts"]
-    indexes = [*range(checkouts), *range(checkouts + 1, 2 * checkouts, 3)]  # a third have two processes
-    host.begin({index: act if index else keep_house for index in indexes}, joined=range(checkouts))
+    host.begin(scripts(options["checkouts"]), joined=range(options["checkouts"]))
     host.store.set_profile("s3")
     victims = [slot for slot in host.slots.values() if slot.index]
     FaultPhase(host, host.local_store, victims).run(options["seconds"], gap_s=0.4)
