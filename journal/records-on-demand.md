@@ -36,7 +36,7 @@ A proposal whose old records are missing is left out of rounds until they come, 
   each join at 500,000 jobs a day. Layers cannot drop them, since a copy may lay one over any round inside it. So a manifest also lists those records alone, and holds them if they are under 256 KiB, which saves a round trip.
 - **That a view whose parts are collected may simply fail.** A checkout can be current and still rest on an old snapshot, so a plain `scan` could fail half way. If the newer snapshot stands within the view's tail, its tables give the same
   records, and the view now goes on with them.
-- **That refusing `recover` is enough.** Its advice was to join in full, which needed `head`. A fleet with no full checkout could not have recovered. A plain join now fetches the rest at the copy's own position if it cannot catch up.
+- **That refusing `recover` is enough.** Its advice was to join in full, which needed `head`. A fleet with no full checkout could not have recovered. `join --fetch-only` fetches the rest at the copy's own position. At first any plain join that failed did so, [even a refused one](bugs/fetch-02-refused-join-writes.md).
 - **That large filters are not worth fetching.** A record that had been read before then took 93 to 107 µs, against 33 to 36 in a full copy. A filter is now fetched once doing without it has cost as much. Together with
   not raising an error for each look in the wrong file, that gave the figures below. The two were not timed apart.
 

@@ -598,3 +598,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [questions-02](questions-02-index-hides-a-wrong-type.md) | an index hides the message about a field's type | fixed |
 | [questions-03](questions-03-failed-worker-prints-a-traceback.md) | a scan's worker that is out of memory prints a traceback | fixed |
 | [fetch-01](fetch-01-awaited-scan-misses-after-a-collection.md) | an awaited scan raises `NotFetched` after a collection | fixed |
+| [fetch-02](fetch-02-refused-join-writes.md) | a refused join writes | fixed |
+| [fetch-03](fetch-03-waiting-reads-fill-the-threads.md) | reads that wait for fetches take every shared thread | fixed |
+| [fetch-04](fetch-04-many-reads-of-a-collected-piece.md) | many reads of one collected piece fail | fixed |
+| [fetch-05](fetch-05-transaction-that-filters-and-submits.md) | a transaction on demand cannot both filter and submit a job | fixed |

@@ -53,6 +53,7 @@ class _Threads:
     def forget(self) -> None:
         self._waiting: deque[Callable[[], None]] = deque()
         self._free_places = [None] * _MOST_SHARED
+        self._placed: set[int] = set()  # the threads that have one
         self._unfinished: set[Future[Any]] = set()
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
@@ -65,6 +66,13 @@ class _Threads:
         self._unfinished.add(future)
         future.add_done_callback(self._unfinished.discard)
         return future
+
+    def leave(self) -> None:
+        """Before work waits for something that may itself need a thread. If it runs on a shared one, it keeps that."""
+        self._free_place()
+        if self._waiting and self._free_places:
+            with suppress(RuntimeError):
+                self._start(self._serve)
 
     def join(self) -> None:
         """Only for the work that there is now, since a daemon thread may go on asking for more."""
@@ -85,13 +93,19 @@ class _Threads:
     def _serve(self) -> None:
         with suppress(IndexError):  # no place is free
             while self._waiting:
-                place = self._free_places.pop()
+                self._free_places.pop()
+                self._placed.add(thread := threading.get_ident())
                 try:
                     with suppress(IndexError):  # no work is left
-                        while True:
+                        while thread in self._placed:
                             self._waiting.popleft()()
                 finally:
-                    self._free_places.append(place)
+                    self._free_place()
+
+    def _free_place(self) -> None:
+        with suppress(KeyError):
+            self._placed.remove(threading.get_ident())
+            self._free_places.append(None)
 
 
 def settle(future: Future[T], work: Callable[[], T]) -> None:

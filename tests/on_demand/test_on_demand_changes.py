@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from on_demand.on_demand_stores import TUNING, fetches, join_again, on_demand, rows, scanned, varied_store
 from upkeep_helpers import Scribbler, bulk_import, fill, head_of, recover, until
 
-from bucketlog import InvalidInput, NotRestored, Unavailable, Unfinished
+from bucketlog import InvalidInput, JoinRefused, NotRestored, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -68,6 +68,16 @@ async def test_a_read_that_finds_its_parts_gone_goes_on_from_the_store_as_it_is(
         runner = await on_demand(world, follow=False, max_staleness=None)
         await CHANGES[change](full)
         assert (await runner.db.get("k/0020")).value == (await full.db.get("k/0020")).value
+
+
+@virtual
+async def test_many_reads_of_one_collected_piece_all_go_on():
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        runner = await on_demand(world, follow=False, max_staleness=None)
+        await rewrite_and_collect(full)
+        records = await asyncio.gather(*(runner.db.get("k/0014") for _ in range(50)))
+        assert records == [await full.db.get("k/0014")] * 50
 
 
 @virtual
@@ -181,8 +191,11 @@ async def test_a_fleet_with_no_full_checkout_can_make_one_for_a_recovery(loss):
             del world.bucket.objects["head"]
         else:
             world.bucket.objects = backup
-        with pytest.raises(Unfinished, match="now holds every record"):
+        files = set(runner.machine.path.rglob("*"))
+        with pytest.raises(Unavailable if loss == "head" else JoinRefused):
             await join_again(runner, on_demand=False)
+        assert set(runner.machine.path.rglob("*")) == files
+        await (helper := runner.machine.new_node()).run(helper.join(fetch_only=True))
         await recover(runner)
         assert await scanned((await world.start("newcomer")).db) == expected
 

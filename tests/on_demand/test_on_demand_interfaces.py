@@ -12,7 +12,8 @@ import pytest
 from on_demand.on_demand_stores import rows
 
 import bucketlog
-from bucketlog import NotFetched, aio
+from bucketlog import NotFetched, aio, threads
+from bucketlog_lab.store import Fault
 
 RECORDS = rows("k/", range(9000))
 
@@ -85,6 +86,25 @@ async def test_a_thread_does_not_wait_for_ever_on_a_loop_that_waits_for_it(runne
     async with aio.open(runner, max_staleness=None, follow=False, timeout=0.1) as db, db.view() as view:
         with ThreadPoolExecutor(1) as thread, pytest.raises(NotFetched, match="blocked"):
             thread.submit(view.get, "k/2000").result()
+
+
+async def test_reads_that_wait_for_fetches_leave_the_shared_threads_to_the_work_that_they_wait_for(runner, monkeypatch):
+    with bucketlog.open(runner.with_name("full"), follow=False) as full:
+        full.put("k/0001", "new")
+        full.snapshot(full=True)
+        async with aio.open(runner, follow=False, max_staleness=0) as db:
+            await anext(records := aiter(db.scan("k/")))
+            full.gc(keep_history=0)
+            monkeypatch.setattr(threads.OFFLOADED, "_free_places", [None])
+            assert len([record async for record in records]) == len(RECORDS) - 1
+
+
+@pytest.mark.parametrize("on_demand", [True, False])
+def test_a_join_that_the_servers_test_refuses_leaves_nothing(runner, url, store, on_demand):
+    store.add_fault(Fault("ignore_if_match"))
+    with pytest.raises(bucketlog.JoinRefused):
+        bucketlog.join(url, folder := runner.with_name("refused"), on_demand=on_demand)
+    assert not list(folder.glob("*"))
 
 
 async def test_a_transaction_cannot_take_a_miss_for_an_absence(runner):

@@ -153,3 +153,16 @@ async def test_batches_that_it_does_not_fetch_do_not_make_it_read_the_board_agai
         await runner.run(checkout_of(runner.db).sync())
         await full.db.jobs.submit("note")
         assert (await working).done == 1
+
+
+@virtual
+async def test_a_transaction_that_filters_can_submit_a_job():
+    def submit(transaction):
+        assert not transaction.scan("done/", where=[("ok", "==", True)])
+        transaction.submit("note", id="0500")
+
+    with World(tuning=LARGE_LEDGER) as world:
+        await store_with_jobs(world)
+        runner = await on_demand(world)
+        await runner.db.transact(submit)
+        assert (await runner.db.jobs.show("0500")).state == "pending"

@@ -35,6 +35,7 @@ def _plan(
     *,
     on_demand: bool = False,
     keep: Iterable[str] = (),
+    fetch_only: bool = False,
     set_aside: bool = False,
     progress: Progress | None = None,
     limit_download: float | None = None,
@@ -45,7 +46,7 @@ def _plan(
     """Make `path` a current checkout of the store. Run again, it resumes.
 
     With `on_demand` it holds only the prefixes in `keep`, and fetches other records when they are needed. Joining
-    again changes those prefixes, or without `on_demand` fetches the rest.
+    again changes those prefixes, or without `on_demand` fetches the rest. `fetch_only` does that, and no catching up.
     `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
     with the bytes restored so far, and in all. `limit_download` is in bytes a second.
     """
@@ -53,14 +54,19 @@ def _plan(
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
     kept = _kept_prefixes(on_demand, keep)
+    if fetch_only and (on_demand or set_aside):
+        raise InvalidInput("--fetch-only makes this checkout a full one. Leave out --on-demand and --set-aside.")
     search = Search(new_client(url, timeout, environment, bucket))
 
     async def run(lingering: RunningLoop | None) -> "Position":
         from bucketlog.api.results import Position
-        from bucketlog.checkout.join import join_store
+        from bucketlog.checkout.join import fetch_the_rest, join_store
 
         async with AsyncExitStack() as cleanup:
             cleanup.push_async_callback(search.client.aclose)
+            if fetch_only:
+                await search.aclose()
+                return Position.of(await fetch_the_rest(search.client, folder, progress, limit_download))
             joining = join_store(
                 search, folder, set_aside=set_aside, progress=progress, limit_bytes_per_s=limit_download, keep=kept
             )

@@ -49,7 +49,7 @@ class Transaction:
         self._jobs: NewJobs = {}
         self._expect: dict[bytes, int] = {}
         self._ranges: dict[tuple[bytes, bool], RangeCheck] = {}  # the furthest scan from each key, in each direction
-        self._uncounted: dict[tuple[bytes, bytes, bool], Scan] = {}  # filters' ranges, counted only for a commit
+        self._uncounted: set[tuple[bytes, bytes, bool]] = set()  # filters' ranges, counted only for a commit
         self._writes: dict[bytes, bytes | None] = {}
         self._puts: list[bytes] = []  # sorted, and up to date but for
         self._unsorted: set[bytes] = set()  # the keys that were written since the last scan
@@ -155,8 +155,7 @@ class Transaction:
             return scan
         if limit and len(keys := list(chain.from_iterable(scan._source.map(itemgetter(0))))) == limit:
             low, high = (keys[-1], high) if reverse else (low, keys[-1] + b"\0")
-        stored = self._view._scan_of(self._view._search((low, high), False, None, None, None))
-        self._uncounted[low, high, reverse] = stored
+        self._uncounted.add((low, high, reverse))
         return scan
 
     def _with_own_writes(self, low: bytes, high: bytes) -> View:
@@ -202,7 +201,8 @@ class Transaction:
         writes = Writes(list(self._writes), list(self._writes.values()))
         documents.require_commit_size(len(writes.keys) + len(self._expect), writes.size())
         message = documents.require_message(message)
-        for (low, high, reverse), stored in self._uncounted.items() if writes.keys or self._jobs else ():
+        for low, high, reverse in sorted(self._uncounted) if writes.keys or self._jobs else ():
+            stored = self._view._scan_of(self._view._search((low, high), False, None, None, None))
             [total] = await stored._group_by_aside((), ())
             self._depend_on(RangeCheck(low, high, total.count, self.commit), reverse)
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)

@@ -279,7 +279,7 @@ class Checkout:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
         return await self._replica.catch_up.is_proven_prefix(held, head)
 
-    async def while_progressing(self, reading: Awaitable[T]) -> T:
+    async def while_progressing(self, reading: Awaitable[T], what: str = "catch up with") -> T:
         """Raises `Unavailable` once a whole timeout passes in which no object arrives, and no slow one moves."""
         task = asyncio.ensure_future(reading)
         task.add_done_callback(retrieve_failure)
@@ -300,7 +300,7 @@ class Checkout:
                 if self.client.progress != progress:
                     headway = self.client.headway()
                 elif not (was_frozen or headway.was_made()):
-                    raise self.client.unavailable(f"catch up with {self.url}")
+                    raise self.client.unavailable(f"{what} {self.url}")
             raise Error(CLOSED)
         finally:
             del self._readings[task]

@@ -16,6 +16,7 @@ from bucketlog.local.holding import Miss
 from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.tasks import SHORTAGES, call_on
+from bucketlog.threads import OFFLOADED
 from bucketlog.writer.pending import CLOSED
 
 T = TypeVar("T")
@@ -25,7 +26,7 @@ _LOOK_AGAIN_S: Final = 5.0, 30.0  # for a newer snapshot
 
 
 class TimeLimit(Protocol):
-    def __call__(self, reading: Awaitable[T], /) -> Awaitable[T]: ...
+    def __call__(self, reading: Awaitable[T], what: str = "", /) -> Awaitable[T]: ...
 
 
 class Fetching:
@@ -47,7 +48,7 @@ class Fetching:
         """Raises `Collected` if only a newer view can be read."""
         if self.is_offline:
             raise NotFetched(miss.problem, advice="Read without --offline, or join again with --keep and their prefix.")
-        await self._while_progressing(self._log.fetcher.fetch(miss))
+        await self._while_progressing(self._log.fetcher.fetch(miss), "fetch records from")
 
     async def each(self, batches: Iterator[T]) -> AsyncIterator[T]:
         """Of a view's `stream` or `batches`."""
@@ -65,6 +66,7 @@ class Fetching:
             return False
         if not self._loop.is_running():
             raise NotFetched(miss.problem, advice=CLOSED)
+        OFFLOADED.leave()
         began, left_s = threading.Event(), self._local.env.patience(self._patience_s)
         call_on(self._loop, began.set)
         fetched = asyncio.run_coroutine_threadsafe(self.fetch(miss), self._loop)

@@ -1,8 +1,7 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import aclosing, closing, suppress
+from contextlib import aclosing, closing
 from functools import partial
 from pathlib import Path
 
@@ -13,9 +12,9 @@ from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.checkout import Checkout
-from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, NotLive, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.disk import LacksFile
+from bucketlog.local.disk import LacksFile, is_absent, remove_tree
 from bucketlog.local.folder import (
     Membership,
     keep_private,
@@ -88,38 +87,32 @@ async def join_store(
     async with aclosing(search):
         require_owner(folder)
         keep_private(folder)
+        join = partial(_join, search.client, folder, await search.found(), progress, limit_bytes_per_s, keep)
         try:
-            join = partial(_join, search.client, folder, await search.found(), progress, limit_bytes_per_s, keep)
-            return await _join_or_set_aside(join, folder, set_aside)
-        except (Unavailable, JoinRefused, NotLive) as error:
-            if keep is None and (held := await _fetch_the_rest(search.client, folder, progress)):
-                done = f"This checkout now holds every record at commit {held.commit}, but could not catch up"
-                raise Unfinished(f"{done}. {error}") from error
-            raise
+            return await join()
+        except Diverged as error:
+            if not set_aside:
+                raise JoinRefused(str(error)) from error
+        aside = set_folder_aside(folder)
+        try:
+            return await join()
+        except Unavailable as error:
+            raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
 
 
-async def _join_or_set_aside(join: Callable[[], Awaitable[Position]], folder: Path, set_aside: bool) -> Position:
-    try:
-        return await join()
-    except Diverged as error:
-        if not set_aside:
-            raise JoinRefused(str(error)) from error
-    aside = set_folder_aside(folder)
-    try:
-        return await join()
-    except Unavailable as error:
-        raise Unfinished(f"The earlier copy was moved to {aside}, but the join did not finish. {error}") from error
-
-
-async def _fetch_the_rest(client: BucketClient, folder: Path, progress: Progress | None) -> Position | None:
-    """Of a checkout on demand whose store has lost `head`: a recovery needs a full one, and there may be none."""
-    with suppress(Error), closing(LocalCopy(folder, client.env)) as local:
-        if (note := read_membership(folder)) and local.files.state().keep is not None:
-            await make_whole(client, local, progress)
-            if (state := local.files.state()).keep is None:
-                write_membership(folder, replace(note, keep=None), client.env.random.randbytes(4).hex())
-                return state.position
-    return None
+async def fetch_the_rest(
+    client: BucketClient, folder: Path, progress: Progress | None, limit_bytes_per_s: float | None
+) -> Position:
+    """Make a checkout on demand a full one at its own commit. A recovery needs one when `head` is lost."""
+    require_owner(folder)
+    with closing(LocalCopy(folder, client.env)) as local:
+        if local.files.state().keep is not None:
+            await make_whole(client, local, progress, limit_bytes_per_s)
+        if (state := local.files.state()).keep is not None:
+            raise Unavailable("Another process moved this checkout on meanwhile", advice="Try again.")
+        if note := read_membership(folder):
+            write_membership(folder, replace(note, keep=None), client.env.random.randbytes(4).hex())
+        return state.position
 
 
 async def _join(
@@ -130,7 +123,7 @@ async def _join(
     limit_bytes_per_s: float | None,
     keep: Keep | None,
 ) -> Position:
-    env = client.env
+    env, is_new = client.env, is_absent(folder)
     joined = Membership(
         client.bucket.url, found.store_id.hex(), False, None if keep is None else tuple(map(bytes.decode, keep))
     )
@@ -158,6 +151,11 @@ async def _join(
         client.bucket.traits.note_in(folder)
         note_whereabouts(client, folder, (checkout.health.head or await checkout.head()).index.home)
         return position
+    except JoinRefused:
+        if is_new:  # its restore began beside the test that the server has failed
+            await checkout.close()
+            remove_tree(folder)
+        raise
     finally:
         await checkout.close()
 

@@ -111,6 +111,8 @@ class Session:
         try:
             yield
         except Unavailable as error:
+            if not checkout.is_whole and checkout.health.confirmed_at >= began_at:  # it lacks the records
+                raise
             raise Unavailable(f"{error} {_OFFLINE_ADVICE}") from error
         finally:
             timer.cancel()

@@ -98,7 +98,7 @@ def outgrown() -> Unavailable:
 def not_whole(what: str) -> NotRestored:
     return NotRestored(
         f"{what} needs every record, and this checkout fetches them on demand",
-        advice="Use a full checkout, or run `bucketlog join URL` without --on-demand to fetch the rest.",
+        advice="Use a full checkout, or fetch the rest with `bucketlog join URL --fetch-only`.",
     )
 
 

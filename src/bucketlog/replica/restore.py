@@ -80,7 +80,9 @@ async def switch(
     await offload(local.sweep)
 
 
-async def make_whole(client: BucketClient, local: LocalCopy, progress: Progress | None) -> None:
+async def make_whole(
+    client: BucketClient, local: LocalCopy, progress: Progress | None, limit_bytes_per_s: float | None
+) -> None:
     """Turn a copy on demand into a full one at its own position. It needs no `head`."""
     offload, state = client.env.offload, local.files.state()
     rounds = Rounds.joined(local.files.tail(state.base, state.position))
@@ -91,7 +93,8 @@ async def make_whole(client: BucketClient, local: LocalCopy, progress: Progress 
         rounds.attachments[key] = await client.read(key, partial(attachment_payload, state.position.store_id))
 
     await offload(stage.require_room)
-    await run_all([*_Download(client, stage, progress, None).lanes(), in_lanes(sorted(rounds.spared), fetch)])
+    download = _Download(client, stage, progress, limit_bytes_per_s)
+    await run_all([*download.lanes(), in_lanes(sorted(rounds.spared), fetch)])
     await offload(partial(stage.apply, rounds.frames, rounds.attachments))
     await switch(
         client, local, partial(stage.publish, None, [], repair=False), None, False, None, stage.release_downloads

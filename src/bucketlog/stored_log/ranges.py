@@ -3,12 +3,13 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
+from copy import copy
 from functools import partial
 from typing import Final
 
 from bucketlog.bucket.client import Action, BucketClient, garbled
 from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Error
 from bucketlog.local.holding import Miss, Need, Remote, outgrown
 from bucketlog.local.pieces import WHOLE, Span
 from bucketlog.local.table import BLOCK_BYTES
@@ -30,7 +31,7 @@ class RangeReader:
         self._client = client
         self._pace = pace
         self._small, self._large = asyncio.Semaphore(_REQUESTS), asyncio.Semaphore(_LARGE_REQUESTS)
-        self._under_way: dict[tuple[Remote, Span], asyncio.Event] = {}
+        self._under_way: dict[tuple[Remote, Span], asyncio.Future[Error | None]] = {}
 
     async def fetch(self, sources: Iterable[Remote], need: Need) -> None:
         """Raises `Missing` or `DamagedObject` only on the evidence that `BucketClient.read` asks for."""
@@ -54,11 +55,13 @@ class RangeReader:
             await self.fetch([miss.source], need := need._replace(size=4 * need.size))
 
     async def _fetch_span(self, source: Remote, span: Span) -> None:
-        """If another read was fetching it, that may have failed."""
+        """If another read is fetching it, this one shares any error. It gets nothing if that one is cancelled."""
         if under_way := self._under_way.get((source, span)):
-            await under_way.wait()
+            if failure := await asyncio.shield(under_way):
+                raise copy(failure)
             return
-        self._under_way[source, span], size = asyncio.Event(), span.end - span.start
+        self._under_way[source, span] = asyncio.get_running_loop().create_future()
+        size, failure = span.end - span.start, None
         try:
             async with self._large if size >= _LONGEST_SPAN_BYTES // 2 else self._small:
                 if self._pace:
@@ -68,8 +71,11 @@ class RangeReader:
                 else:
                     source.store(0, await self._client.read(source.key, source.verified))
                 self._client.progress += 1
+        except Error as error:
+            failure = copy(error)  # without its traceback, which would keep this frame and its files
+            raise
         finally:
-            self._under_way.pop((source, span)).set()
+            self._under_way.pop((source, span)).set_result(failure)
 
     async def _read(self, key: str, span: Span) -> bytes | None:
         """None if the object may be lost or damaged, which only a read of all of it can show."""

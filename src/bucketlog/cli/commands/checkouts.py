@@ -42,6 +42,7 @@ async def init(session: Session) -> None:
     _URL,
     Option("--on-demand", "fetch records when they are needed, instead of all of them now"),
     Option("--keep PREFIX", "with --on-demand, hold every record with this prefix; may be repeated", action="append"),
+    Option("--fetch-only", "make a checkout on demand a full one at its own commit, as for a recovery"),
     Option("--set-aside", "move local records that the log lacks to .bucketlog.aside-N, instead of refusing"),
     Option("--limit-download RATE", "bytes a second, such as 20M", type=byte_rate),
 )
@@ -57,6 +58,7 @@ async def join(session: Session) -> None:
                 timeout=session.timeout_s,
                 on_demand=args.on_demand,
                 keep=args.keep or (),
+                fetch_only=args.fetch_only,
                 set_aside=args.set_aside,
                 limit_download=args.limit_download,
                 progress=progress,
