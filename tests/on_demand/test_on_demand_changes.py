@@ -161,6 +161,27 @@ async def test_an_erasure_reaches_what_was_fetched_and_kept(eraser):
         await until(lambda: not any(path.exists() for path in old))
 
 
+@pytest.mark.parametrize("is_full", [False, True])
+@pytest.mark.parametrize("joins", ["before the collection", "after it"])
+@virtual
+async def test_a_newcomer_erases_what_a_runner_that_has_gone_fetched(joins, is_full):
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        world.machine("next").beside(machine := world.machine("runner"))
+        async with (await on_demand(world, follow=False)).db as db:
+            await scanned(db)
+        old = list(machine.cache.glob("bucketlog-fetched/*"))
+        await full.db.delete("k/0010")
+        await full.db.snapshot(full=True)
+        if joins == "after it":
+            await full.db.gc(keep_history=0)
+        await (world.start("next") if is_full else on_demand(world, "next"))
+        if joins != "after it":
+            await full.db.gc(keep_history=0)
+        assert old
+        await until(lambda: not any(path.exists() for path in old))
+
+
 @virtual
 async def test_it_never_passes_for_a_whole_copy():
     with World(tuning=TUNING) as world:

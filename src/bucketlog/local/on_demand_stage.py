@@ -83,10 +83,6 @@ class OnDemandStage:
         built = replace(built, folded_round=self._base_round, keep=self._keep, snapshot=self.snapshot.key)
         return switch_to(self._local, built, rounds, confirmation, repair=self._repair, replaces=self._replaces)
 
-    def erase_from_cache(self) -> None:
-        """A checkout that is thrown away never hears of an erasure, so the machine's next one acts on it."""
-        self._cache.erase_before(self._head.index.history_round)
-
     def _require_to_head(self, rounds: Rounds) -> None:
         snapshot, frames = self.snapshot, rounds.frames
         require_chained(frames)

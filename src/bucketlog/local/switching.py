@@ -43,11 +43,14 @@ def switch_to(
             sizes = built.tail_changes + later.change_count, built.tail_bytes + later.expanded_bytes
             state = replace(state, tail_changes=sizes[0], tail_bytes=sizes[1], keep=built.keep, snapshot=built.snapshot)
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
-        state = replace(state, purged_round=min([built.folded_round, *purged]))
         state = state.confirmed(confirmation, local.env.boot_id())
+        # Its own files may be newer than the history, but the machine's cache need not be.
+        state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
         if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
             database.make_durable()
+            if held is None:  # a checkout that is thrown away never hears of an erasure, so the next one acts on it
+                local.files.piece_cache(state).erase_before(state.history_round)
             return True
 
 

@@ -52,4 +52,4 @@ async def restore_on_demand(
 
     await run_all([fetch_kept(), fetch_rounds()])
     publish = partial(stage.publish, rounds, confirmation)
-    await switch(client, local, publish, confirmation, repair, before_switching, stage.erase_from_cache)
+    await switch(client, local, publish, confirmation, repair, before_switching, lambda: None)
