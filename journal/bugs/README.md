@@ -593,7 +593,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [recover-23](recover-23-store-reopens-during-a-survey.md) | a recovery offers to discard a store that has just reopened | fixed |
 | [layers-04](layers-04-slow-collection-uses-its-own-base.md) | a slow collection drops history from after it was called | fixed |
 | [glance-01](glance-01-decided-posts-pass-for-a-crowd.md) | decided posts pass for a crowd, and writes wait 25 s | fixed |
-| [late-claim-01](late-claim-01-unsent-claims-are-not-counted.md) | a slow runner keeps a job that it can never start, and spends its attempt | fixed |
+| [claim-01](claim-01-unsent-claims-are-not-counted.md) | a slow runner keeps a job that it can never start, and spends its attempt | fixed |
 | [questions-01](questions-01-importing-a-csv-export-changes-records.md) | importing a CSV export changes the records | fixed |
 | [questions-02](questions-02-index-hides-a-wrong-type.md) | an index hides the message about a field's type | fixed |
 | [questions-03](questions-03-failed-worker-prints-a-traceback.md) | a scan's worker that is out of memory prints a traceback | fixed |
