@@ -22,10 +22,12 @@ def result_key(job: str) -> str:
     return f"builds/results/{job}"
 
 
-def add_checks_with_jobs(report: Report, jobs: Iterable[str], starts: list[Start]) -> Model:
+def add_checks_with_jobs(
+    report: Report, jobs: Iterable[str], starts: list[Start], indirect: Iterable[Write] = ()
+) -> Model:
     """`Report.add_checks`, and that each of these jobs has one result, from the last lease that it started on."""
     # Any start may have committed its result. The model finds out which did.
-    model = report.add_checks([Write(start.runner, 0.0, start.result()) for start in starts])
+    model = report.add_checks([*indirect, *(Write(start.runner, 0.0, start.result()) for start in starts)])
     for (job, lease), count in Counter((start.job, start.generation) for start in starts).items():
         if count > 1:
             report.problems.append(f"job {job} started {count} times on lease {lease}")

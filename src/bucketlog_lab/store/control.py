@@ -2,7 +2,7 @@
 
 import http.client
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from typing import NamedTuple
@@ -116,11 +116,14 @@ class StoreControl:
     def stats(self, client: str | None = None) -> Stats:
         return Stats(msgspec.json.decode(self._call("stats", client), type=list[Row]))
 
+    def stats_by_client(self) -> defaultdict[str, Stats]:
+        stats = defaultdict[str, Stats](lambda: Stats([]))
+        for client, row in msgspec.json.decode(self._call("clients"), type=list[tuple[str, Row]]):
+            stats[client] = Stats([*stats[client].rows, row])
+        return stats
+
     def requests_by_client(self) -> Counter[str]:
-        counts: Counter[str] = Counter()
-        for client, count in msgspec.json.decode(self._call("clients"), type=list[tuple[str, int]]):
-            counts[client] += count
-        return counts
+        return Counter({client: stats.requests() for client, stats in self.stats_by_client().items()})
 
     def lag_s(self, share: float = 0.99) -> float:
         """How late the workers' timers have run since the counts began. If it is large, so is the store's error."""

@@ -8,7 +8,7 @@ from bucketlog_lab.bench.layout import THROWAWAY
 
 SIZES = """
 --share 0.0005 --stand-ins 1 --lead-in-s 0 --seconds 3 --life-s 2 3 --poll-budget 20000 --rate 5 --peak-rate 20
---peak-s 0.3 --batch-records 20 40 --kept-batches 2 --records-a-day 2000000 --jobs-a-day 2000 --seed 1
+--peak-s 0.3 --batch-records 20 40 --records-a-day 2000000 --jobs-a-day 2000 --seed 1
 """
 LARGE_FLEET = ["bench", "large-fleet", *SIZES.split()]
 COLD_START = ["bench", "cold-start", "--hours=1", "--commits=5", "--repeats=1", *SMALL]
@@ -20,17 +20,10 @@ async def get(self, key, honest=AsyncDatabase.get):
 
 AsyncDatabase.get = get
 """
-REPEATS_RECORDS = """
-async def twice(records):
-    async for record in records:
-        yield record
-        yield record
+COUNTS_ONE_MORE = """
+from bucketlog.api.scans import Scan
 
-def scan(self, prefix="", honest=View.scan, **options):
-    records = honest(self, prefix, **options)
-    return twice(records) if prefix else records
-
-View.scan = scan
+Scan.count = lambda self, honest=Scan.count: honest(self) + 1
 """
 SAVES_ANOTHER_VALUE = """
 async def put(self, key, value, honest=AsyncDatabase.put, **options):
@@ -55,7 +48,7 @@ def test_the_large_fleet_fails_a_record_for_an_absent_key(tmp_path):
 
 
 def test_the_large_fleet_fails_a_wrong_count(tmp_path):
-    problems = problems_with(REPEATS_RECORDS, tmp_path, *LARGE_FLEET, *SMALL)
+    problems = problems_with(COUNTS_ONE_MORE, tmp_path, *LARGE_FLEET, *SMALL)
     assert any("a dashboard was given Answer(prefix='tests/'" in problem for problem in problems)
     assert any("a dashboard was given Answer(prefix='builds/" in problem for problem in problems)
 

@@ -7,7 +7,14 @@ from bucketlog_lab.bench import everyday_jobs
 from bucketlog_lab.bench.actor import RECORDS_A_COMMIT
 from bucketlog_lab.bench.dataset import LARGE_NOISE_BYTES
 from bucketlog_lab.bench.floors.cold_start import READS_TO_A_RECORD
-from bucketlog_lab.bench.floors.everyday import GET_DOLLARS, POLL_BYTES, PUT_DOLLARS, Load, sightings_of
+from bucketlog_lab.bench.floors.everyday import (
+    GET_DOLLARS,
+    MIRRORS_DOLLARS,
+    POLL_BYTES,
+    PUT_DOLLARS,
+    Load,
+    sightings_of,
+)
 from bucketlog_lab.bench.floors.setting import COMMIT_BYTES, Setting
 from bucketlog_lab.bench.large_fleet.plan import DASHBOARDS, DAY_S, FULL_SIZE, Plan
 from bucketlog_lab.bench.layout import LINKS, MONTH_S, THROWAWAY, TRANSFER_DOLLARS_A_GB
@@ -21,10 +28,10 @@ HEARTBEAT_EVERY_S = 10
 def visible_p99_s(setting: Setting, plan: Plan) -> dict[str, float]:
     """By site, and for the whole fleet under "". Every machine polls at one pace, which spends the budget."""
     rng, everyone = random.Random(0), list(range(sum(FULL_SIZE.sizes.values())))
-    rate, interval_s = plan.options["rate"], FULL_SIZE.machine_count / plan.options["poll_budget"]
+    rate, interval_s = plan.options["rate"], FULL_SIZE.machine_count / plan.full_size_polls_per_s
     load = Load(everyone, [(n / rate, rng.choice(everyone), 0.0) for n in range(1000)], 1000 / rate, 0.0, 0.0)
     waits = defaultdict(list)
-    for sighting in sightings_of(Setting(setting.profile, FULL_SIZE, setting.links), load)[0]:
+    for sighting in sightings_of(Setting(setting.profile, FULL_SIZE, setting.links, setting.mirror), load)[0]:
         for site in "", sighting.site:
             waits[site].append(sighting.fixed_s + sighting.phase * interval_s)
     return {site: quantile(seconds, 0.99) for site, seconds in waits.items()}
@@ -43,13 +50,15 @@ def monthly_dollars(plan: Plan, has_links: bool) -> dict[str, float]:
     cold_starts = FULL_SIZE.sizes[THROWAWAY] / (sum(options["life_s"]) / 2)
     heartbeats = plan.jobs_per_s * everyday_jobs.MEAN_S / HEARTBEAT_EVERY_S
     sent = laptops * (
-        options["rate"] * _commit_bytes(plan) + POLL_BYTES * options["poll_budget"] / FULL_SIZE.machine_count
+        options["rate"] * _commit_bytes(plan) + POLL_BYTES * plan.full_size_polls_per_s / FULL_SIZE.machine_count
     )
     sent += DASHBOARDS * options["records_a_day"] / DAY_S * _commit_bytes(plan) / RECORDS_A_COMMIT
+    get_dollars, put_dollars = MIRRORS_DOLLARS if options["mirror"] else (GET_DOLLARS, PUT_DOLLARS)
+    copies = ROUNDS_PER_S * options["mirror"]
     each_second = {
-        "reads": GET_DOLLARS * (options["poll_budget"] + commits + READS_TO_A_RECORD * cold_starts),
-        "writes": PUT_DOLLARS * (commits + 2 * ROUNDS_PER_S + heartbeats),
-        "listings": PUT_DOLLARS * ROUNDS_PER_S,
+        "reads": get_dollars * (plan.full_size_polls_per_s + commits) + GET_DOLLARS * READS_TO_A_RECORD * cold_starts,
+        "writes": put_dollars * (commits + copies) + PUT_DOLLARS * (2 * ROUNDS_PER_S + heartbeats),
+        "listings": put_dollars * ROUNDS_PER_S,
         "transfer": TRANSFER_DOLLARS_A_GB / 1e9 * sent * has_links,
     }
     return {part: MONTH_S * dollars for part, dollars in each_second.items()}

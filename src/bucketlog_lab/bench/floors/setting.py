@@ -20,7 +20,7 @@ class Setting(Struct):
     profile: Profile
     layout: Layout
     links: dict[str, SiteLink]
-    mirror: Profile | None = None  # only the everyday model knows of one
+    mirror: Profile | None = None  # only the models of steady loads know of one
 
     @classmethod
     def of(cls, results: Results) -> Self | None:

@@ -13,9 +13,8 @@ from bucketlog_lab.bench.footprint import resident_mb
 from bucketlog_lab.bench.large_fleet import practice
 from bucketlog_lab.bench.large_fleet.plan import SLOTS_A_STAND_IN, STAND_IN_SITES, Plan, batches_prefix, job_name
 from bucketlog_lab.bench.layout import CLOUD, LINKS
-from bucketlog_lab.bench.records import Changes
 
-SEEDED_PREFIX = "tests/"
+NARROWEST_SHARE = 0.001  # of the records' dates that a question covers. The narrow ones suit an index
 QUESTION_EVERY_S = 5.0
 SUBMIT_AGAIN_S = 1.0
 LINKS_GONE_S = 1.0  # for the harness to remove them
@@ -40,14 +39,14 @@ async def prepare(actor: Actor) -> None:
             if job.moment is not None:
                 steps.append((job.moment, partial(_submit, actor, plan, [number])))
     elif actor.index == plan.publisher:
-        for number, records in enumerate(plan.old_batches):
-            await actor.save(_batch(actor, number, records))
+        await practice.set_expiry(actor.db, actor.checkout, {batches_prefix(actor.run): actor.options["keep_s"]})
         for number, (at, records) in enumerate(plan.batches):
-            steps.append((at, partial(_publish, actor, len(plan.old_batches) + number, records, number)))
+            steps.append((at, partial(_publish, actor, number, records)))
         if under_way := [number for number, job in enumerate(plan.jobs) if job.moment is None]:
             await _submit(actor, plan, under_way)
     elif actor.index in plan.dashboards:
         steps.append((0.0, partial(_keep_asking, actor, plan)))
+        practice.define_index(actor.checkout)
     elif actor.index in plan.job_stand_ins:
         runner = Runner(actor, job_name(actor.run, is_for_sample=False), SLOTS_A_STAND_IN)
     elif site == CLOUD:
@@ -70,6 +69,9 @@ async def act(actor: Actor) -> None:
         await stepping
     if runner:
         await runner.finish()
+    if actor.index == plan.publisher:
+        await practice.set_expiry(actor.db, actor.checkout, {})
+        await actor.save(actor.three_records())  # the audit reads the log only as far as the newest record
 
 
 async def _submit(actor: Actor, plan: Plan, numbers: list[int]) -> None:
@@ -84,24 +86,17 @@ async def _submit(actor: Actor, plan: Plan, numbers: list[int]) -> None:
         await asyncio.sleep(SUBMIT_AGAIN_S)
 
 
-def _batch_prefix(actor: Actor, number: int) -> str:
-    return f"{batches_prefix(actor.run)}{number:06d}/"
-
-
-def _batch(actor: Actor, number: int, records: int) -> Changes:
-    return {f"{_batch_prefix(actor, number)}test-{test:05d}": actor.value() for test in range(records)}
-
-
-async def _publish(actor: Actor, number: int, records: int, oldest: int) -> None:
-    await actor.commit(_batch(actor, number, records), label="batch")
-    await practice.expire(actor, _batch_prefix(actor, oldest))
+async def _publish(actor: Actor, number: int, records: int) -> None:
+    keys = (f"{batches_prefix(actor.run)}{number:06d}/test-{test:05d}" for test in range(records))
+    await actor.commit({key: actor.value() for key in keys}, label="batch")
 
 
 async def _keep_asking(actor: Actor, plan: Plan) -> None:
     answers = actor.trace.notes["answers"] = []
     while actor.now() < actor.start + plan.ends:
-        for prefix in batches_prefix(actor.run), SEEDED_PREFIX:
-            since, began = FIRST_TS + actor.random.getrandbits(TS_BITS - 1), actor.now()
+        for prefix in batches_prefix(actor.run), practice.SEEDED_PREFIX:
+            share = NARROWEST_SHARE ** actor.random.random()
+            since, began = FIRST_TS + round((1 - share) * 2**TS_BITS), actor.now()
             with contextlib.suppress(Unavailable):
                 commit, failures = await practice.count_failures(actor.db, prefix, since)
                 answers.append(Answer(prefix, since, commit, failures, actor.now() - began))

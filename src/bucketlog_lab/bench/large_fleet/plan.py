@@ -81,6 +81,11 @@ class Plan:
         machines = self.lasting.machine_count + self._machines(FULL_SIZE.sizes[THROWAWAY])
         return float(max(1, self.options["poll_budget"] * machines / FULL_SIZE.machine_count))
 
+    @property
+    def full_size_polls_per_s(self) -> float:
+        """Of the mirror, if there is one."""
+        return float(self.options["poll_budget"] * self.options.get("tuning", {}).get("mirror_budget_factor", 1))
+
     def share_of(self, site: str) -> float:
         """Of its checkouts at full size, after rounding."""
         if site != THROWAWAY:
@@ -105,12 +110,6 @@ class Plan:
             batches.append(Batch(moment, self._batch_size(rng)))
             moment += batches[-1].records * DAY_S / self.options["records_a_day"]
         return sorted([*batches, Batch(self.peak_at, min(PEAK_RECORDS_PER_S, self.options["batch_records"][1]))])
-
-    @cached_property
-    def old_batches(self) -> list[int]:
-        """The sizes of those that are there at the start. Each new batch is followed by the oldest's deletion."""
-        rng = self._random("old batches")
-        return [self._batch_size(rng) for _ in range(self.options["kept_batches"])]
 
     @cached_property
     def jobs(self) -> list[Job]:

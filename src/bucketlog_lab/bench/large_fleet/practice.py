@@ -1,31 +1,37 @@
-"""How the large fleet's users join, ask and expire with today's product. Change each when there is a better way."""
+"""How the large fleet's users join, ask and expire."""
 
+import asyncio
 from pathlib import Path
 
 from bucketlog import aio
-from bucketlog_lab.bench.actor import Actor
-from bucketlog_lab.bench.records import Write
+from bucketlog_lab.bench.dataset import BUSY_AREA
+
+KEPT_PREFIX = f"{BUSY_AREA}/p"  # a sixteenth of the seeded records, and all that small commits write
+SEEDED_PREFIX = "tests/"
 
 
 async def join_laptop(url: str, checkout: Path) -> int:
-    """It needs only the prefixes that it uses. Returns the commit that it shows."""
-    return (await aio.join(url, checkout, on_demand=True, keep=["flags/"])).commit
+    """Returns the commit that it shows."""
+    return (await aio.join(url, checkout, on_demand=True, keep=[KEPT_PREFIX])).commit
 
 
 async def join_runner(url: str, checkout: Path) -> None:
-    """It will read only a few records."""
     await aio.join(url, checkout, on_demand=True)
+
+
+def define_index(checkout: Path) -> None:
+    index = f'[indexes.failures]\nprefix = "{SEEDED_PREFIX}"\nfields = ["state", "ts"]\n'
+    (checkout / "bucketlog.toml").write_text(index)
 
 
 async def count_failures(db: aio.Database, prefix: str, since: int) -> tuple[int, int]:
     """A dashboard's question. Returns the commit that it was answered at, and the count."""
-    failures = 0
-    async with db.view() as view:
-        async for record in view.scan(prefix):
-            failures += record.value["state"] == "failed" and record.value["ts"] >= since
-        return view.commit, failures
+    scan = await db.scan(prefix, where=[("state", "==", "failed"), ("ts", ">=", since)])
+    return scan.commit, await asyncio.to_thread(scan.count)
 
 
-async def expire(actor: Actor, prefix: str) -> None:
-    with actor.writing(Write(actor.index, 0.0, {}, label="expiry", delete_prefix=prefix)) as write:
-        write.commit = (await actor.db.commit(delete_prefix=[prefix])).commit
+async def set_expiry(db: aio.Database, checkout: Path, keep_s: dict[str, int]) -> None:
+    """By prefix. The store is left with no other rule."""
+    config = checkout / "expiry.toml"
+    config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{seconds}s"\n' for prefix, seconds in keep_s.items()))
+    await db.apply(config=config, prune=True, allow_expiry=True)

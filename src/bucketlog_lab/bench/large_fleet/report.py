@@ -9,8 +9,9 @@ from bucketlog_lab.bench.floors import large_fleet as floor
 from bucketlog_lab.bench.floors.cold_start import cold_start_s
 from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs
-from bucketlog_lab.bench.large_fleet.members import SEEDED_PREFIX, Answer
+from bucketlog_lab.bench.large_fleet.members import Answer
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, Plan, batches_prefix
+from bucketlog_lab.bench.large_fleet.practice import SEEDED_PREFIX
 from bucketlog_lab.bench.large_fleet.throwaways import Stay
 from bucketlog_lab.bench.layout import LINKS, MONTH_S, THROWAWAY, TRANSFER_DOLLARS_A_GB
 from bucketlog_lab.bench.model import Model
@@ -22,6 +23,7 @@ from bucketlog_lab.store.stats import Row
 AFTER_A_PEAK_S = 10.0  # commits called in this time count with it
 BEFORE_LEAVING_S = 5.0  # a throw-away runner is not timed on later commits, since leaving makes it catch up
 BILLED_AS = {"GET": "reads", "HEAD": "reads", "PUT": "writes", "POST": "writes", "DELETE": "writes", "LIST": "listings"}
+MOST_WAITS = 5_000_000  # of a kind of commit. A large fleet is timed on an even sample of them
 FLOOR = "modelled floor {:.2f} s"
 
 
@@ -35,6 +37,9 @@ class FleetReport(Report):
             site: [t for t in results.traces if self.layout.site_of(t.member) == site] for site in FULL_SIZE.sizes
         }
         self._stays = {trace.member: msgspec.convert(trace.notes["stay"], Stay) for trace in self._traces[THROWAWAY]}
+
+    def add_floor(self, name: str, floor: float, wording: str, *, models_mirror: bool = True) -> None:
+        super().add_floor(name, floor, wording, models_mirror=models_mirror)
 
     def add_scale(self) -> None:
         options, marks = self.results.options, self.results.lead.marks
@@ -54,9 +59,8 @@ class FleetReport(Report):
             kinds[write.label or ("peak" if in_peak else "usual")].append(write)
         floors = floor.visible_p99_s(self.setting, plan) if self.setting else {}
         for kind, label, prefix in ("usual", "call to visible", ""), ("peak", "the same, at the peak", "peak_"):
-            waits = {
-                site: [s for t in traces for s in self._waits(t, kinds[kind])] for site, traces in self._traces.items()
-            }
+            timed = kinds[kind][:: 1 + len(kinds[kind]) * len(self.results.traces) // MOST_WAITS]
+            waits = {site: [s for t in traces for s in self._waits(t, timed)] for site, traces in self._traces.items()}
             for site, seconds in {"": [s for own in waits.values() for s in own], **waits}.items():
                 name = f"{prefix}{site}_visible" if site else f"{prefix}visible"
                 self.add_spread(f"  at {site}" if site else label, name, seconds)
@@ -66,7 +70,7 @@ class FleetReport(Report):
                         f"{name}_p99_s", floors[site] + (is_held_up and floor.peak_backlog_s(plan, site)), FLOOR
                     )
         self._add_laggards(max((write.commit for writes in kinds.values() for write in writes), default=0))
-        for kind in "usual", "peak", "batch", "expiry":
+        for kind in "usual", "peak", "batch":
             self.add_spread(f"wait for saved, {kind}", f"{kind}_saved", [write.wait_s for write in kinds[kind]])
 
     def add_cold_starts(self) -> None:
@@ -128,7 +132,22 @@ class FleetReport(Report):
             ]
             self.add_spread(label, name, waits)
         starts = [Start(*start) for trace in traces for start in trace.notes.get("starts", [])]
-        self._check_answers(add_checks_with_jobs(self, {start.job for start in starts}, starts))
+        self._check_answers(add_checks_with_jobs(self, {start.job for start in starts}, starts, self._add_expiry()))
+
+    def _add_expiry(self) -> list[Write]:
+        """Returns expiry's commits. None may have shown anywhere before each of its records had had its `keep`."""
+        lead, keep_s, expiries, ages = self.results.lead, self.results.options["keep_s"], [], []
+        written = {key: w.called - lead.start for w in self.results.writes if w.label == "batch" for key in w.put}
+        for commit, changes in lead.audit.unclaimed.items() if lead.audit else ():
+            if all(value is None and key in written for key, value in changes.items()):
+                expiries.append(Write(self.plan.publisher, 0.0, changes, commit=commit))
+                shown_s = min(trace.shown_s(commit) for trace in self.results.traces)
+                ages += [shown_s - written[key] for key in changes]
+        if early := [age for age in ages if age < keep_s]:
+            self.problems.append(f"{len(early):,} records expired early, one after {min(early):.1f} s")
+        self.add("expired", f"{len(ages):,} of {len(written):,} results", expired=len(ages))
+        self.add_spread("  late by", "expiry_late", [age - keep_s for age in ages])
+        return expiries
 
     def _add_laggards(self, last_commit: int) -> None:
         late = {site: sum(t.shown_s(last_commit) > self.plan.leaves for t in self._traces[site]) for site in LINKS}

@@ -31,7 +31,7 @@ class Stay(msgspec.Struct):
 
 
 class Throwaways:
-    """The harness's side. All are forked beforehand, and each waits for its time."""
+    """The harness's side. This host's are forked beforehand, and each waits for its time."""
 
     def __init__(self, harness: BenchHarness, plan: Plan, folder: Path) -> None:
         self._harness, self._plan, self._folder = harness, plan, folder
@@ -40,7 +40,8 @@ class Throwaways:
     def spawn(self) -> None:
         harness = self._harness
         harness.record.layout = layout = self._plan.layout
-        for visit, machine in zip(self._plan.visits, layout.machines(THROWAWAY), strict=True):
+        machines = list(zip(self._plan.visits, layout.machines(THROWAWAY), strict=True))
+        for visit, machine in machines[harness.hosts.index :: harness.hosts.count]:
             disk, first = self._folder / layout.machine_of(machine[0]), len(self._members)
             for index in machine:
                 task = role_of(harness, index, disk / str(index)), harness.url, visit

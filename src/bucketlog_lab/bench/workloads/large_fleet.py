@@ -6,7 +6,6 @@ from pathlib import Path
 
 from bucketlog import aio
 from bucketlog.tuning import Tuning
-from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.large_fleet import members, practice
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STAND_IN_SITES, Plan
@@ -18,6 +17,7 @@ from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.trial import Scenario, run_trial
 from bucketlog_lab.fleet import FleetError, Link
 from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, count
+from bucketlog_lab.store.settings import site_of
 
 FINISH_S = 300.0
 FEW_LISTINGS = 10
@@ -29,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seconds", type=count, default=300, help="that are timed (%(default)s)")
     parser.add_argument("--lead-in-s", type=float, default=120, help="of load before, for the census (%(default)s)")
     parser.add_argument("--stand-ins", type=count, default=10, help="that write for all the others (%(default)s)")
+    parser.add_argument("--keep-s", type=count, default=100, help="until a batch expires (%(default)s)")
     full = parser.add_argument_group("the fleet at full size")
     full.add_argument("--rate", type=count, default=50, help="small commits a second (%(default)s)")
     full.add_argument("--peak-rate", type=count, default=1000, help="in the run's one peak (%(default)s)")
@@ -37,14 +38,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     full.add_argument(
         "--batch-records", type=count, nargs=2, metavar=pair, default=[1000, 10_000], help="(%(default)s)"
     )
-    full.add_argument("--kept-batches", type=count, default=20, help="before the oldest is deleted (%(default)s)")
     full.add_argument("--jobs-a-day", type=count, default=500_000, help="(%(default)s)")
     full.add_argument("--life-s", type=count, nargs=2, metavar=pair, default=[300, 1200], help="of a throw-away runner")
     full.add_argument("--poll-budget", type=count, default=1875, help="a second (%(default)s, the product's default)")
 
 
 def measure(harness: BenchHarness) -> None:
-    churn.require_one_host(harness)
     if not 0 < harness.args.share <= 1:
         raise FleetError("--share must be over 0, and at most 1.")
     if harness.args.no_sharing or harness.args.real_links or harness.args.link_share != 1:
@@ -56,10 +55,11 @@ def measure(harness: BenchHarness) -> None:
     plan = Plan(harness.options)
 
     def set_budget(polls_per_s: float | None) -> None:
-        harness.call(_set_budget, (str(harness.checkout(0)), polls_per_s))
+        if harness.hosts.leads:
+            harness.call(_set_budget, (str(harness.checkout(harness.members[0])), polls_per_s))
 
     def join() -> int:
-        laptops = [member for site in LINKS for member in plan.lasting.members(site) if member not in plan.dashboards]
+        laptops = [n for n in harness.members if plan.lasting.site_of(n) in LINKS and n not in plan.dashboards]
         commit = harness.join(member for member in harness.members if member not in laptops)
         launches = [((harness.url, str(harness.checkout(n))), harness.environ("harness")) for n in laptops]
         commits = harness.fleet.map(_join_laptop, launches, 2 * CORES, SET_UP_TIMEOUT_S)
@@ -68,9 +68,10 @@ def measure(harness: BenchHarness) -> None:
 
     def during(*_: object) -> None:
         throwaways.start()
-        _count_traffic(harness, plan)
-        harness.hosts.sleep_until(harness.record.start + plan.leaves)
-        harness.store.set_links({})
+        if harness.hosts.leads:
+            _count_traffic(harness, plan)
+            harness.hosts.sleep_until(harness.record.start + plan.leaves)
+            harness.store.set_links({})
         harness.record.traces += throwaways.wait_for_traces()
 
     harness.more_links = {STAND_IN_SITES[site]: link for site, link in LINKS.items()}
@@ -93,12 +94,11 @@ def measure(harness: BenchHarness) -> None:
 
 def _count_traffic(harness: BenchHarness, plan: Plan) -> None:
     """A checkout that lists is combining or sweeping. A fleet of any size has few, so their traffic is noted apart."""
-    clients = [harness.client(member) for site in FULL_SIZE.sizes for member in plan.layout.members(site)]
     harness.mark("timed", harness.record.start + plan.begins)
-    before = {client: harness.store.stats(client) for client in clients}
-    harness.hosts.sleep_until(harness.record.start + plan.ends)
-    traffic = [harness.store.stats(client) - before[client] for client in clients]
-    harness.mark("billed")
+    before = harness.store.stats_by_client()
+    harness.mark("billed", harness.record.start + plan.ends)
+    after = harness.store.stats_by_client()
+    traffic = [own - before[client] for client, own in after.items() if site_of(client) in FULL_SIZE.sizes]
     harness.record.notes["serving"] = [
         row for own in traffic if own.requests("LIST") > FEW_LISTINGS for row in own.rows
     ]

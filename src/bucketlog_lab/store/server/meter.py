@@ -22,15 +22,13 @@ class Meter:
         counts[2] += bytes_out
 
     def rows(self, client: str | None) -> list[Row]:
-        return Stats(
-            Row(site_of(name), kind, status, counts[0], counts[1], counts[2], is_express)
-            for (name, kind, status, is_express), counts in self._counts.items()
-            if client in (None, name)
-        ).rows
+        return Stats(row for name, row in self.rows_by_client() if client in (None, name)).rows
 
-    def requests_by_client(self) -> list[tuple[str, int]]:
-        """A client may come more than once."""
-        return [(client, counts[0]) for (client, *_), counts in self._counts.items()]
+    def rows_by_client(self) -> list[tuple[str, Row]]:
+        return [
+            (name, Row(site_of(name), kind, status, counts[0], counts[1], counts[2], is_express))
+            for (name, kind, status, is_express), counts in self._counts.items()
+        ]
 
     def clear(self) -> None:
         self._counts.clear()

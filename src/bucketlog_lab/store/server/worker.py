@@ -107,7 +107,7 @@ class Worker:
             case "stats":
                 result = self._meter.rows(argument)
             case "clients":
-                result = self._meter.requests_by_client()
+                result = self._meter.rows_by_client()
             case "lags":
                 result = list(self._meter.lags_ms.items())
             case "reset_stats":
