@@ -259,3 +259,14 @@ async def test_a_wait_for_a_job_holds_up_no_call(client, node, other):
     assert [job["id"] for job in await client.call("jobs.list", queue="slow")] == ["one"]
     await other.jobs.cancel("one")
     assert (await client.lines.get())["result"]["state"] == "cancelled"
+
+
+@with_a_client
+async def test_every_time_may_be_text(client, node, other):
+    for value in "old", "new":
+        await asyncio.sleep(120)
+        await client.call("commit", put={"a": value}, submit=[{"name": "job", "id": value}], message=value)
+    assert (await client.call("get_at", key="a", commit="1m"))["value"] == "old"
+    assert [it["message"] for it in await client.call("log", since="2020-01-01", until="1m")] == ["old"]
+    assert [it["id"] for it in await client.call("jobs.list", since="1m")] == ["new"]
+    assert await client.call("log", since="lately") == await client.call("show", commit="1m") == "InvalidInput"

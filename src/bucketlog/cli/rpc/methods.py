@@ -11,7 +11,7 @@ from typing import Any, Final, NamedTuple
 from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
-from bucketlog.cli.options import commit_or_moment
+from bucketlog.cli.options import commit_or_moment, dated, moment
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
 from bucketlog.errors import InvalidInput
@@ -80,9 +80,11 @@ class Call:
             if (max_staleness := params.pop("max_staleness")) not in (None, 0):
                 require_positive(max_staleness, "max_staleness")
             client = client._replace(db=with_max_staleness(client.db, max_staleness))
-        if isinstance(at := params.get("at"), str):
-            with suppress(ArgumentTypeError):  # the API refuses it
-                params["at"] = commit_or_moment(at)
+        for name, text in params.items():
+            if name in ("at", "commit", "since", "until") and isinstance(text, str):
+                with suppress(ArgumentTypeError):  # the API refuses it
+                    is_commit = name in ("at", "commit")
+                    params[name] = commit_or_moment(text) if is_commit else await dated(client.db, moment(text))
         owner = method.owner(client)
         if method.is_fenceable and ("lease" in params or "generation" in params):
             owner = client.leases.writes_under(params.pop("lease", None), params.pop("generation", None))
