@@ -603,3 +603,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fetch-04](fetch-04-many-reads-of-a-collected-piece.md) | many reads of one collected piece fail | fixed |
 | [fetch-05](fetch-05-transaction-that-filters-and-submits.md) | a transaction on demand cannot both filter and submit a job | fixed |
 | [fetch-06](fetch-06-erased-value-stays-in-the-cache.md) | an erased value stays in the machine's cache | fixed |
+| [expiry-02](expiry-02-kept-records-keep-a-store-busy.md) | records that a longer prefix keeps for ever keep the store busy | fixed |

@@ -214,6 +214,15 @@ async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, a
         assert (await db.gc()).expired == 1
 
 
+@virtual
+async def test_records_that_a_longer_prefix_keeps_leave_the_store_idle():
+    with World(tuning=UNASKED) as world:
+        await set_keeps(node := await world.start("a"), {"t/": "10s", "t/kept/": "forever"})
+        saved = await node.db.put("t/kept/a", 1)
+        await asyncio.sleep(20)
+        assert head_of(world).position.commit == saved.commit
+
+
 def test_the_table_of_dates_stays_small_and_errs_only_towards_youth():
     state, times, random = {}, [0.0], Random(1)
     for _ in range(600):

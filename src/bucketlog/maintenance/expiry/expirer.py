@@ -9,8 +9,7 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
 from bucketlog.maintenance.waiting import far_wait_s, must_download, on_demand_wait_s, rest_after, staggered_s
-from bucketlog.protocol.documents import key_range
-from bucketlog.protocol.expiry import rules_in
+from bucketlog.protocol.expiry import ranges_of, rules_in
 from bucketlog.tasks import SHORTAGES, Children
 
 _LOOK_S: Final = 5.0  # for changes to the rules: half of the shortest `keep`
@@ -22,7 +21,8 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
 
     async def has_records() -> bool:  # off the loop, since it may have to pass millions of deletions
         view = checkout.local.view()
-        return await checkout.env.offload(lambda: any(view.batches(*key_range(prefix))))
+        ranges = ranges_of(rules_in(view), prefix)
+        return await checkout.env.offload(lambda: any(any(view.batches(*keys)) for keys in ranges))
 
     if not await checkout.repairing(has_records):
         return False
