@@ -38,7 +38,7 @@ both zones nobody can seal, so writes stop while Standard is well. And no closin
 | Where the setting lives | The index; a system record | A record, and a token in `head`'s trailer. A recovery may have no index, and would then forget a bucket that an erasure must reach. |
 | What may replace a version | Only a later round; also a `head` that was read after it was seen | Both. With the first alone, a mirror that is damaged, or ahead of a `head` that was put back, could never be mended. |
 | How an erasure stays final | A new key at each collection; one key that is only ever created empty | One key. A late create under an old key would bring records back, and each change of key sends the fleet to `head`. |
-| Who vouches | The combiner, each second; whoever's turn it is to check | Each swap does, and a checker if its date is 1.4 s old. A quiet log has no combiner. In a small fleet each machine's own checks date it, so nothing is written. |
+| Who vouches | The combiner, each second; whoever's turn it is to check | Each swap does, and a checker if its date is 1.4 s old, or [sooner at a slow pace](bugs/mirror-04-trust-lapses-again-and-again.md). A quiet log has no combiner. In a small fleet each machine's own checks date it, so nothing is written. |
 | How versions are named | A count; random ids | Six random ids, for 54 bytes. A count repeats after a rollback. |
 | A mirror that replays versions in order | Assume it away; also refuse old labels by the bucket's date | Both. The date can only refuse, and bounds the error at about 5 s. |
 | One stamp or two | Let a vouch confirm the copy; keep it apart | Apart. A lease's deadline rests on the confirmation, and must not rest on that assumption. |

@@ -2,12 +2,10 @@
 
 import asyncio
 from bisect import bisect_left
-from unittest.mock import patch
 
 import pytest
 from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
 
-from bucketlog.maintenance import census
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
@@ -117,15 +115,15 @@ async def test_vouches_keep_reads_local_for_a_machine_that_never_reads_head(comm
 
 
 @pytest.mark.parametrize(
-    ("fault", "method", "within_s"),
-    [("outage", None, 3), ("hang", None, 3), ("slow_down", None, 3), ("outage", "PUT", 4.6)],
+    ("fault", "method", "within_s", "seed"),
+    [("outage", None, 3, 0), ("hang", None, 3, 0), ("slow_down", None, 3, 0)]
+    + [("outage", "PUT", 4.6, seed) for seed in (0, 8, 11)],
 )
 @virtual
-async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(fault, method, within_s):
+async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(fault, method, within_s, seed):
     """A scale model of 10,000 checkouts, whose machines may poll `head` every 2 s."""
     scaled = Tuning(census_period_s=10, least_polls_per_s=20, most_polls_per_s=20, mirror_checks_per_s=6)
-    # With so quick a census, dozens renew an old count at once, and their looks for verdicts would pass for polls.
-    with World(tuning=scaled) as world, patch.object(census, "_is_old", lambda *_: False):
+    with World(seed, scaled) as world:
         owner, _ = await founder(world, follow=False)
         readers = await fleet(world, 40)
         await asyncio.sleep(8)

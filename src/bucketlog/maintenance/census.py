@@ -178,8 +178,10 @@ class Census:
         """Once the last count is old the odds double at each check, since the fleet may be far smaller than it says."""
         if not ((header := self._checkout.health.header) and header.pace_ms):  # it was too small to be counted
             return has_marked
-        polling, now = Polling.of(self._checkout.local.view()), self._checkout.clock.time()
-        overdue = _CHECKS_A_PERIOD * (abs(now - polling.counted_at) / self._tuning.census_period_s - 1)
+        polling, status = Polling.of(self._checkout.local.view()), self._checkout.local.status()
+        unseen_s = status.age_s(self._env) if status else math.inf  # in which another may have counted
+        age_s = abs(self._checkout.clock.time() - polling.counted_at) - unseen_s
+        overdue = _CHECKS_A_PERIOD * (age_s / self._tuning.census_period_s - 1)
         return self._env.random.uniform(0, polling.machines) < _COUNTS_A_CHECK * math.pow(2, min(max(0, overdue), 30))
 
     async def _count(self) -> None:

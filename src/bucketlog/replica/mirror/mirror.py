@@ -23,7 +23,7 @@ from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.protocol.mirror_versions import Label, Offer, Version, split_label
 from bucketlog.protocol.mirroring import copy_key
 from bucketlog.replica.mirror.copier import Copier
-from bucketlog.replica.mirror.trust import TRUST_S, VOUCH_AFTER_S, MirrorTrust, is_recent
+from bucketlog.replica.mirror.trust import TRUST_S, MirrorTrust, is_recent, vouch_after_s
 from bucketlog.replica.reader import OUT_OF_RANGE
 from bucketlog.replica.replica import ConfirmSwap, Replica
 from bucketlog.tasks import Children
@@ -110,7 +110,9 @@ class Mirror:
                 break
             await asyncio.sleep(self._pace_s)
         self._trials.reset()
-        if not self.serves and self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
+        if self.serves:  # its turns stood still while others' went on, and that gap would end the trust again
+            self._turn = self._env.random.random()
+        elif self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
             await self._mend(self._own)
 
     async def _read(self, timeout_s: float) -> bool:
@@ -175,7 +177,7 @@ class Mirror:
 
     async def _check(self) -> None:
         """Those who are near vouch first, since they are quick and their bytes are free."""
-        needs_vouch = self._env.age_s(self._trust.current_at) > VOUCH_AFTER_S + 2 * self._store.distance_s
+        needs_vouch = self._env.age_s(self._trust.current_at) > vouch_after_s(self._pace_s) + 2 * self._store.distance_s
         if (needs_vouch and self._may_write and not self._is_crowded) or await self._stays_behind():
             await self._mend(self._own)
 

@@ -17,7 +17,8 @@ from bucketlog.protocol.mirror_versions import KEPT_IDS, Label
 
 NEVER: Final = Moment(-math.inf, 0.0)
 TRUST_S: Final = 2.5
-VOUCH_AFTER_S: Final = 1.4  # which leaves time to read `head` and copy it before the trust ends
+_VOUCHING_S: Final = 0.85  # for some machine's turn to come, and for it to read `head` and copy it
+_SOONEST_VOUCH_S: Final = 1.0
 _OLDEST_LABEL_S: Final = TRUST_S + 2  # two clocks read the bucket's, each to a second
 
 
@@ -63,6 +64,11 @@ class MirrorTrust(Struct, frozen=True, array_like=True, gc=False):
     def _polled(self, id: int, sent: Moment) -> "MirrorTrust":
         others = [(other, at) for other, at in self.polls.items() if other != id][-KEPT_IDS:]
         return replace(self, polls=dict([*others, (id, max(sent, self.polls.get(id, NEVER)))]))
+
+
+def vouch_after_s(pace_s: float) -> float:
+    """It spares two polls: trust dates from the one before a vouch, and is renewed by the one after the next."""
+    return max(_SOONEST_VOUCH_S, TRUST_S - _VOUCHING_S - 2 * pace_s)
 
 
 def is_recent(label: Label, asked_time: float) -> bool:
