@@ -29,6 +29,7 @@ from bucketlog.supervisor.watchdog.messages import Order, Times
 
 TABLES: Final = "deadlines-"
 
+_UNWRITTEN = "cannot write the lease's deadline to %s: %s"
 _KILL_LEAD_S = 0.05  # SIGKILL is sent this long before the deadline
 _FREEZE_LEAD_S = 0.1
 _PARENT_POLL_S = 0.1  # a parent's renewals show only in its file
@@ -55,7 +56,7 @@ class DeadlineTable:
         self.woken = threading.Event()
         self._relays: dict[DeadlineRelay, None] = {}
         self._lock = threading.Lock()
-        self._is_running = False
+        self._is_running = self._is_failing = False
         self._written = b""
 
     def add(self, relay: "DeadlineRelay", env: Environment) -> None:
@@ -85,16 +86,18 @@ class DeadlineTable:
 
     def _pass_on(self, relays: list["DeadlineRelay"]) -> None:
         parents: dict[ParentLease, Stamp] = {}
-        content = b"".join([relay.step(parents, may_list=True) for relay in relays])
+        content = b"".join([relay.step(parents) for relay in relays])
         try:
             with self._lock:
                 if self._relays and content != self._written:
                     write_note(self.path, content)
                     self._written = content
-        except OSError:
-            for relay in relays:
-                relay.step(parents, may_list=False)
+        except OSError as error:  # all go by the old table, so a command that has filled the disk may yet clean up
+            if not self._is_failing:
+                logger.warning(_UNWRITTEN, self.path, error)
+            self._is_failing = True
         else:
+            self._is_failing = False
             for relay in relays:
                 relay.note_listed()
 
@@ -152,7 +155,7 @@ class DeadlineRelay:
         with self._lock:
             self._table.add(self, self._env)
             self._is_started = True
-        self.step({}, may_list=False)
+        self.step({})
 
     def wake(self) -> None:
         """Safe from any thread."""
@@ -181,7 +184,7 @@ class DeadlineRelay:
         has_told = self._loss or not self._is_started or (self._stamps and not self._stamps[0].deadline)
         return longest_s if has_told else min(longest_s, lease.deadline.left_s)
 
-    def step(self, parents: dict[ParentLease, Stamp], may_list: bool) -> bytes:
+    def step(self, parents: dict[ParentLease, Stamp]) -> bytes:
         """Gives its rows of the table."""
         with self._lock:
             if not self._is_started or self._loss:
@@ -191,7 +194,7 @@ class DeadlineRelay:
                 self._listening.close()
                 self._listening.enter_context(lease.deadline.listening(self.wake))
             try:
-                self._extend(self.check(parents), may_list)
+                self._extend(self.check(parents))
             except LeaseLost as loss:
                 self._end(loss)
                 return b""
@@ -204,11 +207,11 @@ class DeadlineRelay:
             if self._is_started and self._extension and not self._loss:
                 self._on_thawed(self._env.now(), self._stamps[0].deadline)
 
-    def _extend(self, parents: list[Stamp], may_list: bool) -> None:
+    def _extend(self, parents: list[Stamp]) -> None:
         own = self._holding.stamp()
-        if may_list and (stamps := [own, *parents]) == self._stamps:
+        if (stamps := [own, *parents]) == self._stamps:
             return
-        if may_list and self._job and self._stamps and all(map(Stamp.extends, stamps, self._stamps)):
+        if self._job and self._stamps and all(map(Stamp.extends, stamps, self._stamps)):
             name = self._names[0]
             self._stamps, self._extension = stamps, name + own.as_row() + self._times(stamps).as_row(name)
             self._command.wake_keeper()
@@ -219,9 +222,9 @@ class DeadlineRelay:
             # The command goes by the old file, and so must its keeper. The disk may recover in time.
             if self._written and self._written.deadline < own.deadline:
                 if own != self._unwritten:
-                    logger.warning("cannot write the lease's deadline to %s: %s", self._path, error)
+                    logger.warning(_UNWRITTEN, self._path, error)
                 self._unwritten, own = own, self._written
-        if (stamps := [own, *parents]) != self._stamps or self._extension:
+        if (stamps := [own, *parents]) != self._stamps:
             self._stamps, self._extension, self._orders = stamps, b"", self._orders + 1
             self._command.order(Order.TIMES, *self._times(stamps))
             self._on_thawed(self._env.now(), own.deadline)
