@@ -1,6 +1,7 @@
 """A holder's leases share a heartbeat, and each still ends by itself."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from copies.places import NEW
@@ -213,3 +214,17 @@ async def test_a_grant_that_crosses_a_move_is_used_only_if_the_move_knew_of_its_
         assert (lease := await crossing).is_lost != is_first_open
         await asyncio.sleep(2 * TTL)
         assert lease.is_lost != is_first_open
+
+
+@virtual
+async def test_leases_that_end_together_are_posted_to_the_renewer_together():
+    with World() as world:
+        a = await world.start("a")
+        kept, *ending = [await take(a, f"x{n}") for n in range(51)]
+        posted = []
+        renewer = mock.Mock(post=lambda: posted.append(len(kept.heartbeat.exclusions())))
+        kept.heartbeat.hand_to(renewer)
+        for lease in ending:
+            lease.stop("it was released")
+        await asyncio.sleep(0.01)
+        assert posted == [50] and not kept.is_lost

@@ -57,8 +57,9 @@ class HeldHeartbeat:
         self.deadline.listeners.append(self._wake_if_ended)
         self.leases: dict[str, HeldLease] = {}  # by token, for as long as their grants are open or may yet be
         self.ended: dict[str, HeldLease] = {}  # those of them that it no longer keeps
+        self._kept: dict[str, HeldLease] = {}  # the rest
         self._renewal = Renewal(side, self)
-        self._is_renewing = self._has_woken = False
+        self._is_renewing = self._has_woken = self._has_new_ends = False
         self._delegate: Delegate | None = None
         self._lapsed: LapsedRenewal | None = None
         self._stirred_at = self._refreshed_at = -math.inf
@@ -92,6 +93,9 @@ class HeldHeartbeat:
         deadline.refresh()
         return deadline.left_s >= deadline.timing.least_left_s and not deadline.has_ended
 
+    def add(self, lease: "HeldLease") -> None:
+        self.leases[lease.grant.token] = self._kept[lease.grant.token] = lease
+
     def note_granted(self, decision: Decision) -> None:
         self.lineage = self.lineage or decision.lineage
         self.generation = max(self.generation, decision.commit)
@@ -108,23 +112,30 @@ class HeldHeartbeat:
     def exclude(self, lease: "HeldLease") -> None:
         """Once it has ended. Safe from any thread."""
         self.ended[token := lease.grant.token] = lease
+        self._kept.pop(token, None)
         if token not in self.leases:  # asked afterwards, since the loop may be forgetting it just now
             self.ended.pop(token, None)
-            return
+        elif not self._has_new_ends:
+            self._has_new_ends = True
+            call_on(self.loop, self._act_on_ends)
+
+    def _act_on_ends(self) -> None:
+        """Once for all that end together, since the delegate is told of every exclusion each time."""
+        self._has_new_ends = False
         self.tell_delegate()
-        call_on(self.loop, self.end_unless_needed)
+        self.end_unless_needed()
 
     def forget(self, token: str) -> None:
         """A lease whose grant is closed, or was refused."""
-        self.leases.pop(token, None)
-        self.ended.pop(token, None)
+        for leases in self.leases, self.ended, self._kept:
+            leases.pop(token, None)
 
     def end_unless_needed(self) -> None:
         """A lapsed one goes on while work awaits a new lease, since any job may block the loop or keep the GIL."""
         if self.deadline.has_ended:
-            is_needed = any(lease.is_awaited and not lease.exclusion for lease in self.leases.values())
+            is_needed = any(lease.is_awaited for lease in self._kept.copy().values())
         else:
-            is_needed = any(not lease.exclusion for lease in reversed(self.leases.values()))
+            is_needed = bool(self._kept)
         if not is_needed:
             self.stop("it was released")
 

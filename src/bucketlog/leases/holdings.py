@@ -59,7 +59,7 @@ class Holdings:
         first = heartbeat.first
         first_token = "" if first.token == terms.token else first.token
         terms = replace(terms, heartbeat_round=first.heartbeat_round, first_token=first_token)
-        lease = heartbeat.leases[terms.token] = HeldLease(self._checkout, heartbeat, name, terms)
+        heartbeat.add(lease := HeldLease(self._checkout, heartbeat, name, terms))
         return lease
 
     def _heartbeat_for(self, grant: Grant) -> HeldHeartbeat:
