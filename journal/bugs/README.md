@@ -605,3 +605,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fetch-05](fetch-05-transaction-that-filters-and-submits.md) | a transaction on demand cannot both filter and submit a job | fixed |
 | [fetch-06](fetch-06-erased-value-stays-in-the-cache.md) | an erased value stays in the machine's cache | fixed |
 | [expiry-02](expiry-02-kept-records-keep-a-store-busy.md) | records that a longer prefix keeps for ever keep the store busy | fixed |
+| [heartbeats-01](heartbeats-01-full-disk-freezes-at-once.md) | a disk that is full for a moment freezes all of a runner's commands | fixed |
+| [heartbeats-02](heartbeats-02-releases-take-quadratic-time.md) | releasing thousands of leases together takes quadratic time | fixed |

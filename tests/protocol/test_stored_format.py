@@ -21,7 +21,7 @@ from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import model
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import Capabilities
-from bucketlog.leases import election, expiry, grants, notes, parents
+from bucketlog.leases import election, expiry, grants, heartbeat, notes, parents
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
@@ -140,9 +140,13 @@ IN_MESSAGEPACK = {
     "heartbeats seen": expiry._Saved(
         boot_id="b", sightings={"t": expiry.Sighting(key=b"k", version=1, etag="e", since=2.5)}
     ),
+    "exclusions": heartbeat._Excluding(
+        counter=1, exclusions={"t": heartbeat.Exclusion(made_at=2.5, nonce=3)}, stands_for="e"
+    ),
 }
 IN_JSON = {
     "grant": grants.Terms(token="t", last_round=1, ttl_s=2.5, holder="h", pid=3, granted_at=4.5),
+    "grant 3": grants.Terms("t", 1, 2.5, "h", 3, 4.5, heartbeat_round=5, first_token="f"),
     "job": ledger.JobRecord(
         name="n",
         submitted_at=1.5,
@@ -197,6 +201,7 @@ def exact_bytes():
             names.new_post(1, b"i" * 16, 4, Random(0)),
             *(names.new_object(folder, AT, Random(0)) for folder in get_args(names.Folder)),
         ),
+        "key of a shared heartbeat": lines(IN_JSON["grant 3"].heartbeat),
         "system keys": lines(
             *map(grants.lease_key, [grants.user_lease("n"), grants.job_lease("i"), grants.MAINTENANCE]),
             grants.RECOVERY,
