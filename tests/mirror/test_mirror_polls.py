@@ -47,14 +47,16 @@ async def test_a_machine_polls_the_mirror_once_for_all_its_checkouts():
         assert await visible_s(owner, readers) < PACE_S + 0.08
 
 
+@pytest.mark.parametrize("look_s", [0, 0.1])
 @virtual
-async def test_a_short_command_copies_its_round_before_it_ends():
+async def test_a_short_command_copies_its_round_before_it_ends(look_s):
     with World() as world:
         await founder(world)
         reader = await watcher(world, "reader", checks=False)
         await asyncio.sleep(1)
         world.bucket.inject("outage", prefix="head", client="reader")
         command = await world.start("command", follow=False)
+        world.bucket.inject("latency", "GET", EXPRESS, client="command", seconds=look_s)
         saved = await command.run(command.db.put("key", 1))
         await command.run(command.db.close())
         command.crash()

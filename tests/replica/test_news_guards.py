@@ -1,6 +1,7 @@
 """What a process may take from its machine's news, what the news may hold, and whom it wakes."""
 
 import asyncio
+import os
 
 import pytest
 from msgspec.structs import replace
@@ -27,6 +28,11 @@ async def two_neighbours(world):
 
 def news_at(checkout):
     return checkout._replica.bulletin.news()
+
+
+def whole_file_at(checkout):
+    news = news_at(checkout)
+    return os.pread(news.file.number, os.fstat(news.file.number).st_size, 0)
 
 
 def put(checkout, value):
@@ -82,15 +88,17 @@ async def test_news_keeps_earlier_rounds_for_a_neighbour_that_has_not_looked():
 async def test_news_forgets_the_rounds_that_were_collected():
     with World() as world:
         a, _ = await two_neighbours(world)
+        for number in range(10):  # or the later rounds would happen to overwrite it
+            await put(a, number)
         await put(a, "to be erased")
         [frame] = a.local.frames_after(a.position.round - 1)
         await put(a, "kept")
-        assert frame.data in news_at(a).log_from(0)
+        assert frame.data in whole_file_at(a)
         db = (await world.start("elsewhere")).db
         await db.snapshot()
         await db.gc(keep_history=0)
         await a.sync()
-        assert a.health.header.history_round >= frame.round and frame.data not in news_at(a).log_from(0)
+        assert a.health.header.history_round >= frame.round and frame.data not in whole_file_at(a)
 
 
 @virtual
