@@ -74,3 +74,17 @@ async def test_a_crowd_with_no_full_checkout_lands_every_write():
         full = await world.start("full", max_staleness=0)
         assert (await full.db.get("count")).value == 48
         checkout_of(full.db).local.check(thorough=True)
+
+
+@pytest.mark.parametrize("fault", ["drip_body", "hang", "internal"])
+@virtual
+async def test_a_combiner_whose_fetches_stall_gives_way(fault):
+    with World(tuning=TUNING) as world:
+        await (await varied_store(world)).db.close()
+        runners = [await on_demand(world, f"runner{number}", timeout=5) for number in range(5)]
+        for _ in range(5):
+            await asyncio.gather(*(node.run(node.db.add("count")) for node in runners))
+        *_, writer, combiner = sorted(runners, key=lambda node: node.db.is_combining)
+        assert combiner.db.is_combining
+        world.bucket.inject(fault, "GET", client=combiner.name, seconds=60, when=is_fetch)
+        assert (await writer.run(writer.db.put("k/0010", 1, if_version=1))).commit

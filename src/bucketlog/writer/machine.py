@@ -41,6 +41,7 @@ _LASTING_S: Final = 10.0  # a process that has followed the log for so long is n
 _LONGEST_RUN: Final = 32  # of a racer's rounds without a read
 _LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a waiting writer takes over
 _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
+_STALLED_FETCH_S, _FETCH_TRIPS = 0.5, 4
 _THROTTLED_S: Final = 0.3
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
 
@@ -81,7 +82,7 @@ class Machine:
         self._heard_at = self._swapped_at = -math.inf  # when its last read or swap of `head` worked, and its last swap
         self._failures = self._losses = 0  # in a row
         self._lost_last_swap = False  # even if that was for an earlier write
-        self._failing_since = self._deaf_since = math.inf
+        self._failing_since = self._neglecting_since = math.inf
         self._rest_until = self._reread_at = self._held_until = self._gave_way_at = -math.inf
 
     @property
@@ -181,10 +182,14 @@ class Machine:
         return None
 
     def _give_way_if_unfit(self, facts: Facts, now: float) -> None:
-        """Deafness counts only while it swaps, since in an outage nobody is kept out."""
-        self._deaf_since = min(self._deaf_since, now) if facts.heard.is_deaf else math.inf
-        if self._swapped_at - self._deaf_since > _LONGEST_DEAF_RUN_S:
-            self._gave_way_at, self._deaf_since = now, math.inf
+        """It neglects writes that it cannot hear or judge, but only while it swaps: in an outage nobody is kept out."""
+        # Everyone's fetches may be as slow, so it seldom gives way for them, and never hands a crowd to a colder cache.
+        is_stalled = now - facts.fetching_since > _STALLED_FETCH_S + _FETCH_TRIPS * facts.latency_s
+        may_hand_on = facts.heard.others and is_calm(facts.known.combining.crowd) and not self._is_unfit(now)
+        is_neglecting = facts.heard.is_deaf or (is_stalled and may_hand_on)
+        self._neglecting_since = min(self._neglecting_since, now) if is_neglecting else math.inf
+        if self._swapped_at - self._neglecting_since > _LONGEST_DEAF_RUN_S:
+            self._gave_way_at, self._neglecting_since = now, math.inf
             self.abdicate()
         elif self._term and now - self._failing_since > _BUSY_S:
             self.abdicate()

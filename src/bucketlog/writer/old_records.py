@@ -1,11 +1,13 @@
 """Fetches the records that a checkout on demand needs to judge proposals, while rounds go on without those."""
 
 import asyncio
+import math
 from collections.abc import Collection
 from itertools import chain, islice
 from typing import Final
 
 from bucketlog.bucket.client import logger
+from bucketlog.environment import Environment
 from bucketlog.errors import DiskError, Error
 from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
@@ -21,13 +23,18 @@ _RETRY_S: Final = 1.0
 class OldRecords:
     """It only saves time and spares others a wait. The judge itself gets a `Miss` for a record that is not held."""
 
-    def __init__(self, fetcher: Fetcher, budget: Budget, progressed: Flag) -> None:
+    def __init__(self, env: Environment, fetcher: Fetcher, budget: Budget, progressed: Flag) -> None:
+        self._env = env
         self._fetcher = fetcher
         self._most_reads = budget.write.reads + 1
-        self._fetching: set[object] = set()
+        self._fetching: dict[object, float] = {}  # since when, oldest first
         self._children = Children()
         self.fetched = Signal()
         self.fetched.relays.append(progressed)
+
+    @property
+    def fetching_since(self) -> float:
+        return next(iter(self._fetching.values()), math.inf)
 
     def are_held(self, view: LocalView, request: Request, more_keys: Collection[bytes] = ()) -> bool:
         """If not, it starts to fetch them."""
@@ -48,7 +55,7 @@ class OldRecords:
 
     def fetch(self, miss: Miss) -> None:
         if (which := (miss.what, *miss.need.sorted_keys[:1])) not in self._fetching:
-            self._fetching.add(which)
+            self._fetching[which] = self._env.now()
             self._children.start(self._fetch(miss, which))
 
     async def _fetch(self, miss: Miss, which: object) -> None:
@@ -58,7 +65,7 @@ class OldRecords:
             (logger.warning if isinstance(error, DiskError) else logger.debug)("cannot judge a write yet: %s", error)
             await asyncio.sleep(_RETRY_S)
         finally:
-            self._fetching.discard(which)
+            del self._fetching[which]
             self.fetched.notify()
 
     async def close(self) -> None:

@@ -62,7 +62,7 @@ class RoundBuilder:
         self._ahead: ReadAhead | None = None
         self._built: tuple[bytes, bytes, dict[bytes, Entry | None]] | None = None  # chains before and after
         self.preparations = Preparations(client, log, progressed)
-        self.old_records = OldRecords(log.fetcher, self._budget, progressed)
+        self.old_records = OldRecords(client.env, log.fetcher, self._budget, progressed)
         self._right_of_way = RightOfWay()
         self._offered: Sequence[Proposal] = ()
         self._rounds_waited: dict[bytes, int] = {}  # by writer, since it was last served

@@ -67,6 +67,7 @@ class Facts(NamedTuple):
     advance_gap_s: float = 0.0  # that its copy should leave, on a host that is short of cores
     is_whole: bool = True  # its copy has every record
     pacing: Pacing = STORES_PACING
+    fetching_since: float = math.inf  # old records, without which it cannot judge some write
 
     @property
     def serving_distance_s(self) -> float:
