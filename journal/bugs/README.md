@@ -607,3 +607,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [expiry-02](expiry-02-kept-records-keep-a-store-busy.md) | records that a longer prefix keeps for ever keep the store busy | fixed |
 | [heartbeats-01](heartbeats-01-full-disk-freezes-at-once.md) | a disk that is full for a moment freezes all of a runner's commands | fixed |
 | [heartbeats-02](heartbeats-02-releases-take-quadratic-time.md) | releasing thousands of leases together takes quadratic time | fixed |
+| [fetch-07](fetch-07-combiner-whose-fetches-stall.md) | a combiner whose fetches stall fails another's job | fixed |
