@@ -149,6 +149,7 @@ FOUND_BY_STORIES = {
             fault="outage",
             method=None,
             within_s=3,
+            seed=0,
         ),
     ),
     **{
