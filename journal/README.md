@@ -89,6 +89,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Start-up](start-up.md) | What a command imports, and how it gets keys and connections | The central table of options is [gone](reshaping.md#the-command-line), and the package now loads on first use. |
 | [The hand-off](hand-off.md) | How an open process runs a script's commands, and nothing lands twice | A caller with a `credential_process` [can now be served](shell-jobs.md). |
 | [Serving other languages](serve.md) | The order of a client's calls, its leases, and what a read costs | |
+| [Cold starts](cold-starts.md) | The requests and imports of a runner on an empty disk, and what it leaves to others | |
 | [Shell jobs](shell-jobs.md) | Overlapping a write's read, and handing off with keys from a program | |
 | [The code review](code-review.md) | What a second reader found | A large commit no longer costs a lease: see [renewals](renewals.md). |
 | [Reshaping](reshaping.md) | How the packages were cut, and the old names | |
