@@ -15,6 +15,8 @@ from waiting import until
 
 import bucketlog
 from bucketlog import aio
+from bucketlog.leases.heartbeat import Heartbeat
+from bucketlog.supervisor.renewer import many_threads
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -75,6 +77,21 @@ def test_leases_outlive_busy_threads_and_leave_the_interpreter_as_it_was(url, tm
             thread.join()
         assert [lease.name for lease in leases if lease.is_lost] == []
     until(lambda: sys.getswitchinterval() == interval_s)
+
+
+def test_a_thread_that_renews_shortens_the_others_turns_only_meanwhile(url, tmp_path, monkeypatch):
+    def note_interval(*arguments, renew=Heartbeat.renew):
+        intervals_s.append(sys.getswitchinterval())
+        return renew(*arguments)
+
+    bucketlog.init(url, tmp_path)
+    usual_s, intervals_s = sys.getswitchinterval(), []
+    monkeypatch.setattr(Heartbeat, "renew", note_interval)
+    monkeypatch.setattr(many_threads, "MANY_THREADS", sys.maxsize)  # as where there is no renewer
+    with bucketlog.open(tmp_path) as db, db.lease("x"):
+        until(lambda: intervals_s, limit_s=4 * TTL)
+        until(lambda: sys.getswitchinterval() == usual_s, limit_s=4 * TTL)
+    assert intervals_s[0] < usual_s / 10
 
 
 async def stall_behind_an_import(world, a, b):
