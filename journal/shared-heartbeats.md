@@ -42,7 +42,7 @@ lease is lost. A frozen command's keeper still looks 20 times a second. That tak
 
 ## What it gains
 
-The test of 64 jobs, on a shared machine. It fails if a lease lapses, which takes 2.75 s without a renewal, or if it takes over 120 s. Each figure is one run.
+The test of 64 jobs, on a shared machine. It failed if a lease lapsed, which takes 2.75 s without a renewal, or if it took over 120 s. Each figure is one run.
 *Cold* runs compile their bytecode on the crowded core, which took about half of their time. The gap between renewals was seen by polling the store.
 
 | Rivals | 0f6ba7e, with lowered priority | A shared heartbeat too | Also the table, and no lowered priority (chosen) | Its longest gap |
@@ -58,7 +58,8 @@ The test of 64 jobs, on a shared machine. It fails if a lease lapses, which take
 | In a CPU control group: 32 | 6 jobs suspended | | 57 s, 58 s | 1.1 s |
 | 64 | | | 105 s | 1.3 s |
 
-What now limits the test is the CPU that starting the runner and its jobs takes.
+What then limited the test was the CPU that starting the runner and its jobs takes. Sharing a session with other tests, cold, and with six rivals to each of four
+cores, it overran twice and then took 159 s, with no lapse. So it now waits for as long as the runner goes on committing.
 
 Requests under `leases/` by one holder whose slots are always full, over two hours on the virtual bucket. Jobs' lengths are lognormal, with a median of
 3 minutes, and a heartbeat takes new grants for 55 minutes, as at five rounds a second. The bill is modelled from those, for 500,000 jobs a day of 370 s on average.

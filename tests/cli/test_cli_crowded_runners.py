@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from shell import COMMAND, PATIENCE_S, until
-from test_cli_renewer import await_renewals, grants
+from test_cli_renewer import await_exit, await_renewals, grants
 from test_cli_runners import define, outcomes, script
 
 import bucketlog
@@ -21,7 +21,7 @@ def work_off(cli, jobs, concurrency):
     with bucketlog.open(cli.folder, max_staleness=0) as db:
         db.commit(submit=[{"name": "job", "id": str(n)} for n in range(jobs)])
         words = "work", "-j", str(concurrency), "--until-idle"
-        assert cli.start(*words, command=on_one_core(*COMMAND), stdout=None, stderr=None).wait(PATIENCE_S) == 0
+        assert await_exit(cli.start(*words, command=on_one_core(*COMMAND), stdout=None, stderr=None), db) == 0
         assert [outcomes(db.jobs.show(str(n))) for n in range(jobs)] == [["done"]] * jobs
 
 

@@ -4,9 +4,11 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -55,6 +57,15 @@ def start(cli, teammate, id="one", ttl_s=TTL_S, before=(), once_open="", **args)
     runner = cli.start(command=command, env=os.environ | {"ONCE_OPEN": once_open}, start_new_session=True)
     until(lambda: teammate.jobs.show(id).state == "running" if "after" in args else (cli.folder / id).exists())
     return runner
+
+
+def await_exit(runner, db):
+    """For as long as it goes on committing, since a crowded core may take minutes to start dozens of jobs."""
+    while True:
+        commit = db.sync().commit
+        with suppress(subprocess.TimeoutExpired):
+            return runner.wait(PATIENCE_S)
+        assert db.sync().commit > commit, "the runner has stopped making progress"
 
 
 def await_renewals(store, url, count=5):
@@ -329,7 +340,7 @@ def test_a_runner_whose_jobs_fill_its_core_keeps_their_leases(cli):
         one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0))), *COMMAND]
         words = "work", "-j", str(jobs), "--ttl", "3", "--until-idle"
         runner = cli.start(*words, command=one_core, stdout=None, stderr=None)  # pytest shows its log on a failure
-        assert runner.wait(PATIENCE_S) == 0
+        assert await_exit(runner, db) == 0
         assert list(grants(db).values()) == [1] * jobs
 
 
