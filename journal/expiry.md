@@ -22,11 +22,14 @@ Collection already reads every round that it drops, so it keeps their dates, thi
 Otherwise a first `keep` of 90 days would report no records, and delete months of them at once 76 days later. Giving those dates a commit of
 their own changed commit numbers after `gc`, which seven tests noticed, so they go in the commit that `gc` makes anyway.
 
-The age counts from when the round was built. A writer that is paused before its swap for longer than the `keep` saves a record that is
-already old. Counting from the next round would close that, but a quiet store has none.
+At first the age counted from when the round was built, so a writer that was paused before its swap saved a record that was already old
+([expiry-01](bugs/expiry-01-a-round-that-lands-late-is-already-old.md)). Counting from the next round would close that, but a quiet store has none.
+So `head`'s `Last-Modified` dates the newest round, and the next round states any delay. A byte of its own would have changed every frame's
+layout, so it shares the doubt's. The cost is that the next round seems younger by the same delay.
 
 **Missed:** a tenth more, for a `keep` under 30 s. At 10 s, records went after 11.5 to 12.6 s. Dates are whole seconds, S3 rounds them up and
-others down, and no reply tells which. That is 2 s, and taking it back would trust one machine's clock.
+others down, and no reply tells which. That is 2 s, and taking it back would trust one machine's clock. Beside an open `serve`, 60 records
+went after 10.9 to 11.6 s. `gc` and `apply` can wait out their own half: at 11 s, `gc` deleted the record in 8 tries of 12 without that wait, and in all 12 with it.
 
 ## Rewinds
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from unittest.mock import ANY
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -93,7 +94,9 @@ async def test_one_session_serves_every_kind_of_request(store, bucket):
     assert second.etag != first.etag
     assert (await bucket.put("a", b"late", replaces=first.etag, **WAIT)).hint is Hint.RACED
     assert await bucket.get("a", unless_etag=second.etag, **WAIT) == NotModified()
-    assert await bucket.get("a", unless_etag=first.etag, start=1, length=2, **WAIT) == Fetched(b"am", second.etag, 4)
+    assert await bucket.get("a", unless_etag=first.etag, start=1, length=2, **WAIT) == Fetched(
+        b"am", second.etag, 4, modified=ANY
+    )
     assert await bucket.delete(["a", "b"], **WAIT) == Deleted()
     assert (await bucket.get("a", **WAIT)).hint is Hint.MISSING
     assert store.stats().express().by_kind() == {"SESSION": 1, "PUT": 4, "GET": 3, "DELETE": 1}

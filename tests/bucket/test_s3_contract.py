@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+from unittest.mock import ANY
 
 import pytest
 
@@ -61,7 +62,7 @@ async def test_writes_obey_their_conditions(bucket):
     second = await bucket.put("k", b"two", replaces=first, **WAIT)
     stale = await bucket.put("k", b"three", replaces=first, **WAIT)
     assert (stale.hint, stale.status, stale.code) == (Hint.RACED, 412, "PreconditionFailed")
-    assert await bucket.get("k", unless_etag=first, **WAIT) == Fetched(b"two", second.etag, 3)
+    assert await bucket.get("k", unless_etag=first, **WAIT) == Fetched(b"two", second.etag, 3, modified=ANY)
     assert await bucket.get("k", unless_etag=second.etag, **WAIT) == NotModified()
 
 
@@ -94,7 +95,7 @@ async def test_ranges(bucket):
     body = bytes(range(100))
     etag = await create(bucket, "k", body)
     for start, length in [(0, 1), (0, 100), (0, 500), (10, 20), (99, 5), (40, None), (7, 0)]:
-        expected = Fetched(body[start:][:length], etag, 100)
+        expected = Fetched(body[start:][:length], etag, 100, modified=ANY)
         assert await bucket.get("k", start=start, length=length, **WAIT) == expected
     assert (await bucket.get("k", start=100, length=1, **WAIT)).status == 416
     assert await bucket.get("k", unless_etag=etag, length=10, **WAIT) == NotModified()
@@ -104,7 +105,7 @@ async def test_ranges(bucket):
 async def test_bodies_of_any_size(bucket, size):
     body = random.Random(size).randbytes(size)
     etag = await create(bucket, "k", body)
-    assert await bucket.get("k", **WAIT) == Fetched(body, etag, size)
+    assert await bucket.get("k", **WAIT) == Fetched(body, etag, size, modified=ANY)
     assert isinstance(await bucket.put("k", body, replaces=CREATE, **WAIT), Unknown)
     assert await bucket.get("k", unless_etag=etag, **WAIT) == NotModified()
 

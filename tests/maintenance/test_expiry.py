@@ -13,6 +13,7 @@ from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.protocol.dates import DATES_KEY, DateTable
+from bucketlog.replica.reader import HeadRequests
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -214,6 +215,45 @@ async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, a
         assert (await db.gc()).expired == 1
 
 
+@pytest.mark.parametrize("then", ["nothing", "its own write", "another's write", "an erasure", "a move"])
+@pytest.mark.parametrize("trouble", ["a pause", "a clock that stands", "a pause of days"])
+@virtual
+async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(trouble, then, monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a", follow=False, timeout=600), await world.start("b", follow=False)
+        await set_keeps(b, {"t/": "100s"})
+        swap = HeadRequests.swap
+
+        async def swap_late(*arguments):
+            monkeypatch.undo()
+            if trouble == "a clock that stands":
+                a.machine.clock.stop()
+            if trouble == "a pause of days":
+                world.bucket.clock_error_s = a.machine.clock.wall_error_s = b.machine.clock.wall_error_s = 2 * DAY_S
+            await asyncio.sleep(300)
+            a.machine.clock.start()
+            return await swap(*arguments)
+
+        monkeypatch.setattr(HeadRequests, "swap", swap_late)
+        await a.db.put("t/a", 1)
+        saved_at = true_time()
+        if then == "an erasure":
+            await b.db.gc(keep_history=0)
+        elif then == "a move":
+            await b.db.move("s3://virtual/elsewhere")
+        elif then != "nothing":
+            await (a if then == "its own write" else b).db.put("u", 1)
+        await asyncio.sleep(saved_at + 99.5 - true_time())
+        assert (await b.db.gc(dry_run=True)).expired == 0
+        if trouble == "a pause of days" or then == "a move":  # the next round gives no amount, so a later one dates it
+            for _ in range(2):
+                await b.db.put("u", 2)
+            await asyncio.sleep(103)
+        else:
+            await asyncio.sleep(300 / 8 + 3)  # a doubt is rounded up by at most an eighth
+        assert (await b.db.gc()).expired == 1
+
+
 @virtual
 async def test_records_that_a_longer_prefix_keeps_leave_the_store_idle():
     with World(tuning=UNASKED) as world:
@@ -221,6 +261,20 @@ async def test_records_that_a_longer_prefix_keeps_leave_the_store_idle():
         saved = await node.db.put("t/kept/a", 1)
         await asyncio.sleep(20)
         assert head_of(world).position.commit == saved.commit
+
+
+@virtual
+async def test_a_command_is_not_made_late_by_a_date_in_whole_seconds():
+    with World(tuning=ON_REQUEST) as world:
+        node = await world.start("a", follow=False)
+        for key in "t/a", "t/b":
+            world.bucket.clock_error_s = -0.1
+            await node.db.put(key, 1)
+            world.bucket.clock_error_s = -0.9
+            await asyncio.sleep(11)
+            if key == "t/a":
+                assert (await set_keeps(node, {"t/": "10s"}))[0].expiring == 1
+        assert (await node.db.gc()).expired == 2
 
 
 def test_the_table_of_dates_stays_small_and_errs_only_towards_youth():

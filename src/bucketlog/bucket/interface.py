@@ -58,6 +58,7 @@ class Fetched(Struct, frozen=True):
     etag: str
     object_size: int
     expiration: str = ""  # when, and by which rule, the server means to delete it
+    modified: float | None = None  # whole Unix seconds, by the bucket's clock
 
 
 class NotModified(Struct, frozen=True):

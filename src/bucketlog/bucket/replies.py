@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.http import Reply
 from bucketlog.bucket.interface import Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
 from bucketlog.bucket.settings import Endpoint, parse_endpoint
+from bucketlog.bucket.timekeeping import parse_date
 from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
@@ -54,7 +55,8 @@ def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | No
     if first > start or first + len(reply.body) < end or 0 < start >= size:
         return _not_s3(reply, "it lacks the bytes that were asked for")
     expiration = reply.headers.get(b"x-amz-expiration", b"").decode("latin-1")
-    return Fetched(reply.body[start - first : end - first], etag, size, expiration and _printable(expiration))
+    modified = parse_date(reply.headers.get(b"last-modified", b""))
+    return Fetched(reply.body[start - first : end - first], etag, size, expiration and _printable(expiration), modified)
 
 
 def read_put(reply: Reply) -> Stored | Unknown:

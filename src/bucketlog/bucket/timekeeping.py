@@ -35,7 +35,7 @@ class BucketClock:
         self._offset_s: float | None = None
 
     def observe(self, date_header: bytes, sent_at: float, received_at: float) -> None:
-        date = _parse_date(date_header)
+        date = parse_date(date_header)
         if date is None:
             return
         least_s, most_s = date - received_at, date + 1 - sent_at
@@ -46,8 +46,8 @@ class BucketClock:
         return None if self._offset_s is None else now + self._offset_s
 
 
-@lru_cache(maxsize=2)
-def _parse_date(header: bytes) -> float | None:
+@lru_cache(maxsize=4)
+def parse_date(header: bytes) -> float | None:
     # Importing email.utils for this would cost every command more than its request.
     try:
         _, day, month, year, time_of_day, _ = header.split()

@@ -264,6 +264,9 @@ class Checkout:
         """Like `sync`, giving all of `head`. With `only_index` it is a hint, and may have no rounds."""
         return await self.while_progressing(self._log.index_of_head() if only_index else self._log.whole_head())
 
+    def head_stored_at(self) -> float:
+        return self._replica.head_stored_at()
+
     def rounds(self, after: int, through: int) -> AsyncGenerator[list[Frame], None]:
         """Batches of the rounds in (after, through], from the local copy or the bucket."""
         return self._log.rounds(after, through)

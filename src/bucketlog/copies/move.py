@@ -338,7 +338,8 @@ class _Mover:
         waits = waits_after_moving(self._old.bucket, to.bucket, index.waits_for_spares)
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=waits)
-        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning)
+        stored_at = self._checkout.head_stored_at()
+        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, stored_at)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
         spare = names.spare_after(at)

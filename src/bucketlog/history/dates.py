@@ -1,5 +1,6 @@
 """Finds the commit that the store had reached at some time."""
 
+import math
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 from datetime import datetime, timedelta
@@ -29,7 +30,7 @@ async def commit_at(checkout: Checkout, when: datetime | timedelta) -> int:
     time = when.timestamp() if isinstance(when, datetime) else checkout.clock.fine_time() - when.total_seconds()
     if time >= head.position.time:
         return head.position.commit
-    async with _rounds_back_from(checkout, head, time) as frames:
+    async with _rounds_back(checkout, head, head.index.history_round, round_past(head, time)) as frames:
         async for frame in frames:
             if frame.time <= time:
                 return frame.commit
@@ -42,15 +43,32 @@ async def commit_surely_made_by(checkout: Checkout, head: Head, time: float) -> 
     """The newest that both the bucket's clock and its maker's date no later than that."""
     doubtful = 0
     with suppress(HistoryGone):  # collected under the reader, so the table has it now
-        async with _rounds_back_from(checkout, head, time) as frames:
-            async for frame in frames:
-                if frame.made_by <= time:
+        async with aclosing(saved_rounds(checkout, head, head.index.history_round, round_past(head, time))) as rounds:
+            async for frame, saved_by in rounds:
+                if saved_by <= time:
                     return frame.commit
                 if (doubtful := doubtful + (frame.time <= time)) > _MOST_DOUBTFUL_ROUNDS:
                     break
     return max((commit for commit, made_by in await checkout.read(dates_in, None) if made_by <= time), default=0)
 
 
-def _rounds_back_from(checkout: Checkout, head: Head, time: float) -> aclosing[AsyncGenerator[Frame, None]]:
-    archive = Archive(checkout, head, keeps=False)
-    return aclosing(archive.rounds(head.index.history_round, round_past(head, time), Wanted(), backwards=True))
+async def saved_rounds(
+    checkout: Checkout, head: Head, after: int, through: int
+) -> AsyncGenerator[tuple[Frame, float], None]:
+    """Those in (after, through], newest first, each with a time by which it was saved.
+
+    A round is dated before it is sent, and its builder may then be paused. Only the next round can tell of that, or
+    for the newest, the bucket.
+    """
+    delay_s = math.inf
+    async with _rounds_back(checkout, head, after, min(through + 1, head.position.round)) as frames:
+        async for frame in frames:
+            if frame.round == head.position.round:
+                delay_s = head.delay_s(checkout.head_stored_at())
+            if frame.round <= through:
+                yield frame, max(frame.made_by, frame.time + delay_s)
+            delay_s = frame.previous_delay_s
+
+
+def _rounds_back(checkout: Checkout, head: Head, after: int, through: int) -> aclosing[AsyncGenerator[Frame, None]]:
+    return aclosing(Archive(checkout, head, keeps=False).rounds(after, through, Wanted(), backwards=True))

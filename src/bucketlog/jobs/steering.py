@@ -21,7 +21,7 @@ from bucketlog.jobs.model import DEFAULT_QUEUE
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.maintenance.expiry.expired import Expired, wait_out_rounding
 from bucketlog.maintenance.expiry.rules import needs_agreement, setting_rules, spell_keep
 from bucketlog.protocol.expiry import Rules, keep_of, rules_in
 from bucketlog.protocol.proposals import Request
@@ -101,10 +101,12 @@ def _message(changes: list[SettingChange]) -> str:
 
 
 async def _count_expiring(checkout: Checkout, rules: Rules, prune: bool) -> dict[str, int]:
-    before, counts = await checkout.read(rules_in, 0) if rules or prune else {}, {}
+    before, counts = await checkout.read(rules_in, 0) if rules or prune else {}, dict[str, int]()
     after = rules if prune else before | rules
     for prefix in before | after:
         if needs_agreement(before, after, prefix) and (keep_s := keep_of(after, prefix)):
+            if not counts:
+                await wait_out_rounding(checkout)
             counts[prefix] = await (await Expired.by(checkout, await checkout.head(), after, prefix, keep_s)).count()
     return counts
 

@@ -18,7 +18,7 @@ from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import erasures, setting
-from bucketlog.history.archive import Archive, Wanted
+from bucketlog.history.dates import saved_rounds
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.imports import sweep_workspaces
@@ -26,6 +26,7 @@ from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.chores import is_base_old
 from bucketlog.maintenance.expiry.due import timed_rules
+from bucketlog.maintenance.expiry.expired import wait_out_rounding
 from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
@@ -80,6 +81,8 @@ async def collect(
     done: list[str] = []  # what it has changed that users can see
     aged_by = now if needs_base and not is_erasure else math.inf  # its own base is for next time, however long it takes
     planned_from = partial(_Collector, checkout, history_s, aged_by, remember, is_erasure, fences, done)
+    if is_asked_for and timed_rules(await checkout.read_as_is(rules_in)):
+        await wait_out_rounding(checkout)
     if dry_run:
         plan = replace(await planned_from(before).rehearse(), expired=await count_expired(checkout))
         return replace(plan, oldest_commit=before.position.commit) if needs_base and is_erasure else plan
@@ -352,12 +355,10 @@ async def _let_go(
     chains: list[bytes] = []
     receipts, room = list[Receipt](), MOST_RECEIPT_BYTES
     with suppress(Missing, Corrupt, HistoryGone):  # dropping history is also how damage is got rid of
-        async with aclosing(
-            Archive(checkout, head, keeps=False).rounds(0, last.round, Wanted(), backwards=True)
-        ) as frames:
-            async for frame in frames:
+        async with aclosing(saved_rounds(checkout, head, 0, last.round)) as rounds:
+            async for frame, saved_by in rounds:
                 chains[-1:] = frame.chain, frame.previous
-                dates.add(frame.commit, frame.made_by)
+                dates.add(frame.commit, saved_by)
                 if room > 0:
                     receipts.append(Receipt.of(frame))
                     room -= receipts[-1].size

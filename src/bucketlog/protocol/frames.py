@@ -54,7 +54,8 @@ _MOST_MARKS: Final = 128  # larger rounds come when links are full, so they have
 _TYPICAL_CHANGE_BYTES: Final = 64
 
 NO_WRITES: Final = compress(pack(Writes()))  # a payload, for an attachment that a reader passes over
-_DOUBTS_S: Final = [0.05 * 1.125**step for step in range(255)]  # up to thousands of years
+_FOLLOWS_LATE: Final = 128  # in a doubt: it holds for the round before too, which was stored later than it said
+_DOUBTS_S: Final = [0.05 * 1.125**step for step in range(_FOLLOWS_LATE - 1)]  # up to 38 hours
 
 
 class Verdict(enum.IntEnum):
@@ -139,7 +140,16 @@ class Frame(Struct, frozen=True, gc=False):
     @property
     def made_by(self) -> float:
         """It was built no later, unless its builder's clock and the bucket's were both behind."""
-        return self.time + _DOUBTS_S[self.doubt - 1] if self.doubt else math.inf
+        return self.time + self._doubt_s
+
+    @property
+    def _doubt_s(self) -> float:
+        return _DOUBTS_S[step - 1] if (step := self.doubt % _FOLLOWS_LATE) else math.inf
+
+    @property
+    def previous_delay_s(self) -> float:
+        """No less than `Head.delay_s` was for the round before."""
+        return self._doubt_s if self.doubt & _FOLLOWS_LATE else 0.0
 
     @property
     def is_reset(self) -> bool:
@@ -382,6 +392,7 @@ class Draft(Struct):
         waits_for_spare: bool = True,
         follows_spares: bool = False,
         made_by: float = math.inf,
+        previous_delay_s: float = 0.0,
     ) -> Frame:
         carried = self.carried or Changes()
         body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
@@ -400,7 +411,8 @@ class Draft(Struct):
         size = _PREFIX.size + len(rest)
         count = len(self.changes.keys) + len(carried.keys) + self.attached_changes
         place = (after.round + 1, self.commit, after.log_bytes + size, time := max(time, after.time))
-        counts = count, len(self.ids), (bisect_left(_DOUBTS_S, made_by - time) + 1) % 256, len(filter) // UNIT_BYTES
+        doubt = (bisect_left(_DOUBTS_S, max(made_by - time, previous_delay_s)) + 1) % _FOLLOWS_LATE
+        counts = count, len(self.ids), doubt | _FOLLOWS_LATE * bool(previous_delay_s), len(filter) // UNIT_BYTES
         prefix = _PREFIX.pack(b"", size, after.chain, self.lineage, self.digest, *place, *counts, flags)
         covered = prefix[_CHAIN_BYTES:] + rest
         return decode_frame(sha256(covered).digest()[:_CHAIN_BYTES] + covered)

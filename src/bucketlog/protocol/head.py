@@ -179,11 +179,17 @@ class Head(Struct, frozen=True):
         at = frame.position(self.position.store_id)
         return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), mirror=self.mirror)
 
-    def then_noting(self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning) -> "Head":
+    def delay_s(self, stored_at: float) -> float:
+        """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
+        return stored_at + 1 - self.position.time if self.frames and stored_at > self.frames[-1].made_by else 0.0
+
+    def then_noting(
+        self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning, stored_at: float = 0.0
+    ) -> "Head":
         """The head after a commit that changes no record."""
         draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
         draft.decide(id, Verdict.COMMITTED, note)
-        frame = draft.frame(self.position, time, index.waits_for_spares)
+        frame = draft.frame(self.position, time, index.waits_for_spares, previous_delay_s=self.delay_s(stored_at))
         return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 
 

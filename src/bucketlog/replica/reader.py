@@ -1,5 +1,6 @@
 """Sends this process's requests for `head`, and turns each read into a finding. It changes nothing on disk."""
 
+from collections import deque
 from functools import partial
 
 from msgspec import Struct
@@ -15,6 +16,7 @@ from bucketlog.replica.state import Known
 
 OUT_OF_RANGE = 416
 _LATE_S = 0.8
+_DATED_REPLIES = 4  # since replies may pass one another
 
 
 class Sent(Struct, gc=False):
@@ -37,6 +39,7 @@ class HeadRequests:
         self._client = client
         self.count = 0
         self.reply_bytes = 0  # of the largest recent reply
+        self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
 
     @property
     def is_heavy(self) -> bool:
@@ -44,6 +47,10 @@ class HeadRequests:
 
     def note_reply(self, size: int) -> None:
         self.reply_bytes = max(self.reply_bytes // 2, size)
+
+    def stored_at(self, etag: str) -> float:
+        dates = [at for each, at in self._stored if at and each == etag]
+        return min(dates) if dates else self._client.clock.widest_bounds()[1]
 
     def is_behind(self, known: Known) -> bool:
         """Whether the log is busy and this process is late for it, as on a full link."""
@@ -76,15 +83,18 @@ class HeadRequests:
 
     async def swap(self, head: Head, replaces: str, may_send: MaySend) -> tuple[Sent, Stored | Unknown]:
         sent, put = self._next(), partial(self._client.bucket.put, names.HEAD, head.encode(), replaces=replaces)
-        return sent, await self._client.with_short_timeout(
-            HEAD_TIMEOUT_S, lambda s: put(timeout_s=s, may_send=may_send)
-        )
+        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: put(timeout_s=s, may_send=may_send))
+        if isinstance(reply, Stored):
+            self._stored.append((reply.etag, sent.bucket.time()))
+        return sent, reply
 
     async def get(
         self, etag: str | None, start: int = 0, length: int | None = None
     ) -> tuple[Sent, Fetched | NotModified | Unknown]:
         sent, get = self._next(), partial(self._client.bucket.get, names.HEAD, start=start, length=length)
         reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
+        if isinstance(reply, Fetched):
+            self._stored.append((reply.etag, reply.modified))
         is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
         if not (isinstance(reply, Unknown) or length or is_opening):
             self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)
@@ -94,6 +104,7 @@ class HeadRequests:
 
     def adopt(self, asked: Moment, reply: Fetched) -> tuple[Sent, Fetched | NotModified | Unknown]:
         """As if `get` had sent that request."""
+        self._stored.append((reply.etag, reply.modified))
         return replace(self._next(), at=asked.uptime, wall=asked.wall), reply
 
     def _next(self) -> Sent:

@@ -186,6 +186,10 @@ class Replica:
     def has_reached(self, position: Position) -> bool:
         return (held := self.copy_to_extend()) is not None and held.position.round >= position.round
 
+    def head_stored_at(self) -> float:
+        """The bucket's date when it stored the newest head that this process has seen, or a later date."""
+        return self.requests.stored_at(self.known.etag)
+
     def note_mirror(self, trust: MirrorTrust) -> None:
         self.known = self.known.trusting(trust)
 

@@ -56,7 +56,7 @@ class RoundBuilder:
     def __init__(self, client: BucketClient, local: LocalCopy, log: Log, progressed: Flag) -> None:
         self._client = client
         self._tuning = client.env.tuning
-        self._local = local
+        self._local, self._replica = local, log.replica
         self._budget = Budget.of(self._tuning)
         self._is_checked = False
         self._ahead: ReadAhead | None = None
@@ -138,7 +138,8 @@ class RoundBuilder:
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
         _, made_by = self._client.clock.widest_bounds()
-        frame = draft.frame(after, self._client.clock.fine_time(), index.waits_for_spares, follows_spares, made_by)
+        time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at())
+        frame = draft.frame(after, time, index.waits_for_spares, follows_spares, made_by, delay_s)
         is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
         self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}

@@ -281,7 +281,7 @@ class BucketClient:
                 if fault == "short_body":
                     return Fetched(body[:at], found.etag, start + at)
                 body = body[:at] + bytes([body[at] ^ 1 << at % 8]) + body[at + 1 :]
-            return Fetched(body, found.etag, size)
+            return Fetched(body, found.etag, size, modified=found.modified)
 
         reply = await self._send("GET", key, timeout_s, effect)
         if isinstance(reply, Fetched) and (link := self._bucket.downlinks.get(self.name.partition(".")[0])):

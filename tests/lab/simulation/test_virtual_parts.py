@@ -1,5 +1,6 @@
 import asyncio
 import contextvars
+from unittest.mock import ANY
 
 import pytest
 
@@ -93,7 +94,7 @@ async def test_conditions_and_content_etags():
     second = await client.put("k", b"two", replaces=first.etag, timeout_s=5)
     assert await client.put("k", b"one", replaces=second.etag, timeout_s=5) == Stored(first.etag)
     assert await client.get("k", unless_etag=first.etag, timeout_s=5) == NotModified()
-    assert await client.get("k", start=1, length=9, timeout_s=5) == Fetched(b"ne", first.etag, 3)
+    assert await client.get("k", start=1, length=9, timeout_s=5) == Fetched(b"ne", first.etag, 3, modified=ANY)
 
 
 @virtual

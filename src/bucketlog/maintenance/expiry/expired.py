@@ -4,6 +4,7 @@ A record's version is the commit that wrote it. Its age counts from the later of
 machine's, to the earlier of two now. So no record looks old unless both clocks were wrong at one moment.
 """
 
+import asyncio
 import math
 import threading
 from collections.abc import Iterator
@@ -24,6 +25,11 @@ Batch = tuple[list[Expectation], bytes | None]  # with the key from which to go 
 
 _BATCH_BYTES: Final = 4 << 20  # of keys and values, all of which judging reads
 _RECORDS_PER_LOOK: Final = 250_000  # after which it takes a new view, and so lets go of old files
+
+
+async def wait_out_rounding(checkout: Checkout) -> None:
+    """A new process knows the bucket's date up to a second late. After this, what was past its `keep` is seen to be."""
+    await asyncio.sleep(checkout.clock.fine_time() - checkout.clock.time())
 
 
 class Expired:
