@@ -126,7 +126,7 @@ async def test_an_awaited_scan_whose_parts_turn_out_to_be_collected_fetches_its_
 
 @virtual
 async def test_a_full_tail_gives_way_to_a_newer_snapshot():
-    with World(tuning=replace(TUNING, tail_rounds=30)) as world:
+    with World(tuning=replace(TUNING, tail_rounds=7)) as world:
         full = await varied_store(world)
         local = checkout_of((runner := await on_demand(world, keep=["flags/"])).db)._local
         await fill(full.db, 40, prefix="flags")

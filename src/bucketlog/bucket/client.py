@@ -314,6 +314,9 @@ class BucketClient:
         timed = partial(self._timed, action, request)
         return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s, _left_s)
 
+    def tries_at_range(self, key: str, start: int, length: int) -> OverlappingTries[Fetched | NotModified]:
+        return self._tries(Action.READ, lambda s: self.bucket.get(key, start=start, length=length, timeout_s=s))
+
     async def get(self, key: str, timeout_s: float | None = None) -> Fetched | Unknown:
         """One try at a whole object."""
         reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s)

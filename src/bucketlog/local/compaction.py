@@ -43,6 +43,7 @@ from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
 from bucketlog.tuning import Tuning
 
+_ON_DEMAND_ROUNDS_FACTOR: Final = 4  # such a copy shortens its tail by a download, and only to the newest snapshot
 _OVERDUE: Final = 4  # this far past a threshold, whoever holds the lock is taken to be stopped
 _OVERDUE_LEVELS: Final = 32
 _MANY_LEVELS: Final = 12  # beyond this, each must be larger than all those after it
@@ -308,10 +309,11 @@ class Compactor:
 
 
 def tail_fullness(state: CopyState, tuning: Tuning) -> float:
+    most_rounds = tuning.tail_rounds * (1 if state.keep is None else _ON_DEMAND_ROUNDS_FACTOR)
     return max(
         state.tail_changes / tuning.tail_changes,
         state.tail_bytes / tuning.tail_bytes,
-        (state.position.round - state.base.round) / tuning.tail_rounds,
+        (state.position.round - state.base.round) / most_rounds,
     ) / jitter(state.runs)
 
 

@@ -100,7 +100,7 @@ class Files:
             after = rounds.frames[-1].position(after.store_id)
             if after.round == through.round and after != through:
                 break
-            yield rounds
+            yield Rounds.of(rounds.frames, rounds.attachments)  # a row may have those of rounds outside too
         if after != through:
             raise damaged(f"{self.database.path} lacks some of the rounds up to {through.round}")
 

@@ -8,6 +8,7 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
@@ -28,6 +29,7 @@ from bucketlog.tuning import Tuning
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
 _LARGE_FLEET_POWER = 4
 _LOOK_AFTER_ROUNDS = 64
+_LONGEST_BURST_S = 30.0
 
 
 class Maintainer:
@@ -42,6 +44,7 @@ class Maintainer:
         self._look_after = self._env.random.uniform(1, 4)  # segments' worth of log
         self._served_segment = ""
         self._act_at: float | None = None
+        self._crowded_since = math.inf
         self._waits_for_generation: int | None = None  # None while it waits only to look
         self._examined = 0  # the last generation whose heartbeat it read
         self._seen_due: dict[str, tuple[Position | None, float]] = {}  # the last of a kind, and when the next fell due
@@ -72,6 +75,7 @@ class Maintainer:
         if head and is_sealer(self._checkout, head) and head.index.segments[-1].key != self._served_segment:
             self._served_segment = head.index.segments[-1].key
             return bool(self._has_chores(head, is_sealer=True) and await self._keep_up())
+        waits_for_calm = self._waits_for_calm(health.header)
         is_due = head is not None and self._has_chores(head)
         if not (is_due or self._has_moved_far(self._looked_at, health.header)):
             self._act_at = None
@@ -81,10 +85,16 @@ class Maintainer:
             self._act_at = None
             if is_due and self._waits_for_generation is not None:
                 return await self._keep_up()
-            if not health.header.is_crowded(self._checkout.clock.time(), self._tuning):
+            if not waits_for_calm:
                 self._head = await self._checkout.head(only_index=True)
                 self._looked_at = self._head.header()
         return False
+
+    def _waits_for_calm(self, header: HeadHeader) -> bool:
+        """Only for so long, since a large fleet's everyday writers are a crowd too."""
+        now, is_crowded = self._env.now(), header.is_crowded(self._checkout.clock.time(), self._tuning)
+        self._crowded_since = min(self._crowded_since, now) if is_crowded else math.inf
+        return is_crowded and now - self._crowded_since < _LONGEST_BURST_S
 
     def _has_chores(self, head: Head, *, is_sealer: bool = False) -> bool:
         return not all(self._leaves_to_others(it, head) for it in due_chores(self._checkout, head, is_sealer=is_sealer))

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from copy import copy
 from functools import partial
 from typing import Final
@@ -83,16 +83,16 @@ class RangeReader:
 
         async def attempt() -> bytes | Unknown | None:
             nonlocal doubts
-            length, timeout_s = span.end - span.start, client.request_timeout_s
-            reply = await client.bucket.get(key, start=span.start, length=length, timeout_s=timeout_s)
+            reply = await tries.next()
             if isinstance(reply, Fetched) and span.is_in(reply.body):
                 return reply.body
-            doubts += not isinstance(reply, Unknown) or reply.may_be_missing or reply.is_timeout or reply.status == 416
+            doubts += not isinstance(reply, Unknown) or reply.may_be_missing or reply.status == 416
             if doubts >= _DOUBTS_BEFORE_WHOLE:
                 return None
             return reply if isinstance(reply, Unknown) else garbled(key, Corrupt("a piece fails its checksum"))
 
-        return await client.until_answered(Action.READ, f"read {key}", attempt)
+        async with aclosing(client.tries_at_range(key, span.start, span.end - span.start)) as tries:
+            return await client.until_answered(Action.READ, f"read {key}", attempt)
 
 
 def _joined(spans: Iterable[Span]) -> Iterator[Span]:

@@ -8,8 +8,8 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
-from bucketlog.maintenance.waiting import far_wait_s, must_download, on_demand_wait_s, rest_after, staggered_s
-from bucketlog.protocol.expiry import ranges_of, rules_in
+from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
+from bucketlog.protocol.expiry import due_at, ranges_of, rules_in
 from bucketlog.tasks import SHORTAGES, Children
 
 _LOOK_S: Final = 5.0  # for changes to the rules: half of the shortest `keep`
@@ -69,23 +69,26 @@ class Expirer:
         async def left_s() -> float:  # `read` would wake a checkout that is idle
             return await checkout.read_as_is(lambda at: seconds_until_due(at, prefix, keep_s, checkout.clock.time()))
 
+        async def is_left_undone() -> bool:
+            """A short `keep` may fall due again during the wait, which must then start afresh."""
+            before = await checkout.read_as_is(lambda at: due_at(at, prefix))
+            await asyncio.sleep(self._wait_s(keep_s))
+            return before == await checkout.read_as_is(lambda at: due_at(at, prefix))
+
         while True:
             try:
                 if await left_s() <= 0:
-                    await asyncio.sleep(self._wait_s(prefix, keep_s))
-                    if await left_s() <= 0 and not await sweep_if_due(checkout, prefix):
+                    if await is_left_undone() and not await sweep_if_due(checkout, prefix):
                         await asyncio.sleep(interval_s(keep_s))
                     retry.reset()
                 await asyncio.sleep(max(await left_s(), self._env.tuning.upkeep_check_s / 10))
             except (Error, *SHORTAGES) as error:
                 await rest_after(error, checkout, retry)
 
-    def _wait_s(self, prefix: str, keep_s: float) -> float:
-        """A whole fleet sees it fall due at once."""
-        tuning, half_s = self._env.tuning, longest_wait_s(keep_s) / 2
-        is_large_fleet = self._checkout.health.pace_s > tuning.quickest_poll_s
-        stagger_s = tuning.upkeep_stagger_s if is_large_fleet else min(tuning.upkeep_stagger_s, half_s)
-        yielding_s = far_wait_s(self._checkout)
-        if must_download(self._checkout, prefix.encode()):
-            yielding_s += on_demand_wait_s(self._checkout)
-        return staggered_s(self._env, stagger_s) + min(yielding_s, half_s)
+    def _wait_s(self, keep_s: float) -> float:
+        """A whole fleet sees it fall due at once. Those that must download the records or the log go last."""
+        checkout, tuning, most_s = self._checkout, self._env.tuning, longest_wait_s(keep_s) / 2
+        if checkout.health.pace_s > tuning.quickest_poll_s:  # a large fleet takes longer to hear of another's sweep
+            most_s = max(most_s, tuning.upkeep_stagger_s)
+        yielding_s = far_wait_s(checkout) + on_demand_wait_s(checkout)
+        return staggered_s(self._env, min(tuning.upkeep_stagger_s, most_s)) + min(yielding_s, most_s)
