@@ -48,7 +48,6 @@ def monthly_dollars(plan: Plan, has_links: bool) -> dict[str, float]:
     options, laptops = plan.options, sum(FULL_SIZE.sizes[site] for site in LINKS)
     commits = options["rate"] + COMMITS_A_JOB * plan.jobs_per_s
     cold_starts = FULL_SIZE.sizes[THROWAWAY] / (sum(options["life_s"]) / 2)
-    heartbeats = plan.jobs_per_s * everyday_jobs.MEAN_S / HEARTBEAT_EVERY_S
     sent = laptops * (
         options["rate"] * _commit_bytes(plan) + POLL_BYTES * plan.full_size_polls_per_s / FULL_SIZE.machine_count
     )
@@ -57,11 +56,16 @@ def monthly_dollars(plan: Plan, has_links: bool) -> dict[str, float]:
     copies = ROUNDS_PER_S * options["mirror"]
     each_second = {
         "reads": get_dollars * (plan.full_size_polls_per_s + commits) + GET_DOLLARS * READS_TO_A_RECORD * cold_starts,
-        "writes": put_dollars * (commits + copies) + PUT_DOLLARS * (2 * ROUNDS_PER_S + heartbeats),
+        "writes": put_dollars * (commits + copies) + PUT_DOLLARS * 2 * ROUNDS_PER_S + heartbeats_dollars_per_s(plan),
         "listings": put_dollars * ROUNDS_PER_S,
         "transfer": TRANSFER_DOLLARS_A_GB / 1e9 * sent * has_links,
     }
     return {part: MONTH_S * dollars for part, dollars in each_second.items()}
+
+
+def heartbeats_dollars_per_s(plan: Plan) -> float:
+    """With one job to a runner, so that none is shared."""
+    return float(PUT_DOLLARS * plan.jobs_per_s * everyday_jobs.MEAN_S / HEARTBEAT_EVERY_S)
 
 
 def _commit_bytes(plan: Plan) -> int:

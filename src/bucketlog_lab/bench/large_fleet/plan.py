@@ -50,7 +50,10 @@ class Visit(NamedTuple):
 
 
 class Plan:
-    """Times are seconds from the start. The figures are for the time from `begins` to `ends`."""
+    """Times are seconds from the start. The figures are for the time from `begins` to `ends`.
+
+    The bill stops at the peak, which would weigh far more in a short run than in a month.
+    """
 
     def __init__(self, options: dict[str, Any]) -> None:
         self.options, self.share = options, options["share"]
@@ -58,7 +61,7 @@ class Plan:
         self.ends: float = self.begins + options["seconds"]
         self.leaves = self.ends + min(LONGEST_ENDING_S, options["seconds"])  # so that it delays no timed commit
         self.together_at = self.begins + options["seconds"] / 3
-        self.peak_at = self.begins + options["seconds"] * 2 / 3
+        self.peak_at: float = self.begins + options["seconds"] * 2 / 3
         self.jobs_per_s = options["jobs_a_day"] / DAY_S
         writers = Layout.reference(options["stand_ins"]).sizes
         runners = math.ceil(SPARE_SLOTS * self.jobs_per_s * everyday_jobs.MEAN_S / SLOTS_A_STAND_IN)
@@ -87,11 +90,11 @@ class Plan:
         return float(self.options["poll_budget"] * self.options.get("tuning", {}).get("mirror_budget_factor", 1))
 
     def share_of(self, site: str) -> float:
-        """Of its checkouts at full size, after rounding."""
+        """Of its checkouts at full size, after rounding, in the time that is billed."""
         if site != THROWAWAY:
             return self.lasting.sizes[site] / FULL_SIZE.sizes[site]
-        spans = [(max(self.begins, visit.arrives or 0), min(self.ends, visit.leaves)) for visit in self.visits]
-        machines = sum(max(0.0, last - first) for first, last in spans) / (self.ends - self.begins)
+        spans = [(max(self.begins, visit.arrives or 0), min(self.peak_at, visit.leaves)) for visit in self.visits]
+        machines = sum(max(0.0, last - first) for first, last in spans) / (self.peak_at - self.begins)
         return CHECKOUTS_A_MACHINE[site] * machines / FULL_SIZE.sizes[site]
 
     @cached_property

@@ -22,7 +22,8 @@ from bucketlog_lab.store.stats import Row
 
 AFTER_A_PEAK_S = 10.0  # commits called in this time count with it
 BEFORE_LEAVING_S = 5.0  # a throw-away runner is not timed on later commits, since leaving makes it catch up
-BILLED_AS = {"GET": "reads", "HEAD": "reads", "PUT": "writes", "POST": "writes", "DELETE": "writes", "LIST": "listings"}
+BILLED_AS = dict.fromkeys(("GET", "HEAD", "SESSION"), "reads") | dict.fromkeys(("PUT", "POST", "DELETE"), "writes")
+BILLED_AS["LIST"] = "listings"
 MOST_WAITS = 5_000_000  # of a kind of commit. A large fleet is timed on an even sample of them
 FLOOR = "modelled floor {:.2f} s"
 
@@ -108,6 +109,10 @@ class FleetReport(Report):
             parts[part][site] += row.dollars() / months * (times if part == "reads" else 1)
             if has_links and row.site in LINKS:
                 parts["transfer"][site] += times * row.bytes_out / 1e9 * TRANSFER_DOLLARS_A_GB / months
+        # A stand-in renews a thousand jobs' leases at once, which the runners that it stands for could not.
+        parts["writes"]["their heartbeats"] = (
+            (1 - self.plan.share) * MONTH_S * floor.heartbeats_dollars_per_s(self.plan)
+        )
         floors, total = floor.monthly_dollars(self.plan, has_links), sum(sum(part.values()) for part in parts.values())
         self.add("a month's bill", f"${total:,.0f}, modelled at full size", monthly_dollars=round(total))
         self.add_floor("monthly_dollars", sum(floors.values()), "modelled floor ${:,.0f}")

@@ -96,7 +96,7 @@ def _count_traffic(harness: BenchHarness, plan: Plan) -> None:
     """A checkout that lists is combining or sweeping. A fleet of any size has few, so their traffic is noted apart."""
     harness.mark("timed", harness.record.start + plan.begins)
     before = harness.store.stats_by_client()
-    harness.mark("billed", harness.record.start + plan.ends)
+    harness.mark("billed", harness.record.start + plan.peak_at)
     after = harness.store.stats_by_client()
     traffic = [own - before[client] for client, own in after.items() if site_of(client) in FULL_SIZE.sizes]
     harness.record.notes["serving"] = [
