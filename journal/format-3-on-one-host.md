@@ -16,9 +16,7 @@ Each change was tuned on a scale model of 250 checkouts and four cores. These ru
 
 The host's virtual cores waited long in 0.2.3's first two bursts, so those show no gain.
 
-**The everyday tail got worse,** with the wait for "saved". The peak fills this host's cores, and those runs do not say which change
-is to blame. The first suspect is 2495144: a writer whose timers run late waits up to 1.2 s longer before it posts again or takes over.
-That was tuned on bursts, but it applies to a few writers too. The others are the deputy and the deleting of posts.
+**The everyday tail got worse,** with the wait for "saved". [Later runs](the-everyday-tail.md) traced it, and ended at 0.59 s.
 
 *Wrong guesses:* that polls were what filled the cores in a burst, and then that each checkout indexed every change. Polls got
 cheaper and the burst did not, and the tail is indexed only on demand. In `sustained` the fleet still spends about 4 ms for each time

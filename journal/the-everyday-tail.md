@@ -61,3 +61,31 @@ was paused again and again through each peak, for up to 0.3 s at a time.
 | **An idle runner takes no step for a round that leaves jobs alone** | | | Chosen. Its steps were 13 to 14% of the fleet's CPU. Twelve watched runners now take 22 steps in 50 commits, against 226. |
 
 With free CPU, 86% of the tail is commits outside the peaks, which wait for a laptop's next poll. Only more polls or a mirror would shorten that.
+
+## At full size
+
+`everyday --seconds 60 --seed 3903`, in turn on one 32-core host. This build also has cheaper wakes, so no gain here is one change's own.
+
+| | 0.2.3 | 7d52db0 |
+|---|---|---|
+| Visible p99, s; the floor is 0.57 | 0.624, 0.587, 0.736 | 0.617, 0.590, 0.582 |
+| The longest wait to be visible, s | 3.7, 1.8, 3.8 | 1.0, 1.0, 1.1 |
+| Saved p99, s | 0.57, 0.54, 0.84 | 0.54, 0.53, 0.54 |
+| Saved p50 in the peak, s | 0.32, 0.23, 0.35 | 0.22, 0.21, 0.22 |
+| The checkouts' CPU, s | 680, 659, 693 | 479, 447, 442 |
+| Cores in use at the peak | 29.7, 29.0, 29.2 | 26.2, 25.3, 25.8 |
+| A month's bill | $2,683, $2,723, $2,707 | $2,729, $2,740, $2,705 |
+| Seconds for which the virtual cores waited | 1, 7, 95 | 2, 1, 0 |
+
+The CPU is a clear gain. The p99 is within 0.2.3's range, and the new build never met a slow host, so these runs do not show how it fares on one.
+
+## Elsewhere
+
+| | Before | After |
+|---|---|---|
+| `harsh`, in the scale model on a busy host: visible p99 of two seeds, s | 0.2.3: 1.02, 0.98 | 1.02, 0.65 |
+| Virtual time, with the combiner killed in each peak: saved p99 of the writes called within a second, s | 1.13 | 1.13 |
+| MinIO, 20 writers on a busy host: commits a second | 168, 125, 122 | 155, 115, 86 |
+
+The last row may be a loss. Five more runs of each ranged from 4 to 132, as the host got busier, and settle nothing. In virtual time those
+writers make the same requests before and after, and a listing has 24 names in place of 23.
