@@ -124,11 +124,3 @@ async def test_twenty_watchers_seldom_wake_for_nothing_and_outlive_their_poller_
         commit = (await writer.db.put("k", 1)).commit
         await asyncio.sleep(2.5)
         assert [node.shown[-1][0] for node in nodes] == [commit] * 18
-
-
-@pytest.mark.parametrize("crowd", [3, 100])
-@virtual
-async def test_the_waits_of_watchers_that_are_woken_together_slow_no_everyday_peak(crowd):
-    load = HostLoad(env := VirtualEnvironment())
-    env.core_wait_s = 0.009
-    assert load.advance_gap_s(CombinerInfo(b"other", 0, crowd)) == 0

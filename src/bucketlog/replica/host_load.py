@@ -11,10 +11,9 @@ from bucketlog.protocol.head import CombinerInfo
 
 _SAMPLE_S: Final = 0.3
 _REMEMBERED_TURNS: Final = 3
-# The mean wait for a core at which the gap begins, and by how many times any more it grows. A machine's watchers are
-# woken together, so they wait for some milliseconds even if it is half idle.
-_USUAL_RESPONSE: Final = 0.010, 30
-_CROWDS_RESPONSE: Final = 0.001, 80  # whose combiner needs most of a core, and may be on this host
+_PROMPT_S: Final = 0.001
+_TIMES_THE_WAIT: Final = 80
+_TIMES_WITH_A_MIRROR: Final = 15  # whose quick polls wake a host's processes together, even if it is mostly idle
 _LONGER_S_A_WRITER, _LARGEST_CROWD = 1.5e-4, 2000
 
 
@@ -35,5 +34,6 @@ class HostLoad:
             self._wait_s = (_REMEMBERED_TURNS * self._wait_s + max(0.0, queued_s - before_s)) / weight
             self._sampled_at, self._queued = now, (queued_s, turns)
         longest_s = self._env.tuning.quickest_poll_s + _LONGER_S_A_WRITER * min(combining.crowd, _LARGEST_CROWD)
-        prompt_s, times = _CROWDS_RESPONSE if combining.crowd >= self._env.tuning.burst_crowd else _USUAL_RESPONSE
-        return min(longest_s, max(0.0, times * (self._wait_s - prompt_s)))
+        is_quick = combining.hears_mirror and combining.crowd < self._env.tuning.upkeep_crowd
+        times = _TIMES_WITH_A_MIRROR if is_quick else _TIMES_THE_WAIT
+        return min(longest_s, max(0.0, times * (self._wait_s - _PROMPT_S)))
