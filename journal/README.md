@@ -19,6 +19,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Costs that follow the answer](costs-follow-the-answer.md) | Compaction beside a combiner, paged and announced commits, transactions that share rounds, hefty puts, many watches, and slow links | |
 | [Exact polls](exact-polls.md) | How `head` is laid out in format 2, and how machines are counted | |
 | [What a wake costs](cost-of-a-wake.md) | How a poll and a neighbour's news were made cheaper | |
+| [Fewer advances](fewer-advances.md) | Where a fleet's CPU goes, how a full host paces itself, and why large rounds have a filter | |
 | [Failing polls](failing-polls.md) | How a follower tells overload from scattered failures | |
 | [Full links](full-links.md) | How a lagging follower fetches each byte once, and how a round is encoded | |
 | [Lineages](lineages.md) | How histories and leases are told apart | |
@@ -110,5 +111,5 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Benchmarks for scale](benchmarks-for-scale.md) | How a store is aged and 10,000 checkouts are modelled, and what binds them | |
 | [Many machines](many-machines.md) | What limits each workload | |
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
-| [Format 3 on one host](format-3-on-one-host.md) | What the work on the main job gained and lost at full size | The everyday tail is [short again](the-everyday-tail.md). |
+| [Format 3 on one host](format-3-on-one-host.md) | What the work on the main job gained and lost at full size | The everyday tail is [short again](the-everyday-tail.md), and crowds are [quicker](fewer-advances.md). |
 | [The everyday tail on one host](the-everyday-tail.md) | Where a peak's time goes on a full host, and what shortened it | |
