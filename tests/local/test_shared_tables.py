@@ -66,6 +66,18 @@ def test_five_checkouts_do_the_work_of_one_and_keep_one_copy(tmp_path):
     assert all(files_of(copy) == cached for copy in copies)
 
 
+def test_a_part_that_a_fold_leaves_as_it_was_stays_shared(tmp_path):
+    log, *copies = one_has_folded(tmp_path)
+    folded_round = copies[0].files.state().folded_round
+    while copies[0].files.state().folded_round < folded_round + 60:
+        value = None if b"k000+" in log.records else b"1"
+        frame = log.commit({b"k000+": value} | {b"z%d" % n: b"1" for n in range(12)})
+        for copy in copies:
+            copy.append([frame], log.attachments, None)
+            copy.compact()
+        assert files_of(copies[0]) == files_of(copies[1])
+
+
 def test_checkouts_that_folded_apart_come_to_share(tmp_path):
     log, apart = Log(), [empty_copy(tmp_path / f"copy{n}") for n in range(3)]
     feed(log, apart, 100)

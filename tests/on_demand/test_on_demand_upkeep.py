@@ -59,6 +59,17 @@ async def test_a_streamed_base_sends_only_the_parts_that_changed():
 
 
 @virtual
+async def test_a_streamed_base_has_a_part_whose_changes_cancel_out():
+    with World(tuning=IN_STEPS) as world:
+        await (full := await varied_store(world)).db.snapshot(full=True)
+        runner = await on_demand(world)
+        await runner.db.put("k/3000+", 1)
+        await runner.db.delete("k/3000+")
+        await runner.run(runner.db.snapshot(full=True))
+        assert await joined_records(world) == await records(full.db)
+
+
+@virtual
 async def test_no_base_is_made_of_a_layer_that_lost_a_write(monkeypatch):
     def all_but_the_first(*arguments, honest=layers._changes_in):
         return select(changes := honest(*arguments), [key != b"lost" for key in changes.keys])

@@ -7,6 +7,9 @@ import threading
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
+from msgspec.structs import replace
+
+from bucketlog.local.disk import disk_errors
 from bucketlog.local.key_ranges import KeyRange, Landmarks, over_ranges
 from bucketlog.local.merge import Stream, merge, without_deletions
 from bucketlog.local.table import Table
@@ -27,7 +30,7 @@ def _records(tables: Tables, keys: KeyRange, stop: threading.Event) -> Stream:
 
 
 def fold(table_set: TableSet, tables: Tables, stop: threading.Event, within: KeyRange = (b"", END)) -> list[Table]:
-    """Parts in `table_set` that hold what `tables` does. A part that no run touches keeps its file and reference.
+    """Parts in `table_set` that hold what `tables` does. A part that no run changes keeps its file and reference.
 
     `within` must cover its parts. What the runs have outside that is left out.
     """
@@ -43,7 +46,14 @@ def fold(table_set: TableSet, tables: Tables, stop: threading.Event, within: Key
         else:
             kept += parts
     refs = over_ranges(_fold_range, list[PartRef], table_set, [tables], ranges, stop, records=records)
-    return sorted([*table_set.take(kept), *(Table(table_set, ref) for ref in refs)], key=lambda part: part.ref.first)
+    made = {ref: Table(table_set, ref) for ref in refs}
+    for part in tables.parts:
+        # Where changes cancel out, the old file stays, since other checkouts may share it.
+        if part.path.parent != table_set.path and (twin := made.pop(replace(part.ref, key=""), None)):
+            with disk_errors(twin.path):
+                twin.path.unlink()
+            kept.append(part)
+    return sorted([*table_set.take(kept), *made.values()], key=lambda part: part.ref.first)
 
 
 def _neighbourhoods(
