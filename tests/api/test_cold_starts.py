@@ -1,5 +1,6 @@
 """What a new process is spared between its start and its first read."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -41,6 +42,25 @@ def test_an_open_with_other_keys_does_not_use_the_joins(url, folder, store, monk
     with bucketlog.open(folder, follow=False) as db:
         db.sync()
     assert store.stats("another").requests()
+
+
+@pytest.mark.parametrize("when", ["during the join", "after it"])
+def test_an_open_uses_the_keys_that_the_file_has_by_then(url, folder, store, tmp_path, monkeypatch, when):
+    def log_in(name):
+        keys.write_text(f"[default]\naws_access_key_id={name}\naws_secret_access_key={secret}\n")
+
+    keys, secret = tmp_path / "credentials", os.environ["AWS_SECRET_ACCESS_KEY"]
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(keys))
+    log_in("joiner")
+    if when == "during the join":
+        monkeypatch.setattr("bucketlog.checkout.join.note_whereabouts", lambda *_: log_in("opener"))
+    join(url, folder, monkeypatch)
+    log_in("opener")
+    with bucketlog.open(folder, follow=False) as db:
+        db.sync()
+    assert store.stats("opener").requests()
 
 
 def test_a_join_that_no_open_follows_leaves_no_thread(url, folder):

@@ -6,7 +6,7 @@ from functools import wraps
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
 
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_client, require_positive
-from bucketlog.api.lingering import linger
+from bucketlog.api.lingering import current_settings, linger
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment
@@ -56,6 +56,8 @@ def _plan(
     kept = _kept_prefixes(on_demand, keep)
     if fetch_only and (on_demand or set_aside):
         raise InvalidInput("--fetch-only makes this checkout a full one. Leave out --on-demand and --set-aside.")
+    may_linger = on_demand and not (environment or bucket)
+    settings = current_settings() if may_linger else None
     search = Search(new_client(url, timeout, environment, bucket))
 
     async def run(lingering: RunningLoop | None) -> "Position":
@@ -72,11 +74,11 @@ def _plan(
             )
             position = Position.of(await joining)
             if lingering:
-                linger(lingering, search.client, folder)
+                linger(lingering, search.client, folder, settings)
                 cleanup.pop_all()
             return position
 
-    return _Joining(search, run, may_linger=on_demand and not (environment or bucket))
+    return _Joining(search, run, may_linger)
 
 
 def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:

@@ -8,6 +8,7 @@ from typing import Final
 
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.identity import identity_digest
 
 _LINGER_S: Final = 1.0
 
@@ -16,8 +17,8 @@ _clients: dict[object, tuple[BucketClient, asyncio.Task[None]]] = {}
 os.register_at_fork(after_in_child=_loops.clear)
 
 
-def linger(running: RunningLoop, client: BucketClient, folder: Path) -> None:
-    """On that loop. Both end by themselves unless they are taken."""
+def linger(running: RunningLoop, client: BucketClient, folder: Path, settings: object) -> None:
+    """On that loop, with the `current_settings` from before the client was made. Both end unless they are taken."""
 
     async def end_what_is_left() -> None:
         try:
@@ -28,7 +29,7 @@ def linger(running: RunningLoop, client: BucketClient, folder: Path) -> None:
             if _loops.pop(running, None):
                 running.loop.stop()
 
-    terms = _terms(folder, client.bucket.url)
+    terms = running.loop, folder, client.bucket.url, settings
     _clients[terms], _loops[running] = (client, asyncio.create_task(end_what_is_left())), True
 
 
@@ -40,8 +41,10 @@ def take_loop() -> RunningLoop | None:
 
 def take_client(folder: Path, url: str) -> BucketClient | None:
     """Only one that a new client would be just like."""
-    return found[0] if _clients and (found := _clients.pop(_terms(folder, url), None)) else None
+    found = _clients and _clients.pop((asyncio.get_running_loop(), folder, url, current_settings()), None)
+    return found[0] if found else None
 
 
-def _terms(folder: Path, url: str) -> object:
-    return asyncio.get_running_loop(), folder, url, frozenset(os.environ.items())
+def current_settings() -> object:
+    """The variables, AWS files and logins that a new client would go by. Equal to nothing if they cannot be read."""
+    return frozenset(os.environ.items()), identity_digest(os.environ) or object()
