@@ -41,7 +41,9 @@ def take_loop() -> RunningLoop | None:
 
 def take_client(folder: Path, url: str) -> BucketClient | None:
     """Only one that a new client would be just like."""
-    found = _clients and _clients.pop((asyncio.get_running_loop(), folder, url, current_settings()), None)
+    if not _clients:
+        return None
+    found = _clients.pop((asyncio.get_running_loop(), folder, url, current_settings()), None)
     return found[0] if found else None
 
 
