@@ -245,7 +245,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
 | [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
-| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | fixed |
+| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |

@@ -1,6 +1,6 @@
 # core-02: on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command
 
-State: fixed
+State: partly fixed
 
 Found by: the core tester, a model.
 
@@ -34,3 +34,4 @@ Cost: none known.
 
 Test: `test_a_hefty_write_is_answered_too`, `test_a_write_that_follows_an_interrupted_one_is_answered_too`,
 `test_a_large_write_gets_through_a_full_link` and `test_a_new_process_is_answered_once_it_has_caught_up`, in `tests/writer/test_answers.py`.
+What is left is shown by `test_a_new_process_writes_through_a_full_link`, which is expected to fail.
