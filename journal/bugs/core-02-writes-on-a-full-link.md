@@ -16,7 +16,8 @@ interrupted is cancelled from where it last saw the log, and learns its verdict 
 
 A new process caught up once, and then posted at the position that this long download had given it. The post's window had passed,
 which only more of the log could show. It now reads the header first. A doubt that another process left is dropped without a search
-if that first download shows its window to have passed.
+if that first download shows its window to have passed. A first write of 64 KiB or more still took three to five downloads:
+with no small request to go by, its process took the download's time for its distance. It now reads the bell meanwhile, as a small write does.
 
 | Simulated time of a new process's put, where each download takes 20 s | Downloads to catch up | Before | After |
 |---|---|---|---|

@@ -251,9 +251,11 @@ async def test_a_large_write_gets_through_a_full_link(records):
         await world.near[0].db.verify()
 
 
-@pytest.mark.parametrize("was_killed", [False, True])
+@pytest.mark.parametrize(
+    ("was_killed", "value"), [(False, 1), (True, 1), (False, "x" * 70_000)], ids=["closed", "killed", "large"]
+)
 @virtual
-async def test_a_new_process_is_answered_once_it_has_caught_up(was_killed):
+async def test_a_new_process_is_answered_once_it_has_caught_up(was_killed, value):
     async with behind() as (world, far):
         if was_killed:
             far.spawn(far.db.put("k", 0))
@@ -264,6 +266,6 @@ async def test_a_new_process_is_answered_once_it_has_caught_up(was_killed):
             await far.run(far.db.close())
         command = await world.start("far", follow=False)
         world.bucket.inject("drip_body", "GET", client=command.name, seconds=LAG_S, spared_bytes=1024)
-        await promptly(command, command.db.put("k", 1), (1 + was_killed) * LAG_S + 3)
+        await promptly(command, command.db.put("k", value), (1 + was_killed) * LAG_S + 3)
         await asyncio.sleep(1)
-        assert (await world.near[0].db.get("k")).value == 1
+        assert (await world.near[0].db.get("k")).value == value

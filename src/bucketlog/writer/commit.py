@@ -352,7 +352,9 @@ class Committer:
         """On a full link the copy may never be current. With `may_be_outrun`, being in the current lineage will do."""
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
-                if may_be_outrun and self._replica.known.confirmed_by:
+                if may_be_outrun:
+                    if not self._replica.known.confirmed_by:  # a read of the bell tells a full link from a long one
+                        return await self.writer.read_ahead()
                     with suppress(TimeoutError):
                         async with asyncio.timeout(_LONGEST_LOOK_S + 3 * self._client.distance_s):
                             return (await self._log.whole_head()).position

@@ -101,13 +101,14 @@ class Writer:
         await asyncio.sleep(_SETTLING_S)
         self._seals_names = bool(seal_with(bytes(16)))
 
-    async def read_ahead(self) -> None:
+    async def read_ahead(self) -> Position:
         """Sync, for a caller that plans its write from what it reads. The write then need not read `head` again."""
         if self.machine.state is State.IDLE:
             self._listen(InboxMode.BELL, self._replica.known.combining)
-        await self._log.whole_head()
+        head = await self._log.whole_head()
         if is_fresh_for_post(self._env.now() - self._replica.known.confirmed_at, self._client.distance_s):
             self.machine.read_ended(True, self._env.now())
+        return head.position
 
     def add(self, write: Write) -> None:
         self._pending.add(write)
