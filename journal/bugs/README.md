@@ -568,6 +568,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [renewer-03](renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
 | [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
 | [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | fixed |
+| [tail-03](tail-03-a-rest-passes-for-overload.md) | a writer takes its own rest for an overloaded host | fixed |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
 | [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
 | [spares-16](spares-16-unanswered-spare-outlives-an-erasure.md) | a spare whose upload got no reply outlives an erasure | fixed |

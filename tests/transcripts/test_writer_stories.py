@@ -236,6 +236,7 @@ def test_a_throttled_post():
     s.run(0.5)
     first, second = s.times("posts")
     assert second - first > 0.2
+    assert len(s.times("looks")) > 2  # that wait is no sign of an overloaded host
     return s
 
 

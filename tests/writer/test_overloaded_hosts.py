@@ -18,6 +18,7 @@ def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False):
     began, write, posts, looks, claims_at = now, Errand(), [], [], math.inf
     while now < began + seconds:
         facts = Facts(Known(header, advanced_at=began, confirmed_at=now), [write])
+        posting.note_wake(now)
         *actions, wait = posting.send(facts, now) + posting.watch(facts, now)
         if any(isinstance(action, Send) for action in actions):
             posts.append(now - began)

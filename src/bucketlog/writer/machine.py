@@ -159,6 +159,7 @@ class Machine:
 
     def step(self, facts: Facts, now: float) -> list[Action]:
         """Once it is idle, there is nothing to do until the next write."""
+        self._posting.note_wake(now)
         if now < (held_until := self._held_until):
             self._held_until = -math.inf  # so that any news ends the wait
             return [Wait(held_until)]

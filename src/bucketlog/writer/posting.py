@@ -39,13 +39,17 @@ class Posting:
         self._term = b"", -math.inf  # the combiner last seen, and since when
 
     def rest(self) -> None:
-        self.rank, self._look_at, self._wake_at = self._random.random(), math.inf, math.inf
+        self.rank, self._look_at = self._random.random(), math.inf
+
+    def note_wake(self, now: float) -> None:
+        """Call it after every wait, or the time of a rest or a request would pass for a late timer."""
+        if now >= self._wake_at:
+            self._late_s = min(_LATEST_S, max(0.75 * self._late_s, now - self._wake_at - _PROMPT_S))
+        self._wake_at = math.inf
 
     def send(self, facts: Facts, now: float) -> list[Action]:
         """Those never posted, or posted so long ago that the combiner may have missed them."""
-        if now >= self._wake_at:
-            self._late_s = min(_LATEST_S, max(0.75 * self._late_s, now - self._wake_at - _PROMPT_S))
-        info, self._wake_at = facts.known.combining, math.inf
+        info = facts.known.combining
         gap_s = timing.post_gap_s(info.crowd, info.carried_percent, facts.pacing) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
