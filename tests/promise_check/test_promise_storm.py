@@ -5,6 +5,7 @@ import copy
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from threading import Event
 
 import pytest
@@ -16,6 +17,7 @@ from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, World
 
 from bucketlog_lab.store import LocalStore
+from bucketlog_lab.store.control import StoreError
 
 MEMBERS, SECONDS = (24, int(os.environ.get("PROMISE_CHECK_SECONDS", 90))) if IS_LARGE else (6, 7)
 
@@ -110,8 +112,9 @@ def test_promises_hold_for_checkouts_on_demand(tmp_path, monkeypatch, full):
 
 def sees_a_sealed_post(store, url, ended):
     while not ended.wait(0.2):
-        if any(len(key) > 200 for key in store.list(f"{url}/inbox/")):
-            return True
+        with suppress(StoreError):  # the storm restarts the store
+            if any(len(key) > 200 for key in store.list(f"{url}/inbox/")):
+                return True
     return False
 
 
