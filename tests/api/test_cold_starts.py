@@ -29,6 +29,19 @@ def test_a_join_can_begin_before_the_checkout_is_imported():
     assert subprocess.check_output([sys.executable, "-c", code]) == b"False\n"
 
 
+IMPORTS_OF_A_JOIN = """import sys, threading
+from bucketlog import join
+def report(event, arguments):
+    if event == "import" and threading.current_thread() is threading.main_thread() and threading.active_count() > 1:
+        print(arguments[0])
+sys.addaudithook(report)
+join(*sys.argv[1:], on_demand=True)"""
+
+
+def test_ctrl_c_cannot_strike_a_join_while_it_vies_with_its_loop_for_the_import_lock(url, folder):
+    assert subprocess.check_output([sys.executable, "-c", IMPORTS_OF_A_JOIN, url, folder]) == b""
+
+
 def test_the_next_open_goes_on_with_the_joins_connections(url, folder, monkeypatch):
     join(url, folder, monkeypatch)
     monkeypatch.delattr(Dialer, "__init__")

@@ -3,6 +3,8 @@
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import AsyncExitStack, ExitStack
 from functools import wraps
+from importlib import import_module
+from threading import Thread
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
 
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_client, require_positive
@@ -100,13 +102,19 @@ def _awaitable(plan: Callable[P, _Joining]) -> Callable[P, Coroutine[Any, Any, "
     return join
 
 
+def _import_aside(module: str) -> None:
+    """Ctrl-C can leave the main thread holding Python's import lock, and every other thread's imports then hang."""
+    (importing := Thread(target=import_module, args=[module], name="bucketlog-import")).start()
+    importing.join()
+
+
 def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
     @wraps(plan, assigned=["__doc__"])
     def join(*args: P.args, **kwargs: P.kwargs) -> "Position":
         joining, running = plan(*args, **kwargs), RunningLoop()
         try:
             call_on(running.loop, joining.search.begin)
-            import bucketlog.api.opening  # noqa: F401  # the caller's next need, and the requests leave time for it
+            _import_aside("bucketlog.api.opening")  # the caller's next need, and the requests leave time for it
             from bucketlog.api.thread import LoopThread
         except BaseException:
             call_on(running.loop, running.loop.stop)
