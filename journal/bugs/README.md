@@ -612,3 +612,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [expiry-01](expiry-01-a-round-that-lands-late-is-already-old.md) | a record expires just after it is saved, if its round was held up | fixed |
 | [fold-01](fold-01-second-copy-of-an-unchanged-part.md) | a checkout keeps a second copy of a part whose changes cancel out | fixed |
 | [linger-01](linger-01-open-uses-the-keys-of-an-earlier-login.md) | an open just after a join uses the keys of an earlier login | fixed |
+| [linger-02](linger-02-calls-hang-after-ctrl-c-in-a-join.md) | after Ctrl-C in a join, every later call hangs | fixed |
+| [fetch-20](fetch-20-memory-grows-until-the-next-snapshot.md) | a checkout on demand holds its large writes in memory until the next snapshot | open |
