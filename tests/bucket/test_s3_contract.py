@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import time
 from unittest.mock import ANY
 
 import pytest
@@ -89,6 +90,14 @@ async def test_a_wrong_secret_is_denied(server, open_bucket):
     bucket = open_bucket(server.url("p"), server.environ() | {"AWS_SECRET_ACCESS_KEY": "wrong-secret"})
     answer = await bucket.get("k", **WAIT)
     assert (answer.hint, answer.code) == (Hint.DENIED, "SignatureDoesNotMatch")
+
+
+async def test_a_read_tells_when_the_object_was_stored(bucket):
+    before = time.time()
+    await create(bucket, "k", b"body")
+    after = time.time()
+    for length in None, 1:
+        assert before - 2 <= (await bucket.get("k", length=length, **WAIT)).modified <= after + 1
 
 
 async def test_ranges(bucket):
