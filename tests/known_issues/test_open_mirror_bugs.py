@@ -1,0 +1,47 @@
+"""Open bugs of a store with a mirror."""
+
+import asyncio
+
+from mirror.mirror_world import fleet, founder
+from mirror.test_mirror_inbox import longest_wait_s
+from open_bugs import expect, open_bug
+
+from bucketlog.protocol import names
+from bucketlog.tuning import Tuning
+from bucketlog.writer import driver, timing
+from bucketlog_lab.simulation import bucket, virtual
+from bucketlog_lab.simulation.world import World
+
+SCALE = 35  # 40 writers stand for 1,400
+
+
+def scale_down(monkeypatch):
+    monkeypatch.setattr(bucket, "_S3_PER_SECOND", {kind: most / SCALE for kind, most in bucket._S3_PER_SECOND.items()})
+    for name in "STORES_PACING", "MIRRORS_PACING":
+        posts_per_s, looks_per_s, *times = getattr(timing, name)
+        monkeypatch.setattr(driver, name, timing.Pacing(posts_per_s / SCALE, looks_per_s / SCALE, *times))
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 10)
+    monkeypatch.setattr(timing, "_CARRYING_CROWD", 11)
+
+
+@open_bug("mirror-20")
+@virtual
+async def test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_write_limit(monkeypatch):
+    scale_down(monkeypatch)
+    with World(bucket=bucket.VirtualBucket(profile="s3"), tuning=Tuning(burst_crowd=41, listen_gap_s=0.05)) as world:
+        await founder(world, follow=False)
+        for number in range(2, 28):  # two machines have 14 writers each
+            world.machine(f"m{number}").beside(world.machine(f"m{number % 2}"))
+        writers = await fleet(world, 40)
+        writing = asyncio.ensure_future(longest_wait_s(writers, 25))
+        await asyncio.sleep(3)
+        first = len(world.bucket.requests)
+        throttle = world.bucket.inject("slow_down", "PUT", bucket.EXPRESS + names.INBOX)
+        await writing
+        assert throttle.fired
+        await writers[0].db.sync()
+        assert (await writers[0].db.get("count")).value == 40 * 25
+        puts = [sent for sent in world.bucket.requests[first:] if sent.method == "PUT"]
+        times = [sent.time for sent in puts if sent.key.startswith(names.INBOX)]
+        peak = max(sum(start <= time < start + 1 for time in times) for start in times)
+        expect(peak <= bucket._S3_PER_SECOND["write"], f"the store was sent {peak} posts in a second")
