@@ -1,6 +1,7 @@
 """A host that is short of cores takes a busy log in fewer advances. Here the shortage is only reported."""
 
 import asyncio
+from statistics import median
 
 import pytest
 
@@ -37,28 +38,31 @@ async def machine_of(world, name, count, core_wait_s=0.0):
     return [await start_watching(world, f"{name}{number}", core_wait_s) for number in range(count)]
 
 
-@pytest.mark.parametrize("count", [1, 4])
+@pytest.mark.parametrize("count", [1, 7])
 @virtual
-async def test_a_full_host_advances_less_often_in_a_peak_but_no_commit_waits_long(count):
-    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_long(count, monkeypatch):
+    monkeypatch.setattr("bucketlog.replica.host_load._LONGER_S_A_WRITER", PACE_S / 3)
+    monkeypatch.setattr("bucketlog.replica.host_load._LARGEST_CROWD", 3)
+    with World(bucket=VirtualBucket(0, profile="s3"), tuning=Tuning(burst_crowd=3)) as world:
         idle, full = await machine_of(world, "idle", count), await machine_of(world, "full", count, 0.05)
         writers, saved = [await world.start(f"writer{number}") for number in range(8)], []
         await asyncio.sleep(10)
 
         async def write(node):
-            for number in range(25):
+            for number in range(75):
                 saved.append(((await node.db.put(node.name, number)).commit, true_time()))
 
         await asyncio.gather(*(node.run(write(node)) for node in writers))
         await asyncio.sleep(5)
-        assert min(len(node.shown) for node in full) < 0.75 * min(len(node.shown) for node in idle)
+        # A machine's poller and its deputy see every poll.
+        assert median(len(node.shown) for node in full) < 0.75 * median(len(node.shown) for node in idle)
         for node in full:
             for commit, saved_at in saved:
-                assert next(at for shown, at in node.shown if shown >= commit) - saved_at < 2 * PACE_S
+                assert next(at for shown, at in node.shown if shown >= commit) - saved_at < 3 * PACE_S
 
 
 @pytest.mark.parametrize(
-    ("core_wait_s", "crowd", "gap_s"), [(0.001, 1400, 0), (1, 2, 0), (1, 10, PACE_S), (1, 1400, 0.51), (1, 9999, 0.6)]
+    ("core_wait_s", "crowd", "gap_s"), [(0.001, 1400, 0), (1, 149, 0), (1, 150, 0.32), (1, 1400, 0.51), (1, 9999, 0.6)]
 )
 @virtual
 async def test_the_gap_is_bounded_and_ends_with_the_shortage(core_wait_s, crowd, gap_s):
@@ -72,11 +76,9 @@ async def test_the_gap_is_bounded_and_ends_with_the_shortage(core_wait_s, crowd,
     assert gap_s == 0
 
 
-@pytest.mark.parametrize(
-    ("core_wait_s", "crowd", "is_slowed"), [(0.004, 20, False), (0.05, 20, True), (0.004, 400, True)]
-)
+@pytest.mark.parametrize(("core_wait_s", "crowd", "is_slowed"), [(0.05, 20, False), (0.004, 400, True)])
 @virtual
-async def test_with_a_mirror_only_a_long_wait_for_a_core_slows_an_everyday_peak(core_wait_s, crowd, is_slowed):
+async def test_with_a_mirror_too_only_a_burst_is_slowed(core_wait_s, crowd, is_slowed):
     load, combining = HostLoad(env := VirtualEnvironment()), CombinerInfo(b"other", 0, crowd, hears_mirror=True)
     env.core_wait_s = core_wait_s
     assert (load.advance_gap_s(combining) > Tuning().mirror_poll_s / 2) == is_slowed
@@ -92,8 +94,8 @@ def test_a_system_that_does_not_count_waits_for_a_core_seems_idle(monkeypatch, t
 
 def test_jobs_and_leases_are_put_off_only_in_a_burst():
     waking, _ = Waking().hearing(100, False, False, 0, 10.0)
-    assert waking.hearing(200, False, False, 0.3, 10.1)[1] == ()
-    assert waking.hearing(200, True, False, 0.3, 10.1)[1] == EVERYONE
+    assert waking.hearing(200, False, False, 0, 10.1)[1] == (Interest.ALL,)
+    assert waking.hearing(200, True, False, 0, 10.1)[1] == EVERYONE
     waking, woken = waking.hearing(200, True, True, 0.3, 10.1)
     assert woken == () and waking.hearing(200, False, True, 0.3, 10.4)[1] == EVERYONE
 

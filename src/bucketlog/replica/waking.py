@@ -44,7 +44,7 @@ class Waking(Struct, frozen=True, array_like=True, gc=False):
     ) -> tuple["Waking", tuple[Interest, ...]]:
         """With those to wake now. `gap_s` is what the host's load calls for between wakes."""
         is_system |= self.is_system_unheard
-        gap_s = max(gap_s, _CROWDED_GAP_S) if is_crowded else 0.0 if is_system else gap_s
+        gap_s = max(gap_s, _CROWDED_GAP_S) if is_crowded else 0.0
         if (log_bytes == self.log_bytes[-1] and not self.passed_over_some) or 0 <= now - self.at < gap_s:
             return replace(self, is_system_unheard=is_system), ()
         woken = (Interest.ALL, Interest.SYSTEM) if is_system else (Interest.ALL,)
