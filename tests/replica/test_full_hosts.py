@@ -38,12 +38,9 @@ async def machine_of(world, name, count, core_wait_s=0.0):
     return [await start_watching(world, f"{name}{number}", core_wait_s) for number in range(count)]
 
 
-@pytest.mark.parametrize("count", [1, 7])
-@virtual
-async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_long(count, monkeypatch):
-    monkeypatch.setattr("bucketlog.replica.host_load._LONGER_S_A_WRITER", PACE_S / 3)
-    monkeypatch.setattr("bucketlog.replica.host_load._LARGEST_CROWD", 3)
-    with World(bucket=VirtualBucket(0, profile="s3"), tuning=Tuning(burst_crowd=3)) as world:
+async def watch_eight_writers(seed, count, tuning):
+    """Gives a full host's advances as a share of an idle host's, and the longest that it took to show a commit."""
+    with World(seed, tuning, bucket=VirtualBucket(seed, profile="s3")) as world:
         idle, full = await machine_of(world, "idle", count), await machine_of(world, "full", count, 0.05)
         writers, saved = [await world.start(f"writer{number}") for number in range(8)], []
         await asyncio.sleep(10)
@@ -55,10 +52,34 @@ async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_lo
         await asyncio.gather(*(node.run(write(node)) for node in writers))
         await asyncio.sleep(5)
         # A machine's poller and its deputy see every poll.
-        assert median(len(node.shown) for node in full) < 0.75 * median(len(node.shown) for node in idle)
-        for node in full:
-            for commit, saved_at in saved:
-                assert next(at for shown, at in node.shown if shown >= commit) - saved_at < 3 * PACE_S
+        share = median(len(node.shown) for node in full) / median(len(node.shown) for node in idle)
+        return share, max(
+            next(at for shown, at in node.shown if shown >= commit) - saved_at
+            for node in full
+            for commit, saved_at in saved
+        )
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("count", [1, 7])
+@virtual
+async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_long(count, seed, monkeypatch):
+    # Neighbours are woken at the last poll within the gap. If that is a whole number of polls, jitter decides which.
+    gap_s = 3.5 * PACE_S
+    monkeypatch.setattr("bucketlog.replica.host_load._LONGER_S_A_WRITER", (gap_s - PACE_S) / 3)
+    monkeypatch.setattr("bucketlog.replica.host_load._LARGEST_CROWD", 3)
+    share, longest_s = await watch_eight_writers(seed, count, Tuning(burst_crowd=3))
+    assert share < 0.7
+    assert longest_s < gap_s + PACE_S / 2
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("count", [1, 7])
+@virtual
+async def test_a_full_host_keeps_pace_in_an_everyday_peak(count, seed):
+    share, longest_s = await watch_eight_writers(seed, count, Tuning())
+    assert share > 0.85
+    assert longest_s < 2 * PACE_S
 
 
 @pytest.mark.parametrize(
@@ -94,8 +115,8 @@ def test_a_system_that_does_not_count_waits_for_a_core_seems_idle(monkeypatch, t
 
 def test_jobs_and_leases_are_put_off_only_in_a_burst():
     waking, _ = Waking().hearing(100, False, False, 0, 10.0)
-    assert waking.hearing(200, False, False, 0, 10.1)[1] == (Interest.ALL,)
-    assert waking.hearing(200, True, False, 0, 10.1)[1] == EVERYONE
+    assert waking.hearing(200, False, False, 0.3, 10.1)[1] == (Interest.ALL,)
+    assert waking.hearing(200, True, False, 0.3, 10.1)[1] == EVERYONE
     waking, woken = waking.hearing(200, True, True, 0.3, 10.1)
     assert woken == () and waking.hearing(200, False, True, 0.3, 10.4)[1] == EVERYONE
 
