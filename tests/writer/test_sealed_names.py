@@ -256,7 +256,7 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
         await asyncio.gather(*(write(db, n) for n, db in enumerate(dbs)))
         await asyncio.gather(*(db.close() for db in dbs))
         assert len(f"{prefix}/") + max(map(len, opened)) > 750
-        async with await aio.open(tmp_path / "0") as db:
+        async with await aio.open(tmp_path / "0", max_staleness=0) as db:
             assert (await db.get("n")).value == 8 * 15
             await db.put("last", 1)
             await db.snapshot()
