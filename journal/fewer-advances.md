@@ -86,12 +86,19 @@ A crowd loses nothing by that: 57 checkouts made 127 and 131 commits a second, a
 
 | Visible p99, s | 57 checkouts, using 1.7 of four cores | 250, using 3.3 |
 |---|---|---|
-| No delay | 0.40, 0.45, 0.42 | 0.90, 0.54, 0.91 |
-| **80 times the wait beyond 1 ms** | 0.52, 0.49, 0.50 | 0.74, 0.67, 0.98 |
+| **No delay** | 0.40, 0.45, 0.42 | 0.90, 0.54, 0.91 |
+| 80 times the wait beyond 1 ms | 0.52, 0.49, 0.50 | 0.74, 0.67, 0.98 |
 | 30 times the wait beyond 10 ms | 0.50, 0.48, 0.45 | 1.22, 0.79, 1.93 |
 
-On the full host the second row saved 15% of the CPU, and its saved p99 was 0.49, 0.44 and 0.88 s against 0.97, 0.51 and 0.91. It stays because it is the
-only one that has run `everyday` at full size. The choice is open: the first row should run there too.
+On the full host the second row saved 15% of the CPU, and its saved p99 was 0.49, 0.44 and 0.88 s against 0.97, 0.51 and 0.91.
+At full size the two were alike, each in turn with 0.2.3 and not with the other: visible p99 was 0.617, 0.590 and 0.582 s with the delay, and
+0.585, 0.605 and 0.833 s without. Other tenants took CPU in that last run.
+
+So only a burst, of 150 writers or more, is now spaced. A calm log cannot fill a real machine, whose waits are for other programs. The
+other rule is kept as [a patch](spacing-a-calm-log.patch).
+
+It also failed a test once, on Ceph, in which a reopened checkout with the default staleness showed 118 of 120 commits. That did not recur in 25 runs.
+With the delay forced, 22 of 50 runs on MinIO and the test store were behind likewise, and each showed all 120 after `sync`. The test now makes a current read.
 
 ## At full size
 
