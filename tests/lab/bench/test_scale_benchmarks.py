@@ -54,6 +54,7 @@ def test_aging_measures_every_row():
 
 
 def test_aging_fails_a_product_that_drops_records(tmp_path):
-    problems = problems_with(DROPS_A_RECORD, tmp_path, *AGING, "--hours=1", "--commits=20")
+    """About one random get in thirty is of a dropped record, so a hundred could miss them all."""
+    problems = problems_with(DROPS_A_RECORD, tmp_path, *AGING, "--hours=1", "--commits=20", "--gets=2000")
     assert any("gets gave a wrong answer" in problem for problem in problems)
     assert any("than this run wrote" in problem for problem in problems)
