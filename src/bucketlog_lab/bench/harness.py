@@ -23,7 +23,7 @@ from bucketlog_lab.store import SiteLink
 from bucketlog_lab.store.settings import PROFILES
 
 RECORDS_A_TASK = 100_000
-MARK_LEAD_S, PACE_LEAD_S = 0.05, 5.0
+MARK_EVERY_S, MARKING_S = 0.1, 5.0
 
 
 def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -> None:
@@ -113,15 +113,15 @@ class BenchHarness(Harness):
             )
 
     def mark_again_before(self, name: str, moment: float) -> None:
-        """Move a mark to just before `moment`, and wait for that. If the counts come too late, the mark stays."""
+        """Wait for `moment`, and keep moving a mark towards it. Counts that come after it are too late to use."""
         if self.hosts.leads:
-            self.hosts.sleep_until(moment - PACE_LEAD_S)
-            pace_ms = self._pace_ms()
-            began, lag_s = self.hosts.now(), self.store.lag_s()  # which also shows how long the store takes to answer
-            self.hosts.sleep_until(moment - MARK_LEAD_S - 3 * (self.hosts.now() - began))
-            mark = Mark(self.hosts.now(), self.store.stats().rows, lag_s, pace_ms)
-            if self.hosts.now() < moment:
-                self.record.marks[name] = mark
+            self.hosts.sleep_until(moment - MARKING_S)
+            pace_ms, lag_s = self._pace_ms(), self.store.lag_s()
+            while (asked := self.hosts.now()) < moment:
+                mark = Mark(asked, self.store.stats().rows, lag_s, pace_ms)
+                if self.hosts.now() < moment:
+                    self.record.marks[name] = mark
+                self.hosts.sleep_until(min(moment, asked + MARK_EVERY_S))
         self.hosts.sleep_until(moment)
 
     def sampling_cpu(self) -> contextlib.AbstractContextManager[None]:
