@@ -61,6 +61,7 @@ def measure(harness: BenchHarness) -> None:
         shutil.rmtree(importer)
         notes["join"] = run_measured([harness.command, "-C", joiner, "join", url], environ)
         notes["joiner_bytes"] = disk_bytes(joiner)
+        notes["verify"] = run_measured([harness.command, "-C", joiner, "verify"], environ)
         keys = harness.store.list(f"{url}/")
         notes["parts"] = sum("/parts/" in key for key in keys)
         notes["head_bytes"] = len(harness.store.read(f"{url}/head") or b"")
@@ -76,7 +77,7 @@ def report(results: Results) -> Report:
     notes, source = results.lead.notes, "a pipe" if results.options["pipe"] else "a file"
     title = f"{notes['input_bytes'] / 1e6:,.0f} MB of unsorted lines from {source}, on {results.lead.cores} cores"
     report = Report(results, title, ["import_s", "import_mb", "join_s", "join_mb"])
-    for name in "import", "join":
+    for name in "import", "join", "verify":
         used = msgspec.convert(notes[name], Footprint)
         figures = {"s": used.seconds, "cpu_s": used.cpu_s, "mb": used.peak_mb, "open_files": used.open_files}
         report.add(name, str(used), **{f"{name}_{unit}": figure for unit, figure in figures.items()})

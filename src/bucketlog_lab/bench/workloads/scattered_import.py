@@ -4,6 +4,7 @@ import argparse
 import tempfile
 
 import msgspec
+import zstandard
 
 from bucketlog_lab.bench import churn
 from bucketlog_lab.bench.churn import Churn
@@ -39,6 +40,8 @@ def measure(harness: BenchHarness) -> None:
             written.add(key, value)
             lines.write(msgspec.json.encode({"key": key, "value": value}) + b"\n")
         lines.flush()
+        lines.seek(0)
+        notes["changed_bytes"] = len(zstandard.compress(lines.read()))
         run(IMPORTER, "import", lines.name)
     harness.store.reset_stats()
     run(FOLLOWER, "sync")
@@ -52,5 +55,7 @@ def report(results: Results) -> Report:
     percent = 100 * notes["downloaded"] / notes["snapshot_bytes"]
     text = f"{notes['downloaded'] / 1e6:,.2f} MB, {percent:.2f}% of the snapshot"
     report.add("a follower's download", text, downloaded_bytes=notes["downloaded"], downloaded_percent=percent)
+    times = notes["downloaded"] / notes["changed_bytes"]
+    report.add("  for each byte changed", f"{times:.2f}", downloaded_bytes_a_byte=times)
     churn.add_checks(report)
     return report
