@@ -73,19 +73,22 @@ def test_the_tutorial(url):
         runners[language](text.replace("s3://bucketlog/tutorial", url))
 
 
+def run_page(page):
+    runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
+    for language, text in blocks_of(page):
+        runners[language](text)
+
+
 def test_the_worked_pipeline(url):
     bucketlog.init(url)
-    runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
-    for language, text in blocks_of("docs/pipelines.md"):
-        runners[language](text)
+    run_page("docs/pipelines.md")
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
-def test_the_questions(url):
+@pytest.mark.parametrize("topic", ["jobs", "leases", "questions", "schedules"])
+def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
-    runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
-    for language, text in blocks_of("docs/questions.md"):
-        runners[language](text)
+    run_page(f"docs/{topic}.md")
 
 
 def test_records_on_demand(url):
