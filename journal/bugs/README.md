@@ -623,3 +623,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [laptops-03](laptops-03-move-reads-the-log-again.md) | a move to a newer snapshot reads the log again | fixed |
 | [laptops-04](laptops-04-lasting-crowd-puts-off-layers.md) | a lasting crowd puts off layers | fixed |
 | [bill-01](bill-01-warm-up-in-the-bill.md) | a benchmark's bill can include its warm-up | fixed |
+| [expiry-03](expiry-03-a-brief-delay-passes-unseen.md) | a write that was held up for under 2 s expires early | fixed |

@@ -12,6 +12,6 @@ Cause: A round is dated as it is built, and between replies a process knows the 
 Fix: The bucket's `Last-Modified` for `head` dates the newest round. If that is later than the round allowed for, the next round says by how much.
 This takes one bit of the doubt's byte, and no request.
 
-Limit: That date is in whole seconds, so a delay of under 2 s can pass unseen.
+A delay of under 2 s could still pass unseen, until [expiry-03](expiry-03-a-brief-delay-passes-unseen.md).
 
 Test: `test_a_round_that_is_stored_long_after_it_was_built_counts_from_then`, in `tests/maintenance/test_expiry.py`.

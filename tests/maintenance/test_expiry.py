@@ -12,6 +12,7 @@ from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.maintenance.expiry.sweep import count_expired
 from bucketlog.protocol.dates import DATES_KEY, DateTable
 from bucketlog.replica.reader import HeadRequests
 from bucketlog_lab.simulation import true_time, virtual
@@ -252,6 +253,31 @@ async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(t
         else:
             await asyncio.sleep(300 / 8 + 3)  # a doubt is rounded up by at most an eighth
         assert (await b.db.gc()).expired == 1
+
+
+@pytest.mark.parametrize("next_writer", [None, "a", "b"])
+@pytest.mark.parametrize(("into_second_s", "held_s"), [(0.1, 1.8), (0.5, 1.4), (0.9, 0.9), (0.1, 0)])
+@virtual
+async def test_a_round_that_is_held_up_briefly_counts_from_its_storing(into_second_s, held_s, next_writer, monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        nodes = {name: await world.start(name, follow=False) for name in "ab"}
+        await set_keeps(nodes["b"], {"t/": "10s"})
+        swap, sent_at = HeadRequests.swap, []
+
+        async def swap_late(*arguments):
+            monkeypatch.undo()
+            await asyncio.sleep(held_s)
+            sent_at.append(true_time())
+            return await swap(*arguments)
+
+        await asyncio.sleep((into_second_s - world.bucket.time()) % 1)
+        monkeypatch.setattr(HeadRequests, "swap", swap_late)
+        await nodes["a"].db.put("t/a", 1)
+        if next_writer:
+            await nodes[next_writer].db.put("u", 1)
+        while not await count_expired(checkout_of(nodes["b"].db)):
+            await asyncio.sleep(0.03)
+        assert 10 <= true_time() - sent_at[0] < 11.3
 
 
 @virtual

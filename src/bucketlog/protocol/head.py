@@ -181,7 +181,8 @@ class Head(Struct, frozen=True):
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
-        return stored_at + 1 - self.position.time if self.frames and stored_at > self.frames[-1].made_by else 0.0
+        stored_by = int(stored_at) + 1
+        return stored_by - self.position.time if self.frames and stored_by > self.frames[-1].made_by else 0.0
 
     def then_noting(
         self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning, stored_at: float = 0.0
