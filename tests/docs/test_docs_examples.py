@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from manual import blocks_of, text_of
 import bucketlog
 
 REAL_URL = "s3://my-bucket/team/log"
+REAL_MIRROR, TEST_MIRROR = "s3://my-mirror--use1-az4--x-s3", "s3://bucketlog--lab1-az1--x-s3"
 
 
 @pytest.fixture(autouse=True)
@@ -76,7 +78,7 @@ def test_the_tutorial(url):
 def run_page(page):
     runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
     for language, text in blocks_of(page):
-        runners[language](text)
+        runners[language](text.replace(REAL_MIRROR, f"{TEST_MIRROR}/{uuid.uuid4().hex}"))
 
 
 def test_the_worked_pipeline(url):
@@ -85,7 +87,7 @@ def test_the_worked_pipeline(url):
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
-@pytest.mark.parametrize("topic", ["jobs", "leases", "questions", "schedules"])
+@pytest.mark.parametrize("topic", ["import-export", "jobs", "leases", "mirror", "questions", "schedules"])
 def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
     run_page(f"docs/{topic}.md")
