@@ -18,8 +18,8 @@ from pathlib import Path
 from typing import IO, NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
+from bucketlog.interpreter import short_switch_interval
 from bucketlog.job_clock import current_clock
-from bucketlog.short_turns import short_turns
 from bucketlog.threads import OFFLOADED, NoThread, start_daemon, waits_for_threads
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
@@ -187,7 +187,7 @@ class Environment:
                         raise
                     logging.getLogger("bucketlog").warning("waiting for a thread (%s); check `ulimit -u`", error)
                 await asyncio.sleep(_THREAD_RETRY_S)
-        with short_turns():
+        with short_switch_interval():
             return await asyncio.wrap_future(working)
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:

@@ -20,7 +20,7 @@ from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.mirror import choice, copier, mirror
 from bucketlog.replica.mirror.copier import Copier
 from bucketlog.replica.mirror.mirror import Mirror
-from bucketlog.replica.mirror.trust import MirrorTrust
+from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.poller import Poller
 from bucketlog.resets import recovery
 from bucketlog_lab.simulation.command import simulate_all

@@ -5,7 +5,7 @@ import pytest
 from bucketlog.environment import Moment
 from bucketlog.protocol.mirror_versions import Offer, Version, label_for, split_label, with_label
 from bucketlog.protocol.polling import Polling
-from bucketlog.replica.mirror.trust import NEVER, MirrorTrust, is_recent
+from bucketlog.replica.mirror_trust import NEVER, MirrorTrust, is_recent
 from bucketlog.tuning import Tuning
 
 EMPTY = Version("empty", None)

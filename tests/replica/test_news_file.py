@@ -12,7 +12,7 @@ from bucketlog.protocol.head import CombinerInfo, HeadHeader, MirrorInfo
 from bucketlog.protocol.mirror_versions import KEPT_IDS
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import TAG_BYTES
-from bucketlog.replica.mirror.trust import NEVER, MirrorTrust
+from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.replica.news import News, NewsFile
 from bucketlog.replica.waking import Waking
 from bucketlog_lab.simulation.environment import VirtualEnvironment

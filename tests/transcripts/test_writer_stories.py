@@ -231,7 +231,7 @@ def test_a_log_that_stands_still():
 def test_a_throttled_post():
     """It waits for longer than after another failure, since whoever throttled it needs a swap to get through."""
     s = WriterStory(CombinerInfo(b"ann", 25, 2, 3000), quiet_s=0)
-    s.post_endings = [RequestResult.JOSTLED]
+    s.post_endings = [RequestResult.CONTENDED]
     s.write()
     s.run(0.5)
     first, second = s.times("posts")

@@ -13,7 +13,6 @@ from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.timing import LINGER_S
 from bucketlog.writer.vocabulary import (
     Ask,
-    Errand,
     Facts,
     Heard,
     InboxMode,
@@ -24,21 +23,22 @@ from bucketlog.writer.vocabulary import (
     Send,
     Swap,
     Wait,
+    WaitingWrite,
 )
 
 GET_S, PUT_S = 0.025, 0.06
 NOBODY = CombinerInfo()
 
-_EARS = {
+_INBOX_MODES = {
     InboxMode.BELL: "reads the bell",
-    InboxMode.GLANCE: "glances at the inbox",
+    InboxMode.LIST_ONCE: "glances at the inbox",
     InboxMode.STAND_BY: "reads the posts too",
     InboxMode.SERVE: "listens for posts",
-    InboxMode.DEAF: "stops listening",
+    InboxMode.OFF: "stops listening",
 }
 
 
-class Write(Errand):
+class Write(WaitingWrite):
     is_large = False
     decided_in = None  # the round
     is_answered = False
@@ -61,7 +61,7 @@ class WriterStory(Story):
         self.post_endings = []
         self.download_s = 0.0  # added to each poll, of which there is then one at a time
         self._polling_until = 0.0
-        self._link_s, self._inbox_mode = link_s, InboxMode.DEAF
+        self._link_s, self._inbox_mode = link_s, InboxMode.OFF
         self.tell(f"head names {self._describe(info)}")
 
     @property
@@ -120,11 +120,11 @@ class WriterStory(Story):
         for action in self.machine.step(facts, self.now):
             match action:
                 case InboxMode() if action is InboxMode.BELL:
-                    self._does(_EARS[action])
+                    self._does(_INBOX_MODES[action])
                 case InboxMode() if action is not self._inbox_mode:
                     self._inbox_mode = action
-                    self._does(_EARS[action])
-                    if action is InboxMode.GLANCE:
+                    self._does(_INBOX_MODES[action])
+                    if action is InboxMode.LIST_ONCE:
                         self._note_unread(True)
                         self.later(PUT_S + self._link_s, lambda: self._note_unread(False))
                 case Peek():

@@ -53,7 +53,7 @@ async def test_a_glance_that_does_not_reach_the_end_shows_a_crowd():
     with s3_world() as world:
         checkout = checkout_of((await world.start("a")).db)
         leave_posts(world, 150)
-        glancing = start_listening(checkout, front(world).position, InboxMode.GLANCE)
+        glancing = start_listening(checkout, front(world).position, InboxMode.LIST_ONCE)
         await asyncio.sleep(1)
         assert glancing.heard(checkout.env.now(), 0).crowd > 150
         assert world.bucket.count("GET", names.inbox_shard(0)) == 0

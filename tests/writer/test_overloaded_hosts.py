@@ -9,13 +9,13 @@ from bucketlog.protocol.head import CombinerInfo, first_head
 from bucketlog.protocol.position import genesis
 from bucketlog.replica.state import Known
 from bucketlog.writer.posting import Posting
-from bucketlog.writer.vocabulary import Errand, Facts, Look, Send
+from bucketlog.writer.vocabulary import Facts, Look, Send, WaitingWrite
 
 
 def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False):
     """When it posts and looks, and when it would claim the role, while `head` stands still or misses it."""
     header = replace(first_head(genesis(bytes(16), bytes(8), 0)).header(), combining=CombinerInfo(b"other", 0, crowd))
-    began, write, posts, looks, claims_at = now, Errand(), [], [], math.inf
+    began, write, posts, looks, claims_at = now, WaitingWrite(), [], [], math.inf
     while now < began + seconds:
         facts = Facts(Known(header, advanced_at=began, confirmed_at=now), [write])
         posting.note_wake(now)

@@ -14,7 +14,7 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, Turn, decode_post, new_id
 from bucketlog.tuning import Tuning
-from bucketlog.writer.pending import Exposure, Write
+from bucketlog.writer.pending import SendGuard, Write
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -135,7 +135,7 @@ async def test_a_write_is_sent_and_judged_only_at_the_head_that_it_has_read_up_t
         assert pending.ready(older) == [guarded, if_absent]  # the copy has moved on, and cannot say how things stood
         assert pending.ready(checkout.position) == [guarded]
         assert pending.ready(older) == [] and not guarded.has_ended
-        Exposure([guarded], None)
+        SendGuard([guarded], None)
         name_a_combiner(world)
         assert pending.ready(await checkout.sync()) == []  # until it has looked for its verdict in that round
 

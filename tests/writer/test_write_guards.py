@@ -19,7 +19,7 @@ from bucketlog.stored_log.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
 from bucketlog.writer import large
-from bucketlog.writer.pending import Exposure, Write
+from bucketlog.writer.pending import SendGuard, Write
 from bucketlog.writer.preparations import Preparations
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import VirtualBucket, virtual
@@ -153,7 +153,7 @@ async def test_a_posted_write_is_left_to_the_log_though_its_precondition_fails_f
         checkout = checkout_of(a.db)
         at, writer = await checkout.sync(), checkout._committer.writer
         writer._pending.add(write := Write(build_request(put={"k": 1}, expect={"k": 0}), [], math.inf))
-        Exposure(writer._pending.ready(at), None)
+        SendGuard(writer._pending.ready(at), None)
         write.head_requests_before = -1  # as if that head had been confirmed since it began
         assert writer._pending.ready(at) == [write]
 

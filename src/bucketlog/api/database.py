@@ -39,7 +39,7 @@ from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
-from bucketlog.checkout import Checkout, as_errand, naming_writes
+from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
@@ -105,7 +105,7 @@ class AsyncDatabase(AsyncAdministration):
             try:
                 if self._unasked_upkeep:  # a store may be used only by scripts too short for the background to help
                     await stop(self._unasked_upkeep)
-                    with as_errand():
+                    with internal_writes():
                         await keep_up_if_overdue(checkout)
             finally:
                 await _close(checkout)
@@ -693,5 +693,5 @@ async def _keep_up_the_store(checkout: Checkout) -> None:
     from bucketlog.maintenance.census import Census
     from bucketlog.maintenance.maintainer import Maintainer
 
-    with as_errand():
+    with internal_writes():
         await run_all([Maintainer(checkout).run(), Census(checkout).run()])

@@ -8,14 +8,15 @@ from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.calls import note_only_commit as note_only_commit
-from bucketlog.writer.lapses import Lapse as Lapse
-from bucketlog.writer.lapses import lapse_of as lapse_of
-from bucketlog.writer.lapses import may_write_again as may_write_again
-from bucketlog.writer.lapses import require_fences as require_fences
+from bucketlog.writer.fencing import Fence as Fence
+from bucketlog.writer.fencing import Lapse as Lapse
+from bucketlog.writer.fencing import lapse_of as lapse_of
+from bucketlog.writer.fencing import may_write_again as may_write_again
+from bucketlog.writer.fencing import require_fences as require_fences
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
-from bucketlog.writer.naming import as_errand as as_errand
+from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt
 from bucketlog.writer.naming import naming_writes as naming_writes
 from bucketlog.writer.naming import witnessed_by as witnessed_by
@@ -23,5 +24,4 @@ from bucketlog.writer.naming import write_ids as write_ids
 from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.order import blocked_loop as blocked_loop
 from bucketlog.writer.pending import CLOSED as CLOSED
-from bucketlog.writer.pending import Fence as Fence
 from bucketlog.writer.timing import turnaround_s as turnaround_s

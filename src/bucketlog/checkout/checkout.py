@@ -33,17 +33,18 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.replica.announced import fetch_announced
+from bucketlog.replica.background_compaction import keep_compact
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
-from bucketlog.replica.tidying import keep_compact
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.calls import earlier_runs
+from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.order import behind_interrupted
-from bucketlog.writer.pending import CLOSED, Fence
+from bucketlog.writer.pending import CLOSED
 from bucketlog.writer.unsettled import UnsettledWrites
 
 if TYPE_CHECKING:

@@ -18,7 +18,7 @@ from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end, shared_prefix, version_of
 from bucketlog.tasks import Flag, start_lazily, stop
-from bucketlog.writer.naming import as_errand
+from bucketlog.writer.naming import internal_writes
 from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
 
 TICKETS = SYSTEM + b"turns/"
@@ -131,7 +131,7 @@ class PlaceInQueue:
 
     async def _renew(self, left_s: Callable[[], float], has_ended: Flag) -> None:
         checkout, request = self._checkout, adding(_renewal_of(self.ticket))
-        with suppress(Error), as_errand():
+        with suppress(Error), internal_writes():
             if not (version := await checkout.read(lambda view: version_of(view, self.ticket), None)):
                 return
             request.expect = [(self.ticket, version)]  # so that no renewal outlives its ticket
@@ -163,7 +163,7 @@ class PlaceInQueue:
         """One that changes only the queue. It rests on no read, so it is as good after a rewind."""
         while True:
             try:
-                with as_errand():
+                with internal_writes():
                     await self._checkout.commit(request, timeout_s=timeout_s)
                 return
             except Conflict:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, as_errand, naming_writes
+from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
@@ -114,7 +114,7 @@ async def _count_expiring(checkout: Checkout, rules: Rules, prune: bool) -> dict
 async def _hold_back_jobs(checkout: Checkout, changes: list[SettingChange]) -> None:
     """A runner does it otherwise, and an error here would pass for that of the commit that is saved."""
     try:
-        with as_errand():
+        with internal_writes():
             for change in changes:
                 if change.setting == "limit" and change.action in ("added", "changed"):
                     await limits.enforce(checkout, change.name)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, as_errand, may_write_again, require_fences
+from bucketlog.checkout import Checkout, Fence, internal_writes, may_write_again, require_fences
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
@@ -137,7 +137,7 @@ async def acquire(
     await checkout.require_home()
     contender = _Contender(checkout, name, ttl_s, fences)
     try:
-        with as_errand():
+        with internal_writes():
             return await contender.acquire(wait_s)
     except (Error, asyncio.CancelledError):
         await contender.line.leave()

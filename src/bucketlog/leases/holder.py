@@ -9,7 +9,7 @@ from enum import Enum, auto
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, Lapse, as_errand, blocked_loop, witnessed_by
+from bucketlog.checkout import Checkout, Fence, Lapse, blocked_loop, internal_writes, witnessed_by
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClockState
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline
@@ -238,7 +238,7 @@ class HeldLease:
         finally:
             self.stop(_RELEASED)
         try:
-            with as_errand(), self._noting_closing_ids():
+            with internal_writes(), self._noting_closing_ids():
                 await _commit_past_rewinds(self._checkout, closing(self.grant), (), timeout_s)
         except LeaseLost:
             self.state = LeaseState.CLOSED  # its heartbeat stays, since watchers of a broken grant count from that

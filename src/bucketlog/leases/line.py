@@ -6,7 +6,7 @@ It is only advice: a grant's precondition decides who holds the lease.
 from contextlib import suppress
 from typing import Final
 
-from bucketlog.checkout import Checkout, as_errand
+from bucketlog.checkout import Checkout, internal_writes
 from bucketlog.checkout.tickets import TicketQueue, adding, removing
 from bucketlog.errors import Error
 from bucketlog.protocol.proposals import Request
@@ -62,5 +62,5 @@ class Line:
             await self._write(removing([self._ticket]))
 
     async def _write(self, request: Request) -> None:
-        with suppress(Error), as_errand():
+        with suppress(Error), internal_writes():
             await self._checkout.commit(request, timeout_s=_ERRAND_TIMEOUT_S)

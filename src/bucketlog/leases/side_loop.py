@@ -9,10 +9,10 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.bucket.interface import Bucket, Fetched, Unknown
 from bucketlog.errors import Corrupt, NotLive
+from bucketlog.interpreter import short_switch_interval
 from bucketlog.places.moves import find_moved
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FORWARD_BYTES, Closed, plain_head
-from bucketlog.short_turns import short_turns
 from bucketlog.tasks import Signal, call_on, stop
 from bucketlog.threads import has_real_threads
 
@@ -73,7 +73,7 @@ class SideLoop:
 
     def hurrying(self) -> AbstractContextManager[None]:
         """Around a request that a deadline waits for, so that the process's busy threads cannot starve it."""
-        return nullcontext() if self._loop is self._home else short_turns()
+        return nullcontext() if self._loop is self._home else short_switch_interval()
 
     def note_failure(self, what: str, failure: Unknown) -> None:
         """Nothing is logged from this loop, since a log handler may block."""

@@ -24,7 +24,6 @@ from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
-from bucketlog.maintenance.chores import is_base_old
 from bucketlog.maintenance.expiry.due import timed_rules
 from bucketlog.maintenance.expiry.expired import wait_out_rounding
 from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
@@ -32,6 +31,7 @@ from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
+from bucketlog.maintenance.snapshots_due import is_base_old
 from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
 from bucketlog.protocol import names
 from bucketlog.protocol.dates import DateTable

@@ -16,9 +16,10 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
-from bucketlog.maintenance.chores import Chore, calls_for_base, chores_for, due_chores, is_sealer, prefixes_to_sweep
+from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer, prefixes_to_sweep
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
+from bucketlog.maintenance.snapshots_due import calls_for_base
 from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position

@@ -3,12 +3,12 @@
 from collections.abc import Sequence
 
 from bucketlog.bucket.client import Missing, Retry
-from bucketlog.checkout import Checkout, Fence, as_errand
+from bucketlog.checkout import Checkout, Fence, internal_writes
 from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.chores import calls_for_base, is_base_old
+from bucketlog.maintenance.snapshots_due import calls_for_base, is_base_old
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
@@ -46,7 +46,7 @@ async def lacks_base(checkout: Checkout, head: Head) -> bool:
 async def _make_a_round(checkout: Checkout, fences: Sequence[Fence]) -> None:
     """Only a later round can hold a second snapshot of the same commit. Its id must not pass for the snapshot's."""
     try:
-        with as_errand():
+        with internal_writes():
             await checkout.commit(Request(edit=Configure()), fences)
     except OutcomeUnknown as error:
         raise Unavailable(f"The snapshot was not published{checkout.client.reason()}. Try again.") from error

@@ -70,7 +70,7 @@ class WriteState:
         self.stage = Stage.UNSENT
         self.id = b""
         self.cancelled_id = b""  # by another write, perhaps in a round that this one never reads
-        self.is_errand = False  # it is none of the caller's writes, so no error names it
+        self.is_internal = False  # it is none of the caller's writes, so no error names it
         self.seen: Position | None = None  # the log holds no decision on `id` up to here
         self._confirmed_round = 0  # the last of those rounds that is known to be confirmed
         self._exposures: list[int] = []  # for each request that may have been sent, the last round that it could reach

@@ -27,7 +27,7 @@ from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.replica.host_load import HostLoad
-from bucketlog.replica.mirror.trust import MirrorTrust
+from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.news import News, NewsFile
 from bucketlog.replica.schedule import Rota
 from bucketlog.replica.state import after_round

@@ -20,7 +20,7 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, pack, unpack
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HeadHeader, continuation
 from bucketlog.protocol.position import Position
-from bucketlog.replica.mirror.trust import MirrorTrust
+from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.waking import Waking
 
 _FRONT_BYTES: Final = 4096

@@ -30,7 +30,7 @@ from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
-from bucketlog.replica.mirror.trust import MirrorTrust
+from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known, after_round
@@ -41,7 +41,7 @@ from bucketlog.tasks import Signal
 NOT_RESTORED = "This checkout has never finished a restore. Run `bucketlog join URL` to finish it."
 
 _REMEMBERED_ROUNDS = 32
-_UNCHANGED_NOTICE_S = 5.0  # tidying also falls due by the clock
+_UNCHANGED_NOTICE_S = 5.0  # compaction also falls due by the clock
 
 ConfirmSwap = Callable[[Head, str, Moment], Awaitable[None]]
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
-from bucketlog.replica.mirror.trust import NEVER, MirrorTrust
+from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
 
 

@@ -64,7 +64,7 @@ class Answerer:
         self._uploads -= 1
 
 
-class Asker:
+class AnswerFetcher:
     """Sends the small requests that `Lag` calls for."""
 
     def __init__(

@@ -22,9 +22,10 @@ from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
+from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.order import stands_still
-from bucketlog.writer.pending import Fence, Write
+from bucketlog.writer.pending import Write
 
 _WITHDRAWN: Final = "Nothing was written. The write was interrupted, and has been withdrawn."
 _OVERTAKEN: Final = (

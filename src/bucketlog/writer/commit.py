@@ -29,11 +29,11 @@ from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.driver import Writer
-from bucketlog.writer.lapses import require_fences
+from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
-from bucketlog.writer.naming import as_errand, enlist, name_in, name_in_current_error, naming_writes
+from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.packing import Packed, Packer, Route
-from bucketlog.writer.pending import CLOSED, Fence, Write
+from bucketlog.writer.pending import CLOSED, Write
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import refusal, with_effects
 
@@ -136,7 +136,7 @@ class Committer:
         write.id, write.seen = id, seen
         write.note_sent(window_of(id)[-1])
         write.withdraw(_NeverDecided())
-        with as_errand(), suppress(_NeverDecided):
+        with internal_writes(), suppress(_NeverDecided):
             return await self._decide(write, timeout_s)
         return None
 
@@ -333,7 +333,7 @@ class Committer:
         tuning, replica = self._env.tuning, self._replica
         if size < tuning.announced_bytes or not replica.known.combining.combiner:
             return -math.inf
-        with as_errand(), suppress(Error):
+        with internal_writes(), suppress(Error):
             await self._decide(Write(Request(announces=key), [], replica.requests.count), _ANNOUNCING_S)
         return self._env.now() + tuning.quickest_poll_s + min(_LONGEST_LEAD_S, size / tuning.announced_bytes_per_s)
 

@@ -21,17 +21,17 @@ from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
-from bucketlog.writer.answers import Answerer, Asker
+from bucketlog.writer.answers import Answerer, AnswerFetcher
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.lag import is_fresh_for_post
 from bucketlog.writer.machine import Machine, State
-from bucketlog.writer.mailbox import Letter, seal_with
+from bucketlog.writer.mailbox import OutgoingPost, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
 from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.rounds import Rounds
-from bucketlog.writer.strain import Strain
+from bucketlog.writer.starvation import Starvation
 from bucketlog.writer.timing import (
     GATHERING_S,
     LINGER_S,
@@ -85,11 +85,11 @@ class Writer:
         self.rounds = Rounds(client, local, log, self._pending, self._work)
         self._children, self._listening = Children(), Children()
         self._answerer = Answerer(client, log, self._children)
-        self._asker = Asker(client, local, log, self._pending, self.machine.lag, self._work)
+        self._answer_fetcher = AnswerFetcher(client, local, log, self._pending, self.machine.lag, self._work)
         self._turns = Turns(client, log.replica, self._children, self._work)
         self._driving: asyncio.Task[None] | None = None
         self._listener: MirroredListener | None = None
-        self._strain = Strain(env, lambda: not is_calm(self._replica.known.combining.crowd))
+        self._starvation = Starvation(env, lambda: not is_calm(self._replica.known.combining.crowd))
         self._moved_at = client.moved_at
         self._seals_names = False
         self._stored_post_at = -math.inf
@@ -212,8 +212,10 @@ class Writer:
         return self.machine.state is not State.IDLE
 
     def _request(self, action: Action) -> None:
-        asker = self._asker
-        self._children.start(asker.ask(cast(Write, action.write).id) if isinstance(action, Ask) else asker.peek())
+        answer_fetcher = self._answer_fetcher
+        self._children.start(
+            answer_fetcher.ask(cast(Write, action.write).id) if isinstance(action, Ask) else answer_fetcher.peek()
+        )
 
     async def _read(self, whole: bool) -> None:
         """On a full link it may last for minutes, so the wait ends once the writes can do without it."""
@@ -248,14 +250,14 @@ class Writer:
             heard = listener.heard(now, header.combining.extra_ms / 1000)
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.clock.fine_time() if known.header else 0
-        strains = self._strain.starved_s, self._poller.download_s, self._poller.advance_gap_s
+        load = self._starvation.starved_s, self._poller.download_s, self._poller.advance_gap_s
         is_whole = self._local.keep_prefixes is None
         known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
         # On a full host, quicker looks would only take the combiner's CPU.
         is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
         pacing = MIRRORS_PACING if is_quick else STORES_PACING
         since = self.rounds.builder.old_records.fetching_since
-        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *strains, is_whole, pacing, since)
+        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *load, is_whole, pacing, since)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:
@@ -270,7 +272,7 @@ class Writer:
         return RecentRounds.of(frames, at)
 
     def _listen(self, inbox_mode: InboxMode, info: CombinerInfo) -> None:
-        if inbox_mode is InboxMode.DEAF:
+        if inbox_mode is InboxMode.OFF:
             self.rounds.builder.rest()
             if self._listener and (self._listener.is_serving or self.machine.state is not State.IDLE):
                 self._stop_listening()
@@ -298,7 +300,7 @@ class Writer:
             frames = head.frames if head else self._replica.latest
             self._listener.first_round = max((frame.round for frame in frames if frame.time < stale_at), default=0)
         if inbox_mode is InboxMode.SERVE and not is_calm(info.crowd):
-            self._listening.ensure(self._strain.watch)
+            self._listening.ensure(self._starvation.watch)
         if inbox_mode is InboxMode.STAND_BY:
             self._answerer.owed.clear()  # their writers ask again
             if self._env.now() - self._replica.known.advanced_at > 2 * ROUND_S or not info.combiner:
@@ -340,28 +342,28 @@ class Writer:
             return
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None, self.machine.is_staying(self._env.now())
-        letter = Letter(
+        outgoing = OutgoingPost(
             self._client, self._inbox_for(writes, header.combining), self._pending, writes, known, header, *terms
         )
         outbox = None if ahead else self._outbox_for(writes, header)
-        if outbox and letter.leave_in(outbox):
+        if outbox and outgoing.leave_in(outbox):
             self.machine.post_left(writes, header.position.round, self._env.now())
             return self._work.set()
         outbox = outbox if outbox and outbox.open() else None
         if not outbox:  # or it may have others' posts in it
-            self._own_posts.append(letter.key)
+            self._own_posts.append(outgoing.key)
         moved_at, sent_at = self._client.moved_at, self._env.now()
 
         async def send() -> None:
             if outbox:
-                await letter.gather_from(outbox, GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s)
-            ending = await letter.send()
+                await outgoing.gather_from(outbox, GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s)
+            ending = await outgoing.send()
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at
-            self.machine.send_ended(writes, ending, now, took_s * letter.is_bulky)
+            self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky)
             self.machine.lag.note_trip(took_s)
             if ending is not RequestResult.DONE:
-                self._seals_names &= not letter.is_name_refused
+                self._seals_names &= not outgoing.is_name_refused
                 self._work.set()
             else:
                 self._stored_post_at = sent_at

@@ -12,7 +12,7 @@ from bucketlog.protocol.head import HeadHeader
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
-from bucketlog.writer.vocabulary import Action, Ask, Errand, Facts, Peek
+from bucketlog.writer.vocabulary import Action, Ask, Facts, Peek, WaitingWrite
 
 _PEEK_GAP_S: Final = 1.0
 _ASK_GAP_S: Final = 0.2
@@ -28,7 +28,7 @@ def is_fresh_for_post(asked_s_ago: float, trip_s: float) -> bool:
 class _Question(NamedTuple):
     """One post that wants an answer."""
 
-    writes: Sequence[Errand]
+    writes: Sequence[WaitingWrite]
     sent_at: float
     ask_at: float
 
@@ -54,12 +54,12 @@ class Lag:
         if sent_at > self._front.confirmed_at:
             self._front = Known(header, advanced_at=now, confirmed_at=sent_at)
 
-    def unasked(self, facts: Facts) -> list[Errand]:
+    def unasked(self, facts: Facts) -> list[WaitingWrite]:
         """Those that were posted before the copy fell behind."""
         asked = {write for question in self._questions for write in question.writes}
         return [write for write in facts.writes if write.sends and write not in asked]
 
-    def note_post(self, writes: Sequence[Errand], facts: Facts, now: float) -> None:
+    def note_post(self, writes: Sequence[WaitingWrite], facts: Facts, now: float) -> None:
         self._keep(set(facts.writes).difference(writes))
         waits = facts.known.waits_for_spares  # and then so does the answer
         first_ask_s = timing.first_look_s(facts.known.combining, waits) + timing.spare_s(waits) + _ASK_GAP_S
@@ -99,7 +99,7 @@ class Lag:
     def was_outrun(self, now: float) -> bool:
         return now <= self._outrun_at + _LASTING_S
 
-    def _keep(self, wanted: set[Errand]) -> None:
+    def _keep(self, wanted: set[WaitingWrite]) -> None:
         kept = (each._replace(writes=[w for w in each.writes if w in wanted]) for each in self._questions)
         self._questions = [question for question in kept if question.writes]
 

@@ -30,8 +30,8 @@ _LONE_SWEEP_S = 0.4
 _FALLBACK_RESTS_S = 0.5  # after the last post
 _MOST_BELL_READS, _MOST_LISTINGS, _MOST_FETCHES = 10, 2, 128  # under way at once; listings for each shard
 _FIRST_FETCHES = 16  # until a crowd is announced, which a hundred new connections would put off
-_PAGE_KEYS, _GLANCED_KEYS = 1000, 100
-_UNLISTED_CROWD = 400  # a guess, when a glance does not reach the end
+_PAGE_KEYS, _LIST_ONCE_KEYS = 1000, 100
+_UNLISTED_CROWD = 400  # a guess, when one listing does not reach the end
 _FULL_ROOM = 2000  # proposals; fetching more would only hold up the round
 _FETCH_TRIES = 10
 _LEAST_STALL_S = 0.35
@@ -88,7 +88,7 @@ class Listener:
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
         self.is_fallback = False  # writers prefer another inbox, so this one is listed less while it has no posts
-        self._inbox_mode = InboxMode.DEAF
+        self._inbox_mode = InboxMode.OFF
         self._is_putting_off = self._is_deputys = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
         self._listing_until = self._sharded_until = -math.inf
@@ -138,7 +138,7 @@ class Listener:
 
     @property
     def is_serving(self) -> bool:
-        return self._inbox_mode is not InboxMode.DEAF
+        return self._inbox_mode is not InboxMode.OFF
 
     @property
     def is_overhearing(self) -> bool:
@@ -161,7 +161,7 @@ class Listener:
         is_unread = ("bell" not in self._has_read and self._bell_reads > 0) or self._fetchers > 0
         if self.is_serving:
             is_unread = "listing" not in self._has_read or self._fetchers > 0
-        unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._inbox_mode is InboxMode.GLANCE)
+        unread = len(self._unfetched) + self._fetchers + self._unlisted * (self._inbox_mode is InboxMode.LIST_ONCE)
         return Heard(
             len(room) + len(self._unfetched) * self._is_putting_off,
             room.next_turn(),
@@ -228,7 +228,9 @@ class Listener:
 
     def _start_listing(self, is_due: bool) -> None:
         now = self._env.now()
-        is_allowed = self._inbox_mode is InboxMode.SERVE or (self._inbox_mode is InboxMode.GLANCE and not self._shards)
+        is_allowed = self._inbox_mode is InboxMode.SERVE or (
+            self._inbox_mode is InboxMode.LIST_ONCE and not self._shards
+        )
         if not (is_allowed and self.recent and (is_due or now >= self._sweep_at)):
             return
         if now - self._listed_at < self._env.tuning.listen_gap_s * 0.9:
@@ -248,7 +250,7 @@ class Listener:
         prefix, token = names.inbox_shard(shard.number), None
         after = shard.next_start(began_at, timing.is_calm(self._crowd))
         while True:
-            most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _GLANCED_KEYS
+            most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _LIST_ONCE_KEYS
             if isinstance(page := await self._inbox.page(prefix, after, token, most), Unknown):
                 self._inbox.note_failure("list the inbox", page)
                 self._sweep_at = began_at
@@ -257,7 +259,7 @@ class Listener:
                 self._note_listed(key, names.is_post_before(key, self.first_round))
             self._start_fetching()
             if self._inbox_mode is not InboxMode.SERVE:  # it may have many rivals, so the rest waits until it has won
-                is_full = sum(entry.key > after for entry in page.entries) >= _GLANCED_KEYS
+                is_full = sum(entry.key > after for entry in page.entries) >= _LIST_ONCE_KEYS
                 # Combiners that each end after one round fill a page with decided posts, which are no crowd.
                 few_wait = timing.is_calm(max(self._crowd, len(self.room) + len(self._unfetched) + self._fetchers))
                 self._unlisted, self._sweep_at = _UNLISTED_CROWD * (is_full and not few_wait), began_at

@@ -29,7 +29,7 @@ from bucketlog.writer.lag import Lag
 from bucketlog.writer.posting import Posting
 from bucketlog.writer.term import Term, with_guest
 from bucketlog.writer.timing import FAR_S, FRESH_FOR_POST_S, ROUND_S, is_calm
-from bucketlog.writer.vocabulary import Action, Errand, Facts, InboxMode, Read, RequestResult, Send, Swap, Wait
+from bucketlog.writer.vocabulary import Action, Facts, InboxMode, Read, RequestResult, Send, Swap, Wait, WaitingWrite
 
 _FRESH_S: Final = 0.05  # a head heard of this lately is swapped without being read again,
 _FOLLOWED_FRESH_S: Final = 1.0  # or this lately, by a process that polls, unless a read might refuse a write for free
@@ -56,14 +56,14 @@ class State(enum.Enum):
     GUEST = enum.auto()
 
 
-_EARS: Final = {
-    State.IDLE: [InboxMode.DEAF],
+_INBOX_MODES: Final = {
+    State.IDLE: [InboxMode.OFF],
     State.RACING: [],  # it reads the bell beside each request
-    State.POSTING: [InboxMode.DEAF],
-    State.CLAIMING: [InboxMode.GLANCE],
+    State.POSTING: [InboxMode.OFF],
+    State.CLAIMING: [InboxMode.LIST_ONCE],
     State.COMBINING: [InboxMode.SERVE],
     State.YIELDING: [InboxMode.SERVE],
-    State.GUEST: [InboxMode.DEAF],
+    State.GUEST: [InboxMode.OFF],
 }
 
 
@@ -119,23 +119,25 @@ class Machine:
             self._reread_at = now + 1.5 * ROUND_S * rank * (
                 ending is RequestResult.LOST
             )  # so that most see who has won
-            if ending in (RequestResult.JOSTLED, RequestResult.FAILED):
+            if ending in (RequestResult.CONTENDED, RequestResult.FAILED):
                 self._note_failure(now)
 
-    def send_ended(self, writes: Sequence[Errand], ending: RequestResult, now: float, upload_s: float = 0) -> None:
+    def send_ended(
+        self, writes: Sequence[WaitingWrite], ending: RequestResult, now: float, upload_s: float = 0
+    ) -> None:
         """A bulky post's verdict must come down the link that it went up, so it is given that time again."""
         for write in writes:
             write.sent_at = now + upload_s if ending is RequestResult.DONE and write.sends else -math.inf
         if ending is not RequestResult.DONE:
             self._note_failure(now)
             if (
-                ending is RequestResult.JOSTLED and not self._term
+                ending is RequestResult.CONTENDED and not self._term
             ):  # by a crowd, which a swap must get through to announce
                 self._rest_until = now + _THROTTLED_S * min(3, self._failures) * self._random.uniform(0.5, 1)
         elif self.state is State.POSTING:
             self._note_success()
 
-    def post_left(self, writes: Sequence[Errand], round: int, now: float) -> None:
+    def post_left(self, writes: Sequence[WaitingWrite], round: int, now: float) -> None:
         self._posting.note_left(writes, round, now)
 
     def hurry(self) -> None:
@@ -171,10 +173,10 @@ class Machine:
             self._enter(state, facts, now)
         actions = self._post_ahead(ahead, now) if ahead and now >= self._rest_until else self._act(facts, now)
         stands_by = self._posting.is_deputy and not ahead and state in (State.POSTING, State.CLAIMING)
-        ears = [InboxMode.STAND_BY] if stands_by else _EARS[state]
+        modes = [InboxMode.STAND_BY] if stands_by else _INBOX_MODES[state]
         if actions and isinstance(wait := actions[-1], Wait):
-            return [*ears, *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
-        return [*ears, *self.lag.requests(facts, now), *actions]
+            return [*modes, *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
+        return [*modes, *self.lag.requests(facts, now), *actions]
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """Those of the log, if the copy is behind it and another process will answer. A read is then not waited for."""
@@ -198,8 +200,8 @@ class Machine:
     def _state_for(self, facts: Facts, now: float) -> State:
         known, info = facts.known, facts.known.combining
         if info.combiner == self.id:
-            is_guests = info.guest and known.confirmed_at - known.advanced_at < info.extra_ms / 1000
-            return State.YIELDING if is_guests else State.COMBINING
+            is_turn_open = info.guest and known.confirmed_at - known.advanced_at < info.extra_ms / 1000
+            return State.YIELDING if is_turn_open else State.COMBINING
         is_open = not (info.combiner or info.guest or info.crowd) or _has_lapsed(facts, self._tuning, now)
         is_giving_way = now < self._gave_way_at + _GIVING_WAY_S
         if not facts.writes and self._posting.is_deputy and not is_open:
@@ -289,14 +291,14 @@ class Machine:
         if is_unread and is_calm(known.combining.crowd) and now < (read_by := self._read_by(facts, now)):
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
-        ears = self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []
+        modes = self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []
         if known.waits_for_spares:  # its round is a long one, so the next must serve all who are waiting
             takes_role = swap.info.combiner == self.id
             if known.is_own and takes_role:
-                ears = [InboxMode.GLANCE]
+                modes = [InboxMode.LIST_ONCE]
             elif facts.latency_s > _SLOW_LINK_S and (takes_role or self._losses or _is_busy(facts)):
-                ears.append(InboxMode.GLANCE)
-        return [*ears, swap]
+                modes.append(InboxMode.LIST_ONCE)
+        return [*modes, swap]
 
     def _read_by(self, facts: Facts, now: float) -> float:
         """Until when a swap without the role waits for the inbox."""

@@ -23,7 +23,7 @@ from bucketlog.replica.state import Known
 from bucketlog.writer import timing
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.outbox import Outbox
-from bucketlog.writer.pending import Exposure, PendingWrites, Write
+from bucketlog.writer.pending import PendingWrites, SendGuard, Write
 from bucketlog.writer.vocabulary import RequestResult
 
 if TYPE_CHECKING:
@@ -42,7 +42,7 @@ def seal_with(key: bytes) -> "Seal":
     return Seal(key)
 
 
-class Letter:
+class OutgoingPost:
     """One post. Making it marks its writes as sent, so do that with no wait after `PendingWrites.ready`."""
 
     def __init__(
@@ -66,10 +66,12 @@ class Letter:
         post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
         is_near = not timing.is_clearly_nearer(header.combining.distance_ms / 1000, round(1000 * client.distance_s))
         post.can_deputise = is_staying and is_near and not wants_answer
-        if guest := next((write for write in writes if write.is_large), None):
+        if large_write := next((write for write in writes if write.is_large), None):
             turn_s = timing.turn_s(client.distance_s, client.latency_s, large_round_s)
-            seen = guest.seen or at
-            post.entries.append(Turn(guest.id, seen.round, seen.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s))))
+            seen = large_write.seen or at
+            post.entries.append(
+                Turn(large_write.id, seen.round, seen.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s)))
+            )
         # The combiner dates its rounds by the clock that it expires posts by, which may not have gone back with ours.
         post.expires = max(client.time(), at.time + now - known.advanced_at)
         post.expires += client.env.tuning.proposal_lifetime_s if posted else _TURN_LIFETIME_S + 4 * client.latency_s
@@ -86,7 +88,7 @@ class Letter:
         if timing.is_calm(crowd):
             ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
-        self._exposure = Exposure(posted, None)
+        self._send_guard = SendGuard(posted, None)
 
     def leave_in(self, outbox: Outbox) -> bool:
         """False if it must still be sent."""
@@ -109,11 +111,11 @@ class Letter:
             replies = await asyncio.gather(*(self._put(*put) for put in self._puts))
         *rung, posted = replies
         if all(isinstance(reply, Unknown) and reply.hint is Hint.UNSENT for reply in replies):
-            self._exposure.undo()
+            self._send_guard.undo()
         if isinstance(posted, Unknown):
             self._inbox.note_failure("post to the inbox", posted)
             self.is_name_refused = posted.status in (400, 414)
-            return RequestResult.JOSTLED if posted.hint is Hint.THROTTLED else RequestResult.FAILED
+            return RequestResult.CONTENDED if posted.hint is Hint.THROTTLED else RequestResult.FAILED
         return (
             RequestResult.FAILED
             if any(isinstance(r, Unknown) and r.hint is Hint.FAILED for r in rung)
@@ -124,4 +126,4 @@ class Letter:
         return await self._inbox.put(key, body, replaces, self._may_send)
 
     def _may_send(self) -> bool:
-        return self._env.now() < self._send_by and self._exposure.may_send()
+        return self._env.now() < self._send_by and self._send_guard.may_send()

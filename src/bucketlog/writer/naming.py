@@ -21,7 +21,7 @@ _NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
 _INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
 
 _calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
-_is_errand: ContextVar[bool] = ContextVar("bucketlog_errand", default=False)
+_is_internal: ContextVar[bool] = ContextVar("bucketlog_internal", default=False)
 _witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
 
 
@@ -54,12 +54,12 @@ def naming_to_awaiters() -> Iterator[None]:
         try:
             yield
         except _INTERRUPTIONS as error:
-            if not _is_errand.get():
+            if not _is_internal.get():
                 tell_cancellers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
                 if isinstance(error.__context__, KeyboardInterrupt | SystemExit):  # `asyncio.run` is ending its tasks
                     name_in(error.__context__, calls[-1])
             raise
-        if not _is_errand.get() and _is_whole_task():
+        if not _is_internal.get() and _is_whole_task():
             tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
 
 
@@ -77,7 +77,7 @@ def name_in_current_error(writes: Iterable[WriteState]) -> None:
 
 def enlist(write: WriteState) -> None:
     """Tell the blocks around it of a write, before it is sent."""
-    write.is_errand = _is_errand.get()
+    write.is_internal = _is_internal.get()
     if witness := _witness.get():
         witness(write)
     for call in _calls.get():
@@ -85,9 +85,9 @@ def enlist(write: WriteState) -> None:
 
 
 @contextmanager
-def as_errand() -> Iterator[None]:
+def internal_writes() -> Iterator[None]:
     """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
-    token, errand_token = _calls.set(()), _is_errand.set(True)
+    token, internal_token = _calls.set(()), _is_internal.set(True)
     try:
         with outside_any_call():
             yield
@@ -98,7 +98,7 @@ def as_errand() -> Iterator[None]:
     finally:
         with suppress(ValueError):  # as in `naming_writes`
             _calls.reset(token)
-            _is_errand.reset(errand_token)
+            _is_internal.reset(internal_token)
 
 
 @contextmanager

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
-from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -18,9 +17,9 @@ from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
-from bucketlog.writer.lapses import require_fences
+from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite
-from bucketlog.writer.vocabulary import Errand
+from bucketlog.writer.vocabulary import WaitingWrite
 
 CLOSED = "This database is closed. Open it again."
 
@@ -31,24 +30,7 @@ class OutOfOrder(Unavailable):
     """A write that it had to follow was not committed, so it never can be. It may be sent again."""
 
 
-class Fence(Protocol):
-    """A grant that a write is made under."""
-
-    @property
-    def key(self) -> bytes:
-        """The record whose version is the grant's generation for as long as it is open."""
-
-    @property
-    def generation(self) -> int: ...
-
-    def check(self) -> None:
-        """Raises `LeaseLost` once the holder's deadline has passed. It is called before every send."""
-
-    async def goes_on_after(self, generation: int) -> bool:
-        """Waits while the work is suspended. True if it has gone on under a later grant than that one."""
-
-
-class Write(WriteState, Errand):
+class Write(WriteState, WaitingWrite):
     """A commit on its way through this process's `Writer`."""
 
     def __init__(
@@ -248,7 +230,7 @@ class PendingWrites:
         return proposal
 
 
-class Exposure:
+class SendGuard:
     """Marks writes as sent before the request leaves, so that no timeout or crash can find them unmarked."""
 
     def __init__(self, writes: Sequence[Write], through: int | None) -> None:

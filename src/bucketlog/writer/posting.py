@@ -7,7 +7,7 @@ from typing import Final
 
 from bucketlog.writer import timing
 from bucketlog.writer.timing import ROUND_S
-from bucketlog.writer.vocabulary import Action, Errand, Facts, Look, Read, Send, Wait
+from bucketlog.writer.vocabulary import Action, Facts, Look, Read, Send, Wait, WaitingWrite
 
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
 _IGNORED_PATIENCES: Final = 8
@@ -73,7 +73,7 @@ class Posting:
         self._look_at = look_at if self._was_all_sent else min(self._look_at, look_at)
         return [Send(due)]
 
-    def note_left(self, writes: Sequence[Errand], round: int, now: float) -> None:
+    def note_left(self, writes: Sequence[WaitingWrite], round: int, now: float) -> None:
         for write in writes:
             write.sent_at, write.left_in_round = now, round
         self._look_at += _CARRIERS_LOOKS_S * self._was_all_sent
@@ -120,7 +120,7 @@ class Posting:
         is_ignored = self._term[1] < since and any(write.first_sent_at < since for write in facts.writes)
         return is_ignored or facts.known.confirmed_at - self._waited_from(facts) > patience_s
 
-    def _send_at(self, write: Errand, facts: Facts) -> float:
+    def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
         resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
         if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
@@ -159,7 +159,7 @@ class Posting:
         )
 
 
-def _first_in_line(facts: Facts) -> list[Errand]:
+def _first_in_line(facts: Facts) -> list[WaitingWrite]:
     """With those posted before the crowd grew, which may have to be withdrawn."""
     most = timing.most_posted(facts.known.combining.crowd)
     return [write for place, write in enumerate(facts.writes) if place < most or write.first_sent_at < math.inf]

@@ -16,7 +16,7 @@ from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import ConfirmSwap
 from bucketlog.tasks import Flag
-from bucketlog.writer.pending import Exposure, PendingWrites, Write
+from bucketlog.writer.pending import PendingWrites, SendGuard, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
 from bucketlog.writer.vocabulary import RequestResult, Swap
 
@@ -25,7 +25,7 @@ _FETCH_WAIT_S = 1.0
 _CROWDED_SEAL_FACTOR = 8
 
 
-class Made(NamedTuple):
+class SwapResult(NamedTuple):
     ending: RequestResult
     offered: list[Proposal] = []  # noqa: RUF012
 
@@ -53,12 +53,12 @@ class Rounds:
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
         if may_be_last:
             await sealer.wait(_SEAL_WAIT_S)
-        if guest := next((write for write in self._pending.waiting() if write.is_large), None):
+        if large_write := next((write for write in self._pending.waiting() if write.is_large), None):
             try:
-                if guest.large and guest.large.at.round < head.position.round:
-                    await guest.large.advance(self._log, head.position)
+                if large_write.large and large_write.large.at.round < head.position.round:
+                    await large_write.large.advance(self._log, head.position)
             except Error as error:
-                self._abandon(guest, error)
+                self._abandon(large_write, error)
         if self._local.keep_prefixes is not None and not head.combining.combiner:
             await self._wait_for_old_records()
         await self.builder.preparations.catch_up(head.position)
@@ -71,60 +71,60 @@ class Rounds:
         if are_ready and not any(are_ready):
             await old_records.fetched.wait(_FETCH_WAIT_S)
 
-    async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> Made:
+    async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> SwapResult:
         """Try for the round after `head`. Nothing is waited for before the request leaves."""
         began_at, at, view = self._env.now(), head.position, self._local.view()
         writes = self._pending.ready(at)
-        agenda, guest = self._agenda(head, writes, posted)
+        agenda, large_write = self._agenda(head, writes, posted)
         if view.position != at or (agenda.large and agenda.large.at != at):  # another process has moved the copy on
-            return Made(RequestResult.OUTDATED)
+            return SwapResult(RequestResult.OUTDATED)
         if not (agenda.proposals or swap.even_if_empty):
-            return Made(RequestResult.HELD_BACK)
+            return SwapResult(RequestResult.HELD_BACK)
         info = _with_turn_for_unserved(_info(head, agenda, swap), head, posted, agenda)
         try:
             new_head, attachments = self.builder.build(head, view, agenda, recent, info)
         except Miss as miss:
             self.builder.old_records.fetch(miss)
-            return Made(RequestResult.HELD_BACK)
+            return SwapResult(RequestResult.HELD_BACK)
         except Error as error:
-            if guest is None:
+            if large_write is None:
                 raise
-            self._abandon(guest, error)
-            return Made(RequestResult.OUTDATED)
+            self._abandon(large_write, error)
+            return SwapResult(RequestResult.OUTDATED)
         if not (agenda.proposals or swap.even_if_empty):  # each follows a write that is not committed
-            return Made(RequestResult.HELD_BACK)
+            return SwapResult(RequestResult.HELD_BACK)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
-        exposure = Exposure([write for write in writes if write.id in ids], new_head.position.round)
+        send_guard = SendGuard([write for write in writes if write.id in ids], new_head.position.round)
         confirm: ConfirmSwap = self._log.confirmer.confirm_swap
         if mirror := self._log.mirror.current():
             confirm = mirror.copying_after(confirm)
-        reply = await self._replica.swap(new_head, etag, attachments, exposure.may_send, confirm)
-        if guest:
+        reply = await self._replica.swap(new_head, etag, attachments, send_guard.may_send, confirm)
+        if large_write:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):
-            self._large_round = new_head.position.round if guest else self._large_round
-            return Made(RequestResult.DONE, agenda.proposals)
+            self._large_round = new_head.position.round if large_write else self._large_round
+            return SwapResult(RequestResult.DONE, agenda.proposals)
         if reply.hint is Hint.UNSENT:
-            exposure.undo()
+            send_guard.undo()
         has_no_winner, self._unreplaced_etag = etag == self._unreplaced_etag, etag
         if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
-            return Made(RequestResult.JOSTLED)
-        return Made(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
+            return SwapResult(RequestResult.CONTENDED)
+        return SwapResult(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
 
     def _agenda(self, head: Head, writes: list[Write], posted: list[Proposal]) -> tuple[Agenda, Write | None]:
         """With the large write that has the round to itself, if one does."""
-        at, guest = head.position, next((write for write in writes if write.is_large), None)
-        if guest is None or self._large_round == at.round:  # between two large rounds, everyone else gets one
+        at, large_write = head.position, next((write for write in writes if write.is_large), None)
+        if large_write is None or self._large_round == at.round:  # between two large rounds, everyone else gets one
             own = [self._pending.proposal(write, at) for write in writes if not write.is_large]
-            if (agenda := self.builder.select(own + posted, head.index.floor)).proposals or guest is None:
+            if (agenda := self.builder.select(own + posted, head.index.floor)).proposals or large_write is None:
                 return agenda, None
-        return Agenda([self._pending.proposal(guest, at)], large=guest.large), guest
+        return Agenda([self._pending.proposal(large_write, at)], large=large_write.large), large_write
 
-    def _abandon(self, guest: Write, error: Error) -> None:
+    def _abandon(self, large_write: Write, error: Error) -> None:
         """A large write's trouble is its own."""
         if isinstance(error, Corrupt):
             raise error
-        guest.withdraw(error)
+        large_write.withdraw(error)
 
 
 def _with_turn_for_unserved(info: CombinerInfo, head: Head, posted: list[Proposal], agenda: Agenda) -> CombinerInfo:

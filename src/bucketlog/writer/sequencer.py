@@ -26,11 +26,11 @@ from bucketlog.replica.spares import Spares
 from bucketlog.tasks import run_all
 from bucketlog.writer.calls import Call, Claim, OpenCommit, Sender, current_call, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.lapses import may_write_again
+from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
-from bucketlog.writer.naming import as_errand, enlist, naming_to_awaiters
+from bucketlog.writer.naming import enlist, internal_writes, naming_to_awaiters
 from bucketlog.writer.order import CHECK_S, in_callers_order
-from bucketlog.writer.pending import Fence, OutOfOrder, Write
+from bucketlog.writer.pending import OutOfOrder, Write
 from bucketlog.writer.unsettled import UnsettledWrites
 
 _MOST_FOLLOWED = 64  # ids in one proposal
@@ -120,7 +120,7 @@ class Sequencer:
             call.is_overtaken = True
         commits = [commit for call in calls for commit in list(call.commits)]
         sent = {commit: None for commit in commits if any(sender.write for sender in commit.senders)}
-        with as_errand():
+        with internal_writes():
             # One that was sent may have a cancellation on its way, behind which the others were waiting.
             for group in sent, [commit for commit in commits if commit not in sent]:
                 await run_all(self._take_over(commit, timeout_s) for commit in group)

@@ -71,7 +71,7 @@ class _UnderWay:
 
     @property
     def callers_writes(self) -> list[Write]:
-        return [write for write in self.writes if not write.is_errand]
+        return [write for write in self.writes if not write.is_internal]
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:

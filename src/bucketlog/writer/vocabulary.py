@@ -10,7 +10,7 @@ from bucketlog.replica.state import Known
 from bucketlog.writer.timing import ROUND_S, STORES_PACING, Pacing
 
 
-class Errand:
+class WaitingWrite:
     """One waiting write, as the machine sees it."""
 
     sent_at = -math.inf  # when its last post was stored; infinite while one is on its way
@@ -55,7 +55,7 @@ class Heard(NamedTuple):
 
 class Facts(NamedTuple):
     known: Known
-    writes: Sequence[Errand] = ()
+    writes: Sequence[WaitingWrite] = ()
     heard: Heard = Heard()
     time: float = 0.0  # by the bucket's clock
     distance_s: float = 0.0
@@ -82,22 +82,22 @@ class RequestResult(enum.Enum):
     HELD_BACK = enum.auto()  # nothing was ready to be decided
     OUTDATED = enum.auto()  # nothing was sent, since the head in hand is an old one
     LOST = enum.auto()  # a race
-    JOSTLED = enum.auto()  # by rivals, and perhaps nobody won. Some stores also limit the writes of one object
+    CONTENDED = enum.auto()  # by rivals, and perhaps nobody won. Some stores also limit the writes of one object
     FAILED = enum.auto()
 
 
 class InboxMode(enum.Enum):
     """How to listen for other writers."""
 
-    DEAF = enum.auto()
+    OFF = enum.auto()
     BELL = enum.auto()  # read it once, while getting on with the next action
-    GLANCE = enum.auto()  # list the inbox once, and fetch the posts if they are few
+    LIST_ONCE = enum.auto()  # list the inbox once, and fetch the posts if they are few
     STAND_BY = enum.auto()  # read every post, but leave them all to the combiner
     SERVE = enum.auto()
 
 
 class Send(NamedTuple):
-    writes: Sequence[Errand]
+    writes: Sequence[WaitingWrite]
     ahead: Known | None = None  # of the copy. If so the post is made there, and asks for an answer
 
 
@@ -108,7 +108,7 @@ class Peek(NamedTuple):
 class Ask(NamedTuple):
     """Fetch the answer that is named for this write."""
 
-    write: Errand
+    write: WaitingWrite
 
 
 class Look(NamedTuple):

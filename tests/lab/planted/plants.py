@@ -71,7 +71,7 @@ from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.listener import Listener
-from bucketlog.writer.mailbox import Letter
+from bucketlog.writer.mailbox import OutgoingPost
 from bucketlog.writer.pending import PendingWrites, Write
 from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.round_builder import RoundBuilder
@@ -633,9 +633,9 @@ def a_ring_is_taken_for_news(decode, listener, reply):
     return rings
 
 
-@plant(Letter, "_put", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
-async def a_post_that_was_never_sent_is_forgotten_though_it_rang(put, letter, key, *args):
-    reply = await put(letter, key, *args)
+@plant(OutgoingPost, "_put", breaks=["refused write applied", "applied twice"], needs=["burst", "unsent posts"])
+async def a_post_that_was_never_sent_is_forgotten_though_it_rang(put, outgoing, key, *args):
+    reply = await put(outgoing, key, *args)
     return Unknown(Hint.UNSENT, "") if key == names.BELL else reply
 
 

@@ -10,7 +10,7 @@ from bucketlog import Error
 from bucketlog.protocol import judge
 from bucketlog.protocol.budget import Budget, Cost
 from bucketlog.writer import machine
-from bucketlog.writer.mailbox import Letter
+from bucketlog.writer.mailbox import OutgoingPost
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog_lab.simulation.liveness import longest_wait
 from bucketlog_lab.simulation.loop import Stuck
@@ -56,12 +56,12 @@ def a_deaf_combiner_carries_on():
 
 
 def a_post_is_dated_by_its_writer_alone():
-    make = Letter.__init__
+    make = OutgoingPost.__init__
 
-    def dated(letter, client, inbox, pending, writes, known, *args):
-        make(letter, client, inbox, pending, writes, replace(known, advanced_at=math.inf), *args)
+    def dated(outgoing, client, inbox, pending, writes, known, *args):
+        make(outgoing, client, inbox, pending, writes, replace(known, advanced_at=math.inf), *args)
 
-    return mock.patch.object(Letter, "__init__", dated)
+    return mock.patch.object(OutgoingPost, "__init__", dated)
 
 
 PLANTS = {

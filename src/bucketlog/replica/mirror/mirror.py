@@ -23,7 +23,7 @@ from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.protocol.mirror_versions import Label, Offer, Version, split_label
 from bucketlog.protocol.mirroring import copy_key
 from bucketlog.replica.mirror.copier import Copier
-from bucketlog.replica.mirror.trust import TRUST_S, MirrorTrust, is_recent, vouch_after_s
+from bucketlog.replica.mirror_trust import TRUST_S, MirrorTrust, is_recent, vouch_after_s
 from bucketlog.replica.reader import OUT_OF_RANGE
 from bucketlog.replica.replica import ConfirmSwap, Replica
 from bucketlog.tasks import Children

@@ -5,14 +5,14 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 from bucketlog.environment import Environment
-from bucketlog.short_turns import few_collections
+from bucketlog.interpreter import infrequent_gc
 
 _SAMPLE_S = 0.05
 _LEAST_SHARE = 0.25
 _LONGEST_SAMPLE_S = 0.4  # one pause is not starvation
 
 
-class Strain:
+class Starvation:
     def __init__(self, env: Environment, is_crowded: Callable[[], bool]) -> None:
         self._env = env
         self._is_crowded = is_crowded
@@ -21,7 +21,7 @@ class Strain:
     async def watch(self) -> None:
         """While its timer is prompt it has all the time that it wants. Otherwise it has what it used."""
         env = self._env
-        with few_collections(), ExitStack() as cleanup:
+        with infrequent_gc(), ExitStack() as cleanup:
             cleanup.callback(setattr, self, "starved_s", 0.0)
             while self._is_crowded():
                 began_at, cpu_s = env.now(), env.cpu_s()

@@ -1,5 +1,6 @@
-"""Writes under a lapsed lease, while the one loop that can replace it is blocked, perhaps by the write itself.
+"""Whether a write that is made under leases may be sent.
 
+A lease may lapse while the one loop that can replace it is blocked, perhaps by the write itself.
 The runner goes on with the heartbeat until that loop has done so. A renewal that it stores after a lapse does not
 prove the lease, since a takeover deletes the heartbeat and some servers then accept a new one. But a heartbeat is
 deleted only after its grant has closed, and the log refuses a write whose grant has. So a write that is sent within a
@@ -9,17 +10,31 @@ TTL of such a renewal, and saved, was made under a live lease. Nothing but a wri
 import asyncio
 import enum
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Final
+from typing import Final, Protocol
 from weakref import WeakSet
 
 from bucketlog.errors import LeaseLost
 from bucketlog.tasks import start_lazily
 
-if TYPE_CHECKING:
-    from bucketlog.writer.pending import Fence
-
 _LOOK_S: Final = 0.1
 _LOOKS_FOR_THE_LOOP: Final = 50  # counted, so that a pause of the whole process uses none up
+
+
+class Fence(Protocol):
+    """A grant that a write is made under."""
+
+    @property
+    def key(self) -> bytes:
+        """The record whose version is the grant's generation for as long as it is open."""
+
+    @property
+    def generation(self) -> int: ...
+
+    def check(self) -> None:
+        """Raises `LeaseLost` once the holder's deadline has passed. It is called before every send."""
+
+    async def goes_on_after(self, generation: int) -> bool:
+        """Waits while the work is suspended. True if it has gone on under a later grant than that one."""
 
 
 class Lapse(enum.IntEnum):
@@ -33,12 +48,12 @@ class Lapse(enum.IntEnum):
 _held_back: WeakSet[BaseException] = WeakSet()
 
 
-def lapse_of(fence: "Fence") -> Lapse | None:
+def lapse_of(fence: Fence) -> Lapse | None:
     """Only a fence whose lease a renewer may keep has a `lapse`."""
     return getattr(fence, "lapse", None)
 
 
-def require_fences(fences: Sequence["Fence"]) -> None:
+def require_fences(fences: Sequence[Fence]) -> None:
     """Raises `LeaseLost` unless a write whose precondition is their grants may be sent now."""
     for fence in fences:
         try:
@@ -49,7 +64,7 @@ def require_fences(fences: Sequence["Fence"]) -> None:
                 raise
 
 
-async def may_write_again(fences: Sequence["Fence"], generations: Sequence[int], error: Exception) -> bool:
+async def may_write_again(fences: Sequence[Fence], generations: Sequence[int], error: Exception) -> bool:
     """After a write has failed with that error. It waits for as long as the work under a fence is only suspended."""
     is_held_back = error in _held_back
     if any([await _goes_on(fence, old, is_held_back) for fence, old in zip(fences, generations, strict=True)]):
@@ -57,7 +72,7 @@ async def may_write_again(fences: Sequence["Fence"], generations: Sequence[int],
     return is_held_back and (not _is_refused(fences) or Lapse.UNRENEWED in map(lapse_of, fences))
 
 
-async def _goes_on(fence: "Fence", generation: int, is_held_back: bool) -> bool:
+async def _goes_on(fence: Fence, generation: int, is_held_back: bool) -> bool:
     """Its `goes_on_after`, which may be waiting for a blocked loop, and so is given up as its lapse requires."""
     if not hasattr(type(fence), "lapse"):
         return await fence.goes_on_after(generation)
@@ -76,7 +91,7 @@ async def _goes_on(fence: "Fence", generation: int, is_held_back: bool) -> bool:
         waiting.cancel()
 
 
-def _is_refused(fences: Sequence["Fence"]) -> bool:
+def _is_refused(fences: Sequence[Fence]) -> bool:
     try:
         require_fences(fences)
     except LeaseLost:

@@ -15,7 +15,7 @@ _LONGEST_WAIT_S = 8.0, 30.0
 _LOOK_AGAIN_S = 2.0, 5.0
 _RETRY_S = 10.0
 _RECENT_ROUNDS = 4
-_BYSTANDERS_FACTOR = 8
+_FOLLOWERS_FACTOR = 8
 _FLOOD_CHANGES, _FLOOD_S = 5000, 5.0
 _MOST_FLOODED_TAILS = 4
 
@@ -42,7 +42,7 @@ async def keep_compact(
         """Starting one costs as much CPU as sorting a usual tail, which a whole crowd cannot afford."""
         if replica.known.swapped_round > max(0, replica.known.round - _RECENT_ROUNDS):  # others are waiting on it
             return env.tuning.worker_changes
-        return math.inf if is_crowded() else _BYSTANDERS_FACTOR * env.tuning.worker_changes
+        return math.inf if is_crowded() else _FOLLOWERS_FACTOR * env.tuning.worker_changes
 
     is_unfinished = False
     while True:

@@ -7,12 +7,12 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-_SHORT_TURN_S = 3e-4  # every waiting thread wakes this often
+_SHORT_INTERVAL_S = 3e-4  # every waiting thread wakes this often
 _MANY_OBJECTS = 30_000
 
 
-class _ShortTurns:
-    """Each system call gives up the GIL, and getting it back takes a turn of every busy thread: 5 ms by default."""
+class _ShortSwitchInterval:
+    """Each system call gives up the GIL, and every busy thread then keeps it for one interval: 5 ms by default."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -25,7 +25,7 @@ class _ShortTurns:
             self._users += 1
             if self._users == 1:
                 self._usual_s = sys.getswitchinterval()
-                sys.setswitchinterval(min(self._usual_s, _SHORT_TURN_S))
+                sys.setswitchinterval(min(self._usual_s, _SHORT_INTERVAL_S))
         try:
             yield
         finally:
@@ -41,12 +41,12 @@ class _ShortTurns:
         self._lock, self._users = threading.Lock(), 0
 
     def _restore(self) -> None:
-        if sys.getswitchinterval() < 1.1 * _SHORT_TURN_S:  # unless the program has set its own meanwhile
+        if sys.getswitchinterval() < 1.1 * _SHORT_INTERVAL_S:  # unless the program has set its own meanwhile
             sys.setswitchinterval(self._usual_s + 1e-7)  # Python rounds down to microseconds
 
 
 @contextmanager
-def few_collections() -> Iterator[None]:
+def infrequent_gc() -> Iterator[None]:
     """A crowd's proposals live for a round and make no cycles, yet walking them took a tenth of a combiner's time."""
     young, *older = gc.get_threshold()
     gc.set_threshold(young and max(young, _MANY_OBJECTS), *older)
@@ -57,5 +57,5 @@ def few_collections() -> Iterator[None]:
             gc.set_threshold(young, *older)
 
 
-short_turns = _ShortTurns()
-os.register_at_fork(after_in_child=short_turns.reset)
+short_switch_interval = _ShortSwitchInterval()
+os.register_at_fork(after_in_child=short_switch_interval.reset)
