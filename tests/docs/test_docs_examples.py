@@ -52,20 +52,25 @@ def run_python(code):
 
 
 def test_the_readme_brings_up_its_own_store(monkeypatch):
-    _, local, _, python = (text for _, text in blocks_of("README.md"))
+    local, watched, python, *tasks, _ = (text for _, text in blocks_of("README.md"))
     for name in [name for name in os.environ if name.startswith(("AWS_ENDPOINT", "AWS_REGION", "AWS_DEFAULT_REGION"))]:
         monkeypatch.delenv(name)
     with socket.create_server(("127.0.0.1", 0)) as spare:
         port = str(spare.getsockname()[1])
     assert "export AWS_ENDPOINT_URL_S3=http://127.0.0.1:9000 " in local  # or the commands would reach for AWS
-    script = local.replace("source .venv/bin/activate\n", "").replace("9000", port)
-    printed = run_shell(f"trap 'kill $!; wait' EXIT\n{script}python - <<'END'\n{python}END\n").splitlines()
-    assert '{"text":"hello"}' in printed
-    assert printed[-2:] == comments_on_prints(python)
+    script = local.replace("./run setup && source .venv/bin/activate\n", "").replace("9000", port)
+    printed = run_shell(
+        f"trap 'kill $(jobs -p); wait' EXIT\n{script}wait $!\npython - <<'END'\n{python}END\n{''.join(tasks)}"
+    )
+    assert watched in printed
+    assert set(comments_on_prints(python)) <= set(printed.splitlines())
+    assert 'tests/17/login\t{"status":"fail","ms":310}\n' in printed  # the job's result, as the question finds it
+    assert "tests/: keep added as '30d'" in printed
+    assert re.search(rf"^mirror .*{TEST_MIRROR}/demo", printed, re.MULTILINE)
 
 
 def test_the_readme_with_a_bucket_that_is_already_there(url):
-    _, _, (_, real), _ = blocks_of("README.md")
+    *_, (_, real) = blocks_of("README.md")
     assert '{"text":"hello"}' in run_shell(real.replace(REAL_URL, url))
 
 
