@@ -5,7 +5,7 @@ import logging
 import signal
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
-from typing import get_args
+from typing import Any, get_args
 
 from msgspec.structs import asdict
 
@@ -17,38 +17,43 @@ from bucketlog.cli.session import LAST_READ, Session
 from bucketlog.environment import share_memory_among_threads
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
-from bucketlog.tasks import Signal
 
-_LOOK_S = 0.25
+_LOOK_S = 1.0
 _OUTAGE_S = 5.0  # of failing polls; single failures are everyday
 _METRICS = Option("--metrics [HOST:]PORT", "serve Prometheus metrics; on loopback unless HOST is given", type=address)
 
 
 @takes(_METRICS, is_service=True)
 async def follow(session: Session) -> None:
-    stopped = Signal()
-    signals: list[int] = []
+    stopped: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
 
     def on_signal(number: int) -> None:
-        signals.append(number)
-        stopped.notify()
+        if not stopped.done():
+            stopped.set_result(number)
 
     session.on_signal = on_signal
     async with session.open(follow=True, max_staleness=None) as db:
         checkout, start = checkout_of(db), db.position
         with suppress(OSError):
             (checkout.folder / LAST_READ).touch()
-        read_at = _last_read_ns(checkout)
+        checking = checkout.in_background(_keep_checking(checkout, _last_read_ns(checkout)))
         with _monitored(session, checkout):
             logs.event("following", url=checkout.url, commit=start.commit, lineage=start.lineage)
-            while not signals:
-                await stopped.wait(_LOOK_S)
-                if read_at != (read_at := _last_read_ns(checkout)):
-                    checkout.poller.wake()
-                if isinstance(checkout.health.error, Diverged | NotRestored):  # only a person can mend these
-                    raise checkout.health.error
-                checkout.client.require_keys()
-            logs.event("stopped", signal=signal.Signals(signals[0]).name)
+            await asyncio.wait([stopped, checking], return_when=asyncio.FIRST_COMPLETED)
+            if checking.done():
+                checking.result()
+            logs.event("stopped", signal=signal.Signals(stopped.result()).name)
+
+
+async def _keep_checking(checkout: Checkout, read_at: int | None) -> None:
+    """For other commands' reads, which keep it awake, and for errors that only a person can mend."""
+    while True:
+        await checkout.poller.rest(_LOOK_S)
+        if read_at != (read_at := _last_read_ns(checkout)):
+            checkout.poller.wake()
+        if isinstance(error := checkout.health.error, Diverged | NotRestored):
+            raise error
+        checkout.client.require_keys()
 
 
 def _last_read_ns(checkout: Checkout) -> int | None:
@@ -127,7 +132,7 @@ async def _log_changes(checkout: Checkout) -> None:
     failing_since: float | None = None
     is_out = False
     while True:
-        await checkout.poller.rest(1)
+        await checkout.poller.rest(_LOOK_S)
         if (health := checkout.health).confirmed_at > confirmed:
             if is_out and failing_since is not None:
                 logs.event("bucket reachable again", outage_s=round(env.now() - failing_since))
