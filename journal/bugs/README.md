@@ -624,3 +624,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [laptops-04](laptops-04-lasting-crowd-puts-off-layers.md) | a lasting crowd puts off layers | fixed |
 | [bill-01](bill-01-warm-up-in-the-bill.md) | a benchmark's bill can include its warm-up | fixed |
 | [expiry-03](expiry-03-a-brief-delay-passes-unseen.md) | a write that was held up for under 2 s expires early | fixed |
+| [operands-01](operands-01-option-between-keys.md) | an option between two keys is a usage error | fixed |

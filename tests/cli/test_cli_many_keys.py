@@ -6,6 +6,7 @@ def test_each_key_gets_an_answer_in_order(cli, teammate):
     found = cli.json_lines("get", "a", "no", "a", "--", "-d")
     assert [(it["key"], it["version"]) for it in found] == [("a", 1), ("no", 0), ("a", 1), ("-d", 1)]
     assert cli("get", "-r", "no", "a", code=3).out == "a\tx\n"
+    assert cli("get", "a", "--json", "b\nc").out == cli("get", "a", "b\nc", "--json").out
     assert cli("--json", "get", "no", code=3).out == ""
 
 

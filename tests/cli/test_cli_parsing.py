@@ -88,6 +88,15 @@ def test_odd_keys_and_values(words, key, value):
     assert (args.key, args.value, args.json) == (key, value, False)
 
 
+@pytest.mark.parametrize("option", [["--json"], ["-C", "there"]], ids=" ".join)
+@pytest.mark.parametrize("line", ["get a b c", "add a -3", "put a 1", "patch a {}", "show 7 a/"])
+def test_an_option_may_stand_between_operands(line, option):
+    words = line.split()
+    for at in range(len(words)):
+        assert parse([*words[:at], *option, *words[at:]]) == parse([*words, *option])
+    assert parse([*words[:-1], *option, "--", words[-1]])[1].child == words[-1:]
+
+
 def test_what_follows_the_dashes_belongs_to_the_locked_command():
     _, args = parse(["lock", "deploy", "-w", "5", "--", "git", "--json", "-C", "x", "--", "-h"])
     assert (args.name, args.wait, args.json, args.child) == (
@@ -117,6 +126,8 @@ def test_a_flag_beats_a_variable(monkeypatch):
         ("job", "job submit"),
         ("--json", "Give a command"),
         ("get", "KEY"),
+        ("get a --stdin", "not both"),
+        ("get a --jsno b", "no option --jsno"),
         ("put a 1 --if-absent --if-version 3", "not allowed"),
         ("get a --offline --at 3", "not allowed"),
         ("scan --limit -1", "whole number"),

@@ -19,15 +19,13 @@ _BYTES = {"k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
 class Option:
     """`spelling` is as help shows it: "KEY", "[PREFIX]", "--json" or "-m --message TEXT"."""
 
-    def __init__(
-        self, spelling: str, help: str, *, excludes: str = "", needs_one: bool = False, **settings: Any
-    ) -> None:
+    def __init__(self, spelling: str, help: str, *, excludes: str = "", replaces: str = "", **settings: Any) -> None:
         words = spelling.split()
         self.flags = [word for word in words if word.startswith("-")]
         self.placeholder = "" if words[-1] in self.flags else words[-1]
         self.help = help
         self.excludes = excludes  # options that give the same word here cannot be used together
-        self.needs_one = needs_one  # of those
+        self.replaces = replaces  # an operand that is required without this flag, and refused with it
         self.settings = settings  # for argparse
 
 

@@ -59,7 +59,8 @@ def parse(words: list[str], environ: Mapping[str, str] = os.environ) -> tuple[Co
     words, literal = words[:at], words[at + 1 :]
     # argparse drops or misreads some words after `--`, so they are marked with a byte that no argument can hold.
     operands = [] if command.handler().runs_child else [_LITERAL + word for word in literal]
-    arguments, extra = _parser(command).parse_known_args([*words, *operands], Namespace(child=literal))
+    arguments, extra = _parser(command).parse_known_intermixed_args([*words, *operands], Namespace(child=literal))
+    _require_one_form(command, arguments)
     if extra or (command.handler().runs_child and not literal):
         raise _misplaced(command, extra)
     if arguments.directory is None:
@@ -70,6 +71,15 @@ def parse(words: list[str], environ: Mapping[str, str] = os.environ) -> tuple[Co
         except ArgumentTypeError as error:
             raise InvalidInput(f"BUCKETLOG_TIMEOUT is not valid: {error}.") from None
     return command, arguments
+
+
+def _require_one_form(command: Command, arguments: Namespace) -> None:
+    """Before Python 3.12, argparse cannot both check this and take options between operands."""
+    for option in command.handler().options:
+        if operand := option.replaces:
+            flag = option.flags[-1]
+            if (getattr(arguments, operand.lower()) is not None) == getattr(arguments, flag.lstrip("-")):
+                _parser(command).error(f"give one of {operand} and {flag}, but not both")
 
 
 def _misplaced(command: Command, extra: list[str]) -> InvalidInput:
@@ -156,7 +166,7 @@ def _add(parser: Any, options: Iterable[Option]) -> None:
     rivals: dict[str, Any] = {}
     for option in options:
         if option.excludes and option.excludes not in rivals:
-            rivals[option.excludes] = parser.add_mutually_exclusive_group(required=option.needs_one)
+            rivals[option.excludes] = parser.add_mutually_exclusive_group()
         add = partial(rivals.get(option.excludes, parser).add_argument, help=option.help, **option.settings)
         if not option.flags:
             name = option.placeholder.strip("[].")

@@ -20,9 +20,9 @@ _LIKE_JSON = re.compile(r"(?s)|null|true|false|-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9
 
 
 @takes(
-    Option("[KEY]", KEY.help, excludes="keys", needs_one=True),
+    Option("[KEY]", KEY.help),
     Option("[MORE...]", "more keys, to be read at the same commit"),
-    Option("--stdin", "read the keys from standard input, one on each line", excludes="keys"),
+    Option("--stdin", "read the keys from standard input, one on each line", replaces="KEY"),
     OFFLINE,
     AT,
     Option("-r --raw", "print a string without its quotes"),
