@@ -272,22 +272,13 @@ async def test_a_job_can_be_submitted_after_shards_that_are_running(world, start
     assert (len(starts), starts.ids[-1], holds_left(me.db)) == (801, "report", [])
 
 
-@pytest.mark.parametrize("has_older_runner", [False, True])
 @virtual
-async def test_a_submission_after_many_jobs_is_overtaken_by_their_ends(world, starts, has_older_runner):
+async def test_a_submission_after_many_jobs_is_overtaken_by_their_ends(world, starts):
     me, shards = await world.start("me"), [f"shard-{n}" for n in range(30)]
     checkout = checkout_of(me.db)
     await start_runner(world, "runner", starts.definition(), concurrency=30)
-    if has_older_runner:
-        await asyncio.sleep(30)  # past the first pruning
-        skills = {keys.CAPABILITIES + b"0": b'{"jobs":{},"queues":[]}'}
-        await checkout.commit(Request(ledger.writes_of(skills)))
     await me.db.commit(submit=[job(id, seconds=5) for id in shards])
     planned = await submit.dated_addition(checkout, submit.prepare(checkout, [job("report", *shards)]), 0)
     await asyncio.sleep(20)
-    if has_older_runner:  # which would never release it
-        with pytest.raises(Conflict):
-            await checkout.commit(planned)
-    else:
-        await checkout.commit(planned)
-        assert (await me.db.jobs.wait("report", 10)).state == "done"
+    await checkout.commit(planned)
+    assert (await me.db.jobs.wait("report", 10)).state == "done"

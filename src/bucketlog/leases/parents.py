@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import math
-import os
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -35,7 +34,7 @@ class ParentLease(Struct, frozen=True, omit_defaults=True):
     generation: int
     deadline_file: str  # empty if a block could leave none, so that the log alone judges
     is_block: bool = False  # of Python, whose programs may outlive it
-    ending_at: int | None = None  # the place of a block's ending. 0.2.0 keeps none, and removes its file to let go
+    ending_at: int | None = None  # the place of a block's ending, if it has a deadline file
     is_certain: bool = True  # otherwise the work may be anyone's, and an exception lets it go too
     holder: str = ""  # a process whose other leases on that store do not apply while this one does
 
@@ -145,8 +144,6 @@ class InheritedFence:
         except (OSError, ValueError) as error:
             if parent.is_block and isinstance(error, FileNotFoundError):
                 self._read_ending()
-                if parent.ending_at is None:
-                    self._is_let_go = os.path.isdir(os.path.dirname(parent.deadline_file))
                 return self._without_deadline(), True
             raise self._lost("it has ended, or its deadline file cannot be read") from error
         stamp = stamp.extended(parent.deadline_file)

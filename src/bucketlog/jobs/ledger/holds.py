@@ -11,7 +11,6 @@ does not, a chore does.
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
-from functools import cached_property
 from heapq import merge
 from itertools import chain, islice
 from typing import Final
@@ -98,7 +97,7 @@ class HoldsEdit:
         unread = [dependency for dependency in job.after if keys.job_key(dependency) not in self._expect]
         times = [other.submitted_at for dependency in job.after if (other := self.find(dependency))]
         self._move_on(id, replace(job, after_submitted_at=times), sequence)
-        if len(unread) > _MOST_EXPECTED_DEPENDENCIES and self._runners_check_new_ties:
+        if len(unread) > _MOST_EXPECTED_DEPENDENCIES:
             for dependency in unread:  # if one ends first, the chore undoes its tie
                 if self._changes.get(keys.tie_key(dependency, id)):
                     self._expect.pop(keys.job_key(dependency), None)
@@ -238,11 +237,6 @@ class HoldsEdit:
         self._move_on(id, replace(job, ready_at=round(self._now, 3)), len(self._changes))
 
     # Dependencies
-
-    @cached_property
-    def _runners_check_new_ties(self) -> bool:
-        rows = self._view.scan(keys.CAPABILITIES, prefix_end(keys.CAPABILITIES))
-        return all(ledger.decode(value, ledger.Capabilities).checks_new_ties for _, value, _ in rows)
 
     def _dependencies(self, job: JobRecord) -> Iterator[tuple[str, JobRecord | None]]:
         """None for one that has been pruned. A job that is done stays so, and need not be expected to."""

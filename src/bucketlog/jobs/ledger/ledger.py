@@ -264,7 +264,6 @@ class Capabilities(Struct, frozen=True, dict=True, omit_defaults=True):
 
     jobs: dict[str, str]  # each defined name, with its usual queue
     queues: list[str]
-    checks_new_ties: bool = False  # for a job that has ended already. Before 0.2.1, a runner did not
 
     def can_do(self, lane: Lane) -> bool:
         return lane[0] in self.jobs and self.queue_of(lane) in self.queues

@@ -130,7 +130,7 @@ class Readiness:
     def _update_capabilities(self) -> None:
         names = sorted(self._definitions.keys() - self._aside_until.keys())
         queues = {name: self._usual_queues[name] for name in names}
-        self.capabilities = Capabilities(queues, self._queues, checks_new_ties=True)
+        self.capabilities = Capabilities(queues, self._queues)
 
 
 async def require_startable(checkout: Checkout, definition: JobDefinition) -> None:
