@@ -6,7 +6,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
-from bucketlog.jobs.schedules import cron
+from bucketlog.jobs import cron
 
 CHANGES = [
     ("Australia/Lord_Howe", "2027-04-03"),

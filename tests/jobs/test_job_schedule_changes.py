@@ -9,8 +9,9 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from bucketlog import InvalidInput
+from bucketlog.jobs import cron
 from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.schedules import cron, schedules
+from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleTerms
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual

@@ -6,7 +6,7 @@ from datetime import datetime
 import pytest
 from job_world import apply_and_start, start_runner
 
-from bucketlog.jobs.schedules import cron
+from bucketlog.jobs import cron
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -7,9 +7,10 @@ from zoneinfo import ZoneInfo
 import pytest
 from msgspec import Raw
 
+from bucketlog.jobs import cron
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger
-from bucketlog.jobs.schedules import cron, marks
+from bucketlog.jobs.schedules import marks
 from bucketlog.jobs.schedules.schedules import ScheduleProgress, ScheduleRecord, ScheduleTerms
 
 # Each pair stands for one zone in two releases. Vancouver's clocks changed like Los Angeles's, and then stopped at -7.

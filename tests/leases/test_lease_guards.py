@@ -14,8 +14,9 @@ from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.expiry import Liveness, Observations, revoke
 from bucketlog.leases.heartbeat import Damaged, Heartbeat
-from bucketlog.leases.holder import Tenure, commit_and_settle
+from bucketlog.leases.holder import commit_and_settle
 from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of

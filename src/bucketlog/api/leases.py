@@ -14,7 +14,6 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
 from bucketlog.leases.fences import inside, known_fences, new_block, note_left
-from bucketlog.leases.releases import Release
 from bucketlog.protocol.documents import is_number
 from bucketlog.tasks import retrieve_failure, start_lazily
 
@@ -36,14 +35,14 @@ class LeaseBlock:
 
     @contextmanager
     def entered(self) -> Iterator[None]:
-        from bucketlog.leases.holder import Tenure
+        from bucketlog.leases.tenure import Tenure
 
         with inside(self._block):
             try:
                 yield
             finally:
                 held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
-                self._block.note_release(Release.of(held))
+                self._block.note_release(held.coming_release())
 
     async def release(self, has_returned: bool) -> None:
         """Only a release that the log has confirmed lets the block's work go."""

@@ -3,10 +3,10 @@
 from typing import Final, NamedTuple
 
 from bucketlog.checkout import Checkout
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobClaim
 from bucketlog.jobs.schedules import schedules
-from bucketlog.jobs.schedules.cron import Mark
 from bucketlog.leases.grants import JOB_LEASES, open_grants
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end

@@ -78,8 +78,8 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         if self.limit_by is not None and require_label(self.limit_by, "`limit_by`") and self.limit is None:
             raise InvalidInput("`limit_by` needs a `limit`, such as `limit = 1`.")
         if self.schedule is not None:
+            from bucketlog.jobs.cron import require_schedule
             from bucketlog.jobs.ledger.submit import encode_args
-            from bucketlog.jobs.schedules.cron import require_schedule
 
             require_schedule(self.schedule, self.timezone)
             encode_args(self.args)

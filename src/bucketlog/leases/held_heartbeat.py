@@ -2,22 +2,19 @@
 
 import asyncio
 import math
-from typing import TYPE_CHECKING, Protocol
+from typing import Generic, Protocol, TypeVar
 
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
-from bucketlog.leases.deadline import HeartbeatDeadline, Timing
-from bucketlog.leases.grants import Terms
-from bucketlog.leases.heartbeat import Exclusions, Heartbeat, Renewed
+from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline, Timing
+from bucketlog.leases.grants import Grant, Terms
+from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol.frames import Decision
 from bucketlog.tasks import call_on
-
-if TYPE_CHECKING:
-    from bucketlog.leases.holder import HeldLease
 
 _FRESH_S = 0.1
 
@@ -44,7 +41,22 @@ class Delegate(Protocol):
     def withdraw(self) -> None: ...
 
 
-class HeldHeartbeat:
+class SharingLease(Protocol):
+    """What a heartbeat needs of each `HeldLease` that shares it."""
+
+    grant: Grant
+    deadline: LeaseDeadline
+    exclusion: Exclusion | None
+    is_spared: bool
+    is_awaited: bool
+
+    def note_excluded(self, exclusion: Exclusion) -> None: ...
+
+
+L = TypeVar("L", bound=SharingLease)
+
+
+class HeldHeartbeat(Generic[L]):
     """A `Renewable`, made before its first grant is sent. It is renewed until all of its leases have ended."""
 
     def __init__(self, checkout: Checkout, side: SideLoop, first: Terms) -> None:
@@ -55,9 +67,9 @@ class HeldHeartbeat:
         self.lineage = b""  # the newest that is known to carry its first grant
         self.deadline = HeartbeatDeadline(Timing(first.ttl_s, checkout.env.tuning.max_ttl_s), checkout.env)
         self.deadline.listeners.append(self._wake_if_ended)
-        self.leases: dict[str, HeldLease] = {}  # by token, for as long as their grants are open or may yet be
-        self.ended: dict[str, HeldLease] = {}  # those of them that it no longer keeps
-        self._kept: dict[str, HeldLease] = {}  # the rest
+        self.leases: dict[str, L] = {}  # by token, for as long as their grants are open or may yet be
+        self.ended: dict[str, L] = {}  # those of them that it no longer keeps
+        self._kept: dict[str, L] = {}  # the rest
         self._renewal = Renewal(side, self)
         self._is_renewing = self._has_woken = self._has_new_ends = False
         self._delegate: Delegate | None = None
@@ -93,7 +105,7 @@ class HeldHeartbeat:
         deadline.refresh()
         return deadline.left_s >= deadline.timing.least_left_s and not deadline.has_ended
 
-    def add(self, lease: "HeldLease") -> None:
+    def add(self, lease: L) -> None:
         self.leases[lease.grant.token] = self._kept[lease.grant.token] = lease
 
     def note_granted(self, decision: Decision) -> None:
@@ -109,7 +121,7 @@ class HeldHeartbeat:
             if lease := self.leases.get(token):
                 lease.note_excluded(exclusion)
 
-    def exclude(self, lease: "HeldLease") -> None:
+    def exclude(self, lease: L) -> None:
         """Once it has ended. Safe from any thread."""
         self.ended[token := lease.grant.token] = lease
         self._kept.pop(token, None)

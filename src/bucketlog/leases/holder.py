@@ -1,4 +1,4 @@
-"""A lease that this process holds, and work that outlasts one."""
+"""A lease that this process holds: from before its grant is sent until the grant is closed."""
 
 import asyncio
 import math
@@ -9,28 +9,24 @@ from enum import Enum, auto
 from msgspec.structs import asdict, replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, Lapse, blocked_loop, internal_writes, witnessed_by
+from bucketlog.checkout import Checkout, Fence, internal_writes, witnessed_by
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.job_clock import JobClockState
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline
 from bucketlog.leases.fences import borrowers
 from bucketlog.leases.grants import BROKEN, Grant, Terms, closing, describe, is_closing, lease_lost, read_grant
 from bucketlog.leases.heartbeat import Exclusion
 from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
+from bucketlog.leases.releases import Release
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
-from bucketlog.tasks import Signal
 
 _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
 _LONGEST_FAREWELL_S = 5.0  # a caller with an error to report is not kept waiting: the grant expires anyway
-_CLOCK_TICK_S = 1.0
-_BLOCKED_S = 2 * _CLOCK_TICK_S
 _COPY_LOOK_S = 0.5
 _TOUCH_SLACK_S = 2.0  # past the time at which a poll or a renewal is due
 _RETRY_S = 4.0  # for a call that was pausing between tries when an outage ended
-_SUSPENDED_LOOK_S = 0.1  # a write may wait on another handle's loop, which `changed` cannot wake
 
 
 class LeaseState(Enum):
@@ -45,7 +41,7 @@ class LeaseState(Enum):
 class HeldLease:
     """A `Fence`, made before its grant is sent. End it with `release`, `finish` or `abandon`."""
 
-    def __init__(self, checkout: Checkout, heartbeat: HeldHeartbeat, name: str, terms: Terms) -> None:
+    def __init__(self, checkout: Checkout, heartbeat: "HeldHeartbeat[HeldLease]", name: str, terms: Terms) -> None:
         self._checkout = checkout
         self.env = checkout.env
         self.heartbeat = heartbeat
@@ -108,6 +104,9 @@ class HeldLease:
         at, wall_at = self.deadline.at, self.deadline.wall_at
         deadline = 0.0 if self.is_lost else at
         return Stamp(self.env.boot_id(), self.generation, deadline - self.timing.grace_s, deadline, wall_at - at)
+
+    def coming_release(self) -> Release:
+        return Release(self.name, self.grant.token, self.stamp())
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
@@ -245,104 +244,6 @@ class HeldLease:
             self.was_lost_at_end = True
             raise lease_lost(self.name, GRANT_CLOSED) from None
         await self.note_closed()
-
-
-class Tenure:
-    """A `Fence` for work that can outlast a lease.
-
-    While its lease is lost the work is suspended, and nothing is written but as its `lapse` allows. Its owner then
-    resumes it under a new lease, having proved that nobody else had one in between, or ends it. It also sets the
-    work's clock.
-    """
-
-    def __init__(self, lease: HeldLease) -> None:
-        self.lease, lease.is_awaited = lease, True
-        self.key = lease.key
-        self._loop = asyncio.get_running_loop()
-        self.changed = Signal()  # it was resumed or ended
-        self._ended_by: str | None = None
-        self.clock_state = JobClockState(runs_until=lease.env.now(), sound_until=-math.inf)
-        self.on_change: Callable[[], object] = lambda: None  # the same, or its clock or `closing_ids` was updated
-        lease.on_change = lambda: self.on_change()
-        self._tick()
-
-    def clock(self, now: float) -> JobClockState:
-        """A `JobClock`. Safe from any thread."""
-        return self.clock_state
-
-    def stamp(self) -> Stamp:
-        stamp = self.lease.stamp()
-        if self.has_ended:
-            return replace(stamp, warn_at=0.0, deadline=0.0)
-        return replace(stamp, can_resume=True, lapsed=self._after_lapse())
-
-    @property
-    def lapse(self) -> Lapse | None:
-        """Safe from any thread."""
-        lapsed = None if self.has_ended else self._after_lapse()
-        return lapsed.state(self.lease.env) if lapsed else None
-
-    def _after_lapse(self) -> LapsedHeartbeat | None:
-        """While the loop is running, writes wait for the lease that it will take, however long that needs."""
-        lease = self.lease
-        if (lapsed := lease.after_lapse()) and lease.env.now() < self._updated_at + _BLOCKED_S:
-            return LapsedHeartbeat(lease.asked_at, has_ended=False)
-        return lapsed
-
-    def _tick(self) -> None:
-        touch = (math.inf, math.inf, 0.0) if self.has_ended else self.lease.touch()
-        self._updated_at = self.lease.env.now()
-        self.clock_state = self.clock_state.updated(self._updated_at, *touch)
-        self.on_change()
-        if not self.has_ended:
-            asyncio.get_running_loop().call_later(_CLOCK_TICK_S, self._tick)
-
-    @property
-    def generation(self) -> int:
-        return self.lease.generation
-
-    @property
-    def closing_ids(self) -> tuple[bytes, ...]:
-        return self.lease.closing_ids
-
-    @property
-    def has_ended(self) -> bool:
-        return self._ended_by is not None
-
-    @property
-    def is_suspended(self) -> bool:
-        return self.lease.is_lost and not self.has_ended
-
-    @property
-    def freezes(self) -> bool:
-        """Whether a coroutine that runs under it is to be held back."""
-        return self.is_suspended
-
-    def check(self) -> None:
-        """Raises `LeaseLost` while it is suspended, and once it has ended. Safe from any thread."""
-        if self._ended_by is not None:
-            raise lease_lost(self.lease.name, self._ended_by)
-        self.lease.check()
-
-    def resume(self, lease: HeldLease) -> None:
-        former, self.lease, lease.is_awaited = self.lease, lease, not self.has_ended
-        lease.on_change = former.on_change
-        former.stop_awaiting()
-        self.changed.notify()
-        self.on_change()
-
-    def end(self, reason: str) -> None:
-        self._ended_by = self._ended_by or reason
-        self.lease.stop_awaiting()
-        self.changed.notify()
-        self.on_change()
-
-    async def goes_on_after(self, generation: int) -> bool:
-        while self.is_suspended:
-            if blocked_loop() is self._loop:  # which alone could resume it
-                return False
-            await asyncio.sleep(_SUSPENDED_LOOK_S)
-        return not self.has_ended and self.generation != generation
 
 
 async def commit_and_settle(

@@ -40,15 +40,15 @@ class Holdings:
     """All of one checkout's leases. It lasts from the first until the checkout is closed."""
 
     # It is offered each new heartbeat of leases that may be regained.
-    delegate: ClassVar[Callable[[Checkout, HeldHeartbeat], Delegate | None] | None] = None
+    delegate: ClassVar[Callable[[Checkout, HeldHeartbeat[HeldLease]], Delegate | None] | None] = None
 
     def __init__(self, checkout: Checkout) -> None:
         self._checkout = checkout
         self._env = checkout.env
         self._side = SideLoop(checkout.client, checkout.store_id)
         self._loop = asyncio.get_running_loop()
-        self._heartbeats: dict[HeldHeartbeat, object] = {}  # each with what its leases have in common
-        self._renewals = Renewals[HeldHeartbeat](self._side, self._note_lost)
+        self._heartbeats: dict[HeldHeartbeat[HeldLease], object] = {}  # each with what its leases have in common
+        self._renewals = Renewals[HeldHeartbeat[HeldLease]](self._side, self._note_lost)
         self._lapsed = Renewals[LapsedRenewal](self._side)
         self._is_wanted = asyncio.Event()
         checkout.in_background(self._follow_log()).add_done_callback(self._close)
@@ -62,7 +62,7 @@ class Holdings:
         heartbeat.add(lease := HeldLease(self._checkout, heartbeat, name, terms))
         return lease
 
-    def _heartbeat_for(self, grant: Grant) -> HeldHeartbeat:
+    def _heartbeat_for(self, grant: Grant) -> HeldHeartbeat[HeldLease]:
         """A watcher of one grant revokes them all, so only those share one that every watcher spares equally long."""
         delegate = Holdings.delegate if grant.may_be_regained else None
         kind = grant.ttl_s, grant.may_be_regained, grant.name.partition("/")[0], delegate
@@ -92,7 +92,7 @@ class Holdings:
         heartbeat.tell_delegate()
         self._is_wanted.set()
 
-    def _was_moved_too(self, heartbeat: HeldHeartbeat, commit: int) -> bool:
+    def _was_moved_too(self, heartbeat: HeldHeartbeat[HeldLease], commit: int) -> bool:
         """By a move before that commit, which knew only of the heartbeats of open grants."""
         self._look_at_log(older := [lease for lease in heartbeat.leases.values() if lease.was_granted_before_move])
         return any(lease.open_at_commit >= commit for lease in older)
@@ -106,7 +106,7 @@ class Holdings:
                 return await heartbeat.delete_if_unused(was_watched=True)
         await delete_if_spent(self._checkout, grant.heartbeat)
 
-    def _note_lost(self, heartbeat: HeldHeartbeat) -> None:
+    def _note_lost(self, heartbeat: HeldHeartbeat[HeldLease]) -> None:
         """Only our loop can replace its leases, so it goes on at least until that has run again."""
         if renewal := heartbeat.renew_after_lapse():
             self._lapsed.add(renewal)

@@ -9,7 +9,8 @@ from bucketlog.job_clock import current_clock
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.fences import own_fences
 from bucketlog.leases.grants import read_grant
-from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.tenure import Tenure
 from bucketlog.tasks import call_on, stop
 
 

@@ -7,7 +7,7 @@ which it sends the release, and the write asks the log what became of them.
 import asyncio
 import math
 from contextlib import suppress
-from typing import TYPE_CHECKING, Final
+from typing import Final
 
 from msgspec import Struct
 
@@ -19,9 +19,6 @@ from bucketlog.leases.notes import Stamp
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.records import version_of
-
-if TYPE_CHECKING:
-    from bucketlog.leases.holder import HeldLease
 
 _LOOK_S: Final = 0.01  # a write may wait on any loop, or in another process
 _ASK_EVERY_S: Final = 1.0
@@ -35,10 +32,6 @@ class Release(Struct, frozen=True):
     token: str
     stamp: Stamp
     write_ids: tuple[bytes, ...] = ()
-
-    @classmethod
-    def of(cls, lease: "HeldLease") -> "Release":
-        return cls(lease.name, lease.grant.token, lease.stamp())
 
     def is_in_time(self, env: Environment) -> bool:
         return self.stamp.boot_id == env.boot_id() and self.stamp.has_time(env.now(), env.wall_time())

@@ -21,11 +21,12 @@ from bucketlog.leases.ancestry import marker_content, own_id
 from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.fences import inherited_fences, parent_leases
 from bucketlog.leases.grants import lease_lost
-from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holders_above import HOLDERS_VARIABLE, encode_holders
 from bucketlog.leases.labels import holders_for_program
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note
 from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, encode_parents
+from bucketlog.leases.tenure import Tenure
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
 from bucketlog.supervisor.deadline_relay import TABLES, DeadlineRelay, latest_lease
 from bucketlog.supervisor.strays import abandoned_commands, create_marker, kill_strays

@@ -3,9 +3,9 @@
 import asyncio
 from typing import Any
 
+from bucketlog.jobs.cron import slot_of
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import WorkControl
-from bucketlog.jobs.schedules.cron import slot_of
 from bucketlog_lab.checker.events import Due, Scheduled
 from bucketlog_lab.simulation.client import Activity, Client
 from bucketlog_lab.simulation.environment import EPOCH_S

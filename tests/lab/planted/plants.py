@@ -19,6 +19,7 @@ from bucketlog.errors import HistoryGone, NotRestored, Unavailable
 from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
 from bucketlog.job_clock import JobClockState, current_clock
+from bucketlog.jobs import cron
 from bucketlog.jobs.ledger import holds, keys, ledger
 from bucketlog.jobs.ledger import manage as management
 from bucketlog.jobs.ledger import submit as submissions
@@ -30,7 +31,6 @@ from bucketlog.jobs.runner.custody import Custody
 from bucketlog.jobs.runner.execution import Executor
 from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.jobs.runner.scheduler import Scheduler
-from bucketlog.jobs.schedules import cron
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline
 from bucketlog.leases.expiry import Observations

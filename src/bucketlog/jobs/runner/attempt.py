@@ -48,7 +48,8 @@ from bucketlog.jobs.runner.matching import Offer
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import closing
-from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.tasks import start_lazily, stop

@@ -27,9 +27,10 @@ from bucketlog.leases.acquire import obtain
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.fences import borrowers, own_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
-from bucketlog.leases.holder import HeldLease, Tenure
+from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.tenure import Tenure
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of

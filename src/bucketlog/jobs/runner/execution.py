@@ -26,8 +26,8 @@ from bucketlog.jobs.runner.block_watch import BlockWatch, calling_job
 from bucketlog.jobs.threads import in_thread
 from bucketlog.leases.blocks import Block
 from bucketlog.leases.fences import entered_fences, inside, new_block
-from bucketlog.leases.holder import HeldLease, Tenure
-from bucketlog.leases.releases import Release
+from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.tenure import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
 from bucketlog.protocol.documents import encode_value
 
@@ -70,7 +70,7 @@ class Ending(Struct):
     def note_release(self, lease: HeldLease | None) -> None:
         """Names the lease that a commit is about to close, if that will let the work go."""
         if self.block:
-            self.block.note_release(Release.of(lease) if lease else None)
+            self.block.note_release(lease.coming_release() if lease else None)
 
     def note_thawed(self, now: float, until: float) -> None:
         self.run_clock = JobClockState(now - self.run_clock.time_at(now), max(now, until))

@@ -10,13 +10,14 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
+from bucketlog.jobs import cron
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import ledger, submit
 from bucketlog.jobs.ledger.ledger import JobRecord
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.reporter import Reporter
-from bucketlog.jobs.schedules import cron, schedules
-from bucketlog.jobs.schedules.cron import Mark
+from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleTerms
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import records

@@ -5,8 +5,8 @@ from typing import Final
 
 from msgspec import Struct
 
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.ledger import ledger
-from bucketlog.jobs.schedules.cron import Mark
 
 _OLD_STOPPED: Final = 32_503_680_000  # the year 3000
 _OLD_OFFSET_BIAS_MINUTES: Final = 2000

@@ -8,9 +8,10 @@ from msgspec import Struct
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
+from bucketlog.jobs import cron
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger, submit
-from bucketlog.jobs.schedules import cron, schedules
+from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.marks import SubmittedThrough
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleRecord, ScheduleTerms
 from bucketlog.leases.fences import ambient_fences

@@ -8,10 +8,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.timekeeping import MARGIN_S
+from bucketlog.jobs import cron
+from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, submit
-from bucketlog.jobs.schedules import cron, marks
-from bucketlog.jobs.schedules.cron import Mark
+from bucketlog.jobs.schedules import marks
 from bucketlog.jobs.schedules.marks import SubmittedThrough
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import records

@@ -20,6 +20,7 @@ from typing import Final
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment, uptime_s
 from bucketlog.leases.held_heartbeat import HeldHeartbeat
+from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
@@ -52,7 +53,7 @@ def use_renewer(checkout: Checkout, may_start: Callable[[], bool] = lambda: True
     return None
 
 
-def hand_over(heartbeat: HeldHeartbeat) -> None:
+def hand_over(heartbeat: HeldHeartbeat[HeldLease]) -> None:
     """Start a renewer for one that this process has renewed so far. Safe from any thread."""
     with _lock, suppress(OSError):
         is_wanted = not (heartbeat.has_delegate or heartbeat.deadline.has_ended)
@@ -95,7 +96,7 @@ class Renewer:
         self._slots_used = 0
         self.reached: list[int] = []
 
-    def take(self, checkout: Checkout, heartbeat: HeldHeartbeat) -> "Delegation | None":
+    def take(self, checkout: Checkout, heartbeat: HeldHeartbeat[HeldLease]) -> "Delegation | None":
         with suppress(OSError):
             if _is_real(checkout):
                 self._delay_s = min(self._delay_s, _DELAY_TTLS * heartbeat.first.ttl_s)
@@ -233,7 +234,7 @@ class Renewer:
 class Delegation:
     """The `Delegate` of one heartbeat."""
 
-    def __init__(self, renewer: Renewer, place: int, heartbeat: HeldHeartbeat) -> None:
+    def __init__(self, renewer: Renewer, place: int, heartbeat: HeldHeartbeat[HeldLease]) -> None:
         self._renewer, self._file, self._place, self._heartbeat = renewer, renewer.file, place, heartbeat
         self._reported_tokens: list[str] = []
         self._posted = self._order()

@@ -13,14 +13,15 @@ from bucketlog.threads import has_real_threads
 
 if TYPE_CHECKING:
     from bucketlog.leases.held_heartbeat import HeldHeartbeat
+    from bucketlog.leases.holder import HeldLease
 
 MANY_THREADS: Final = 16
 
-_heartbeats: "dict[HeldHeartbeat, None]" = {}
+_heartbeats: "dict[HeldHeartbeat[HeldLease], None]" = {}
 os.register_at_fork(after_in_child=_heartbeats.clear)  # a fork must not keep its parent's leases
 
 
-def guard_from_threads(heartbeat: "HeldHeartbeat") -> None:
+def guard_from_threads(heartbeat: "HeldHeartbeat[HeldLease]") -> None:
     def forget_if_ended() -> None:
         if heartbeat.deadline.ended_by:
             _heartbeats.pop(heartbeat, None)

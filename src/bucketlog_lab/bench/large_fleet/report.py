@@ -5,10 +5,10 @@ from statistics import median
 
 import msgspec
 
-from bucketlog_lab.bench.floors import large_fleet as floor
 from bucketlog_lab.bench.floors.cold_start import cold_start_s
 from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.job_starts import Start, add_checks_with_jobs
+from bucketlog_lab.bench.large_fleet import floor
 from bucketlog_lab.bench.large_fleet.members import Answer
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, Plan, batches_prefix
 from bucketlog_lab.bench.large_fleet.practice import SEEDED_PREFIX
