@@ -158,3 +158,19 @@ async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]], l
 
 def unreported(done_bytes: int, total_bytes: int) -> None:
     """For a caller that gave no `Progress`."""
+
+
+async def race(
+    work: Coroutine[Any, Any, T],
+    *rivals: asyncio.Task[Any],
+    until: asyncio.Event | None = None,
+    timeout_s: float = math.inf,
+) -> T | None:
+    """The result of `work`, or None if it was given up because a rival ended, the event was set or the time passed."""
+    task, waits = asyncio.create_task(work), [asyncio.create_task(until.wait())] if until else []
+    try:
+        timeout = None if timeout_s == math.inf else max(timeout_s, 0.001)
+        await asyncio.wait([task, *rivals, *waits], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        return task.result() if task.done() else None
+    finally:
+        await stop(task, *waits)

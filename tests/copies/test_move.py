@@ -15,6 +15,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.leases import expiry
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.heartbeat import Heartbeat
+from bucketlog.leases.observations import Observations
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -223,7 +224,7 @@ async def test_what_a_watcher_saw_or_did_at_the_old_place_ends_no_lease():
         watcher = checkout_of((await world.start("watcher", follow=False)).db)
         lease = await holder.run(acquire(checkout_of(holder.db), "lock/x", 30))
         await watcher.sync()
-        (observations := expiry.Observations(watcher)).of(lease.grant)
+        (observations := Observations(watcher)).of(lease.grant)
         await asyncio.sleep(45)
         holder.pause()
         await a.db.move(NEW)

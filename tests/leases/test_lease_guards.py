@@ -12,10 +12,11 @@ from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
-from bucketlog.leases.expiry import Liveness, Observations, revoke
+from bucketlog.leases.expiry import Liveness, revoke
 from bucketlog.leases.heartbeat import Damaged, Heartbeat
 from bucketlog.leases.holder import commit_and_settle
 from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.observations import Observations
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request

@@ -105,7 +105,7 @@ def head_is_polled_at_the_mirrors_pace(real_facts, poller):
 
 
 def a_rehearsal_keeps_the_mirror(run, recovery, *arguments):
-    recovery._is_forced = False
+    recovery._survey.is_forced = False
     return run(recovery, *arguments)
 
 

@@ -21,7 +21,7 @@ from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import model
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import Capabilities
-from bucketlog.leases import election, expiry, grants, heartbeat, notes, parents
+from bucketlog.leases import election, grants, heartbeat, notes, observations, parents
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table
@@ -137,8 +137,8 @@ IN_MESSAGEPACK = {
     ),
     "list of tables": shelf._List(refs=[PART]),
     "local attachments": database._Attachments(payloads={"t": b"p"}),
-    "heartbeats seen": expiry._Saved(
-        boot_id="b", sightings={"t": expiry.Sighting(key=b"k", version=1, etag="e", since=2.5)}
+    "heartbeats seen": observations._Saved(
+        boot_id="b", sightings={"t": observations.Sighting(key=b"k", version=1, etag="e", since=2.5)}
     ),
     "exclusions": heartbeat._Excluding(
         counter=1, exclusions={"t": heartbeat.Exclusion(made_at=2.5, nonce=3)}, stands_for="e"

@@ -121,7 +121,8 @@ class AsyncLease(Held, AsyncWrites):
 
 
 async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:
-    from bucketlog.leases.expiry import Observations, survey
+    from bucketlog.leases.expiry import survey
+    from bucketlog.leases.observations import Observations
 
     if offline:
         return [LeaseInfo.of(grant, None) for grant in await checkout.read(grants.open_grants, None)]

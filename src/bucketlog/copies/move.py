@@ -26,6 +26,7 @@ from bucketlog.jobs.output import output
 from bucketlog.leases import expiry
 from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
+from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.collection import garbage_test
 from bucketlog.places.residence import new_home, not_home, require_format
@@ -310,7 +311,7 @@ class _Mover:
 
     async def _require_stopped(self, grants: list[Grant]) -> None:
         """With every runner drained, nobody else may be there to see that one has died."""
-        checkout, observations = self._checkout, expiry.Observations(self._checkout)
+        checkout, observations = self._checkout, Observations(self._checkout)
         deadline = Deadline(self._env, max(grant.ttl_s for grant in grants) + checkout.timeout_s)
         while grants := [grant for grant in grants if grant.token not in self._revoked]:
             for grant in grants:

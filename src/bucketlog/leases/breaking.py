@@ -11,9 +11,9 @@ from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
-from bucketlog.leases.expiry import Observations
 from bucketlog.leases.grants import Grant
 from bucketlog.leases.heartbeat import Damaged, Departed, Exclusion, Heartbeat, Renewed, Revoked
+from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 

@@ -2,20 +2,22 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from functools import partial
-from typing import Any, Final
+from typing import Any
 
-from bucketlog.bucket.client import Deadline, logger
+from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.leases import grants
 from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.expiry import Liveness, Observations, by_heartbeat, examine, mark_absent, revoke, survey
+from bucketlog.leases.expiry import Liveness, by_heartbeat, examine, mark_absent, revoke, survey
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
+from bucketlog.leases.observations import Observations
+from bucketlog.leases.reprieve import Reprieve
 from bucketlog.local.view import LocalView
-from bucketlog.protocol.proposals import Request, new_id
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import run_all, stop
 
@@ -24,16 +26,6 @@ ExpiryHook = Callable[[LocalView, Grant], Request | None]
 _SHORTEST_SWEEP_S = 0.5
 _IDLE_LOOK_S = 1.0
 _REVOCATIONS_AT_ONCE = 32
-_OVERDUE_SHARE: Final = 0.45  # of the TTL, a third of which passes between renewals
-_TESTED_SHARE: Final = 0.3  # of the TTL, for which the bucket must have been tested before a takeover
-_TROUBLE_SHARE: Final = 0.25  # of the TTL: holders outlast more than twice this
-_SHORTEST_REPRIEVE_S: Final = 15.0
-_AFTER_A_RETURN_S: Final = 10.0  # while holders are still coming back, the rest are waited for
-_LONGEST_RETURN_S: Final = 300.0
-_TICK_S: Final = 0.25
-_TEST_PAUSE_S: Final = 0.05
-_FAILURES_PER_SUCCESS: Final = 2.5
-_MOST_OWED: Final = 12
 
 
 async def delete_dead_heartbeats(checkout: Checkout) -> int:
@@ -41,118 +33,6 @@ async def delete_dead_heartbeats(checkout: Checkout) -> int:
     dead = (await survey(checkout, Observations(checkout))).dead
     await checkout.client.delete(dead)
     return len(dead)
-
-
-class Reprieve:
-    """Spares jobs from a watcher that has just been out of touch, for one spell of watching. It only delays a takeover.
-
-    A holder that lost its lease to an outage takes its next one as soon as the bucket is back, so a heartbeat that
-    stands still says that its holder is gone only if the bucket worked meanwhile. While one is overdue, the watcher
-    therefore does what its holder must: it reads `head`, and writes under `leases/`.
-    """
-
-    def __init__(self, checkout: Checkout, observations: Observations, election: SweeperElection) -> None:
-        self._checkout = checkout
-        self._env = checkout.env
-        self._observations = observations
-        self._election = election
-        self._overdue: dict[str, tuple[Grant, float]] = {}  # by name, with when the first test for it began
-        self._ticked_at = self._env.moment()
-        self._testing_since = math.inf
-        self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
-        self._returned_at = -math.inf
-        if checkout.was_troubled() or election.was_failing:  # it may have started during an outage
-            self._note_lapse(math.inf)
-
-    async def notice_pauses(self) -> None:
-        while True:
-            await asyncio.sleep(_TICK_S)
-            self._tick()
-
-    @contextmanager
-    def timing(self) -> Iterator[None]:
-        """Around requests that are retried. Time that they take with failures is a lapse."""
-        client = self._checkout.client
-        began_at, failures = self._env.now(), client.failures
-        try:
-            yield
-        except Error:
-            self._note_lapse(math.inf)
-            raise
-        if client.failures > failures:
-            self._note_lapse(self._env.now() - began_at)
-
-    def overdue_in_s(self, grant: Grant) -> float:
-        if not grant.may_be_regained:
-            return math.inf
-        return self._observations.time_left_s(grant) - (1 - _OVERDUE_SHARE) * grant.ttl_s
-
-    async def test(self, surveyed: Sequence[Grant]) -> None:
-        """After each survey. It makes no request while every job's heartbeat is on time."""
-        before, now = self._overdue, self._env.now()
-        if any(_is_successor(grant, before[grant.name][0]) for grant in surveyed if grant.name in before):
-            self._returned_at = now
-        overdue = [grant for grant in surveyed if self.overdue_in_s(grant) <= 0]
-        if overdue:
-            self._testing_since = now
-            try:
-                with self.timing():
-                    await self._use_bucket(any(self._lapse_left_s(grant) > 0 for grant in overdue))
-            finally:
-                self._testing_since = math.inf
-        self._overdue = {
-            grant.name: kept if (kept := before.get(grant.name)) and kept[0].token == grant.token else (grant, now)
-            for grant in overdue
-        }
-
-    def left_s(self, grant: Grant, is_revoked: bool) -> float:
-        """Until this watcher may end the grant."""
-        if not grant.may_be_regained:
-            return 0.0
-        self._tick()
-        now, left_s = self._env.now(), self._lapse_left_s(grant)
-        if left_s > -_LONGEST_RETURN_S:
-            left_s = max(left_s, self._returned_at + _AFTER_A_RETURN_S - now)
-        if now - self._testing_since > _trouble_s(grant):
-            return math.inf
-        if is_revoked:  # whoever revoked it has done the testing
-            return left_s
-        tested, since = self._overdue.get(grant.name, (None, now))
-        if tested is None or tested.token != grant.token:
-            return math.inf
-        return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
-
-    async def _use_bucket(self, after_a_lapse: bool) -> None:
-        checkout = self._checkout
-
-        async def write() -> None:
-            await self._until_reliable(self._election.can_read)
-            await self._until_reliable(self._election.can_write)
-
-        await run_all([write(), self._until_reliable(checkout.poller.poll)])
-        if after_a_lapse:
-            # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
-            await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
-
-    async def _until_reliable(self, works: Callable[[], Awaitable[bool]]) -> None:
-        """Until successes have made up for the failures: soon if holders get through, and late if over 71% fail."""
-        owed, deadline = 0.0, Deadline(self._env, self._checkout.timeout_s)
-        while (owed := owed - _FAILURES_PER_SUCCESS if await works() else min(owed + 1, _MOST_OWED)) > 0:
-            if not deadline.left_s():
-                raise self._checkout.client.unavailable("test the bucket")
-            await asyncio.sleep(self._env.random.uniform(0.5, 1) * _TEST_PAUSE_S)
-
-    def _lapse_left_s(self, grant: Grant) -> float:
-        ended_at = max((end for end, length_s in self._lapses if length_s > _trouble_s(grant)), default=-math.inf)
-        return ended_at + max(_SHORTEST_REPRIEVE_S, min(grant.ttl_s, DEFAULT_TTL_S)) - self._env.now()
-
-    def _tick(self) -> None:
-        paused_s, self._ticked_at = self._env.age_s(self._ticked_at) - _TICK_S, self._env.moment()
-        if paused_s > _TICK_S:
-            self._note_lapse(paused_s)
-
-    def _note_lapse(self, length_s: float) -> None:
-        self._lapses = [*(lapse for lapse in self._lapses if lapse[1] > length_s), (self._env.now(), length_s)]
 
 
 class Sweeper:
@@ -308,11 +188,3 @@ class Sweeper:
                 logger.info("%s expired: %s stopped renewing it", grants.describe(grant.name), grant.holder)
         except Error as error:  # as when another sweeper closed it first
             logger.debug("could not close %s: %s", grants.describe(grant.name), error)
-
-
-def _trouble_s(grant: Grant) -> float:
-    return _TROUBLE_SHARE * min(grant.ttl_s, DEFAULT_TTL_S)
-
-
-def _is_successor(grant: Grant, old: Grant) -> bool:
-    return grant.token != old.token and (grant.holder, grant.pid) == (old.holder, old.pid)

@@ -18,9 +18,10 @@ from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, LeaseHeld, NotLive, Unavailable, Unfinished
 from bucketlog.history import setting
-from bucketlog.leases.expiry import Observations, survey
+from bucketlog.leases.expiry import survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
+from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of

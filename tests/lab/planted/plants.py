@@ -33,13 +33,13 @@ from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.jobs.runner.scheduler import Scheduler
 from bucketlog.leases import fences
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline
-from bucketlog.leases.expiry import Observations
 from bucketlog.leases.grants import BROKEN
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
 from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.observations import Observations
 from bucketlog.leases.renewals import Renewals
+from bucketlog.leases.reprieve import Reprieve
 from bucketlog.leases.side_loop import SideLoop
-from bucketlog.leases.sweeper import Reprieve
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
 from bucketlog.local.owed import OwedRound
@@ -61,7 +61,7 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
-from bucketlog.resets import recovery
+from bucketlog.resets import recovery, survey
 from bucketlog.resets.head_status import examine
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.salvage import Salvage
@@ -876,12 +876,12 @@ async def a_recovery_leaves_the_output_behind(take_outputs, recovery):
     pass
 
 
-@plant(recovery._Recovery, "_take", breaks=["saved write lost"], needs=MOVING, **MANY_MOVES)
+@plant(survey.RecoverySurvey, "_take", breaks=["saved write lost"], needs=MOVING, **MANY_MOVES)
 async def a_recovery_takes_only_what_the_new_place_holds(take, recovery, places):
     await take(recovery, places[-1:])
 
 
-@plant(recovery, "remembered_home", breaks=["two live stores"], needs=MOVING)
+@plant(survey, "remembered_home", breaks=["two live stores"], needs=MOVING)
 def a_copy_that_lost_its_head_passes_for_the_store(remembered_home, checkout):
     return replace(remembered_home(checkout), url=checkout.url, is_backup=False)
 

@@ -7,7 +7,8 @@ import pytest
 from listening import start_listening, waiting_at
 
 from bucketlog.errors import Corrupt, Diverged
-from bucketlog.leases.expiry import Observations, survey
+from bucketlog.leases.expiry import survey
+from bucketlog.leases.observations import Observations
 from bucketlog.local import table_set as shelf
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap

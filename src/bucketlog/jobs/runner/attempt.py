@@ -52,7 +52,7 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
-from bucketlog.tasks import start_lazily, stop
+from bucketlog.tasks import race, start_lazily, stop
 
 T = TypeVar("T")
 NextFinder = Callable[[bytes, Request], Awaitable["LiveAttempt"]]  # for a slot and its completion, or `Conflict`
@@ -314,7 +314,7 @@ class LiveAttempt:
             self._note_call(lease, left_s)
             step_s = min(left_s, self._runner.ttl_s / 2) if left_s < math.inf else math.inf
             with lease.deadline.listening(self._note_free_gil):
-                await _race(lease.lost(), running, timeout_s=step_s)
+                await race(lease.lost(), running, timeout_s=step_s)
             held_until = min(env.now(), lease.deadline.at) if lease.is_lost else env.now()
             left_s -= max(0.0, self._ending.run_clock.time_at(held_until) - began_at)
             if running.done():
@@ -327,7 +327,7 @@ class LiveAttempt:
             self.phase = Phase.SUSPENDED
             if not self._stop.is_set():
                 warn(f"The job {self.id!r} is suspended until this runner has a lease on it again.")
-            if not await _race(self._custody.regain(), until=self._stop):
+            if not await race(self._custody.regain(), until=self._stop):
                 if not self._stop.is_set():  # otherwise the executor ends it, unless it finds that it has ended
                     tenure.end("the job is no longer this runner's")
                 return
@@ -355,11 +355,11 @@ class LiveAttempt:
         straggler, custody, runner = self._ending.straggler, self._custody, self._runner
         while straggler and not (straggler.done() or runner.control.is_stopping or self._stopped_as == "lost"):
             mark = StragglerMark(self._checkout, self.id, runner.ttl_s)
-            if not await self._may_be_overlapped() and await _race(mark.take(), until=runner.stopping):
+            if not await self._may_be_overlapped() and await race(mark.take(), until=runner.stopping):
                 self._marking = self._checkout.in_background(mark.keep_until(partial(self._wait_for_code, straggler)))
                 break
             await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
-            if custody.lease.is_lost and not await _race(
+            if custody.lease.is_lost and not await race(
                 custody.regain(even_if_cancelled=True), straggler, until=runner.stopping
             ):
                 break
@@ -396,10 +396,10 @@ class LiveAttempt:
         """Others take a job whose runner does not get its lease back promptly, so that cannot wait for the upload."""
         if not (self._is_output_due and self._transcript.tail) or self._is_too_late_to_upload.is_set():
             return
-        uploading = asyncio.create_task(_race(self._upload_output(), until=self._is_too_late_to_upload))
+        uploading = asyncio.create_task(race(self._upload_output(), until=self._is_too_late_to_upload))
         try:
             while True:
-                await _race(self._custody.lease.lost(), uploading)
+                await race(self._custody.lease.lost(), uploading)
                 if uploading.done() or not await self._custody.regain():
                     break
             await uploading
@@ -557,7 +557,7 @@ class LiveAttempt:
         """A runner that is told to stop does not sit out an outage."""
         task = asyncio.create_task(work)
         try:
-            await _race(self._runner.stopping.wait(), task)
+            await race(self._runner.stopping.wait(), task)
             if not task.done():
                 self._limit_upload()
                 await asyncio.wait([task], timeout=FAREWELL_S)
@@ -570,22 +570,6 @@ class LiveAttempt:
     def _tell(self, kind: Any, exit_status: int | None = None, error: str = "") -> None:
         generation = self._custody.claim.first_generation
         self._runner.reporter.tell(WorkEvent(kind, self.id, self._stored.name, generation, exit_status, error))
-
-
-async def _race(
-    work: Coroutine[Any, Any, T],
-    *rivals: asyncio.Task[Any],
-    until: asyncio.Event | None = None,
-    timeout_s: float = math.inf,
-) -> T | None:
-    """The result of `work`, or None if it was given up because a rival ended, the event was set or the time passed."""
-    task, waits = asyncio.create_task(work), [asyncio.create_task(until.wait())] if until else []
-    try:
-        timeout = None if timeout_s == math.inf else max(timeout_s, 0.001)
-        await asyncio.wait([task, *rivals, *waits], timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-        return task.result() if task.done() else None
-    finally:
-        await stop(task, *waits)
 
 
 def _short(text: str) -> str:

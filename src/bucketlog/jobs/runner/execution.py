@@ -7,10 +7,8 @@ import signal
 import subprocess
 import sys
 import traceback
-import types
-from collections.abc import Awaitable, Generator
 from contextlib import ExitStack
-from typing import TYPE_CHECKING, Any, Final, TypeVar
+from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct
 
@@ -23,9 +21,10 @@ from bucketlog.jobs.output.relay import Echo, Relay
 from bucketlog.jobs.output.result_file import ResultFile, split_result
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import BlockWatch, calling_job
+from bucketlog.jobs.runner.freezing import only_under_lease
 from bucketlog.jobs.threads import in_thread
 from bucketlog.leases.blocks import Block
-from bucketlog.leases.fences import entered_fences, inside, new_block
+from bucketlog.leases.fences import inside, new_block
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
@@ -34,13 +33,9 @@ from bucketlog.protocol.documents import encode_value
 if TYPE_CHECKING:
     from bucketlog.supervisor.watchdog.messages import Exit
 
-T = TypeVar("T")
-
 _CANCEL_GRACE_S: Final = 5.0
 _STOPPING_SIGNALS: Final = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
-_CANCEL_WAIT_S: Final = 1.0
-_FROZEN_LOOK_S: Final = 0.1
 
 
 class Ending(Struct):
@@ -307,44 +302,3 @@ async def _take_result(result_file: ResultFile, ending: Ending, stop: asyncio.Ev
             ending.result, ending.succeeded = result, not ending.exit_status
     except InvalidInput as error:
         ending.error = f"{ending.error} {ending.refusal(error)}".lstrip()
-
-
-@types.coroutine
-def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None, T]:
-    """Await `work`, but hold back its wakings, even a cancellation, while it or a lease that it took is suspended."""
-    steps = _awaiting(work)
-    thrown: BaseException | None = None
-    while True:
-        try:
-            awaited = steps.send(None) if thrown is None else steps.throw(thrown)
-        except StopIteration as end:
-            result: T = end.value
-            return result
-        thrown = None
-        try:
-            yield awaited
-        except GeneratorExit:
-            steps.close()
-            raise
-        except BaseException as error:
-            thrown = error
-        while _is_frozen(tenure):
-            try:
-                yield from _thaw(tenure).__await__()
-            except asyncio.CancelledError as error:
-                thrown = error
-
-
-async def _awaiting(work: Awaitable[T]) -> T:
-    return await work
-
-
-def _is_frozen(tenure: Tenure) -> bool:
-    return not tenure.has_ended and any(isinstance(it, Tenure) and it.freezes for it in entered_fences())
-
-
-async def _thaw(tenure: Tenure) -> None:
-    while _is_frozen(tenure):
-        await asyncio.sleep(_FROZEN_LOOK_S)
-    if tenure.has_ended:
-        await asyncio.sleep(_CANCEL_WAIT_S)  # so that it wakes to the cancellation that is on its way

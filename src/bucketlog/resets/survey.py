@@ -1,0 +1,430 @@
+"""The first half of a recovery, and all of a dry run: is one needed, and which commits can it keep?
+
+It reads every place that the store has been, and brings the local copy as far as their remains lead. Its only write
+stops a store whose last recovery turns out to lack a commit.
+"""
+
+import asyncio
+import math
+from contextlib import aclosing, nullcontext, suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import BucketClient, logger
+from bucketlog.bucket.interface import CREATE, Hint, Listed, Unknown
+from bucketlog.checkout import Checkout
+from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
+from bucketlog.history import setting
+from bucketlog.history.erasures import erased_through
+from bucketlog.places.residence import has_remains, not_home
+from bucketlog.places.whereabouts import original_of
+from bucketlog.protocol import divergence, names
+from bucketlog.protocol.encoding import FORMAT_VERSION
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.mirroring import Mirroring
+from bucketlog.protocol.places import STOP_NOTICE, Home, is_end_mark
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
+from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, is_same_address, occupied
+from bucketlog.resets.left_out import LeftOut
+from bucketlog.resets.lineages import best_index
+from bucketlog.resets.noted_home import remembered_home
+from bucketlog.resets.noted_lineages import noted_in
+from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
+from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
+from bucketlog.resets.strangers import require_no_strangers
+from bucketlog.resets.succession import Place, Predecessors, look_at
+from bucketlog.snapshots.reports import Recovery, spell_span
+from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
+from bucketlog.stored_log.spares import is_emptied
+from bucketlog.stored_log.trail import read_collected_rounds
+
+
+class _NextWriter(NamedTuple):
+    """Whether whoever makes the next round waits for its spare, and so meets an end mark."""
+
+    may_wait: bool
+    must_wait: bool
+
+
+_ANY_WRITER = _NextWriter(may_wait=True, must_wait=False)
+
+
+class RecoveryOvertaken(Conflict):
+    """A recovery's `head` lacked a write, and has been replaced with a stop notice."""
+
+
+class RecoverySurvey:
+    """Call `here` or `elsewhere` once. Its attributes then say what the recovery must keep, close and delete."""
+
+    def __init__(
+        self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool, dry_run: bool
+    ) -> None:
+        self._checkout = checkout
+        self._client = checkout.client
+        self._origin = origin
+        self.is_elsewhere = to is not None
+        self.is_forced = False
+        self.predecessors = Predecessors(checkout, origin, to or origin)
+        self._surveyed: list[Place] = []
+        self.to_close: list[Place] = []
+        self.salvage = Salvage(checkout, discard)
+        self._began_at = checkout.position
+        self.left_out = LeftOut(checkout, self.salvage.ancestry)
+        self.may_discard = discard
+        self.held = checkout.position  # from before the next look at a place: other processes may advance the copy
+        self._findings: list[str] = []
+        self._was_old_format = not ((status := checkout.local.status()) and status.origins)
+        self.history_round = status.history_round if status else 0
+        self.purge: Purge | None = None
+        self._on_erasures = ""  # for the report
+        self._is_dry_run = dry_run
+        self.next_writer = _ANY_WRITER  # after `_held`
+        self.old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
+        self.emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
+
+    async def here(self) -> HeadStatus:
+        bucket, remembered = self._client.bucket, remembered_home(self._checkout)
+        found = (place := await self._look_here(remembered)).found
+        if found.forward:
+            advice = (
+                f"`bucketlog sync` follows it. If it is lost there, run `bucketlog recover --to {found.forward.url}`."
+            )
+            raise NotLive(f"The store has moved to {found.forward.url}, so nothing was changed", advice=advice)
+        if found.is_damaged_forward(self._checkout.store_id):
+            raise _damaged_forward(bucket.url)
+        if place.copy_of and found.store_id in (None, self._checkout.store_id):
+            raise not_home(bucket, place.copy_of)
+        if not (found.head or remembered):
+            raise NotLive(
+                f"This checkout never noted whether {bucket.url} is the store or a copy, so nothing was changed",
+                advice=f"Recover in another checkout. If it is the store, add `--to {bucket.url} --force`.",
+            )
+        if found.head:
+            await self.require_unhealthy(found.head)
+            self._require_own_home()
+        if reopened := await self.predecessors.reopened():
+            raise NotLive(
+                f"The store had left {reopened[0]}, which takes writes again, so nothing was changed",
+                advice=f"Add `--to {bucket.url}`, which closes it.",
+            )
+        await self._take([place])
+        self._require_not_left([place])
+        await self._plan_purge(place)
+        return found
+
+    async def _look_here(self, remembered: Home | None) -> Place:
+        client = self._client
+        try:
+            return await look_at(client, self._origin, self._checkout.folder, remembered)
+        except Unavailable as error:  # SeaweedFS can go on listing a `head` that is deleted
+            reply = await client.get(names.HEAD)
+            is_missing = isinstance(reply, Unknown) and reply.hint is Hint.MISSING
+            if not (is_missing and isinstance(await client.look_up(names.HEAD), Listed)):
+                raise
+            if not self.may_discard:
+                raise unread(error) from error
+        # Creating it tests this guess.
+        return Place(self._origin, client.bucket.url, HeadStatus(CREATE), self.original_of(remembered))
+
+    async def elsewhere(self, to: BucketClient, force: bool) -> HeadStatus:
+        """It leaves the checkout's client at the new place."""
+        checkout, earlier, is_own = self._checkout, self.predecessors, is_same_address(self._origin.bucket, to.bucket)
+        found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
+        if found.store_id not in (None, checkout.store_id):
+            raise occupied(to.bucket, "another store")
+        self.is_forced = force
+        await earlier.visit(target)
+        if not (found.store_id or earlier.has_met_target):
+            await require_no_strangers(to)
+            if not force and (found.replaces != CREATE or await has_remains(to)):
+                raise occupied(to.bucket, "the remains of a store")
+        sources = []
+        for place in *earlier.places, target:
+            with suppress(Conflict, NotLive) if force and place is not target else nullcontext():
+                if place.found.head and place.is_live:
+                    await self._go_to(place)
+                    await self.require_unhealthy(place.found.head)
+                    if not (force and place is target):
+                        self._require_own_home()
+                sources.append(place)
+        if earlier.unchecked and not force:
+            raise NotLive(
+                f"The store may still be live at {' or '.join(earlier.unchecked)}, so nothing was changed",
+                advice="If it is lost for good, keep every writer away from there, and add --force.",
+            )
+        self._require_heads_read(sources)
+        await self._take(sources)
+        if not force:
+            self._require_not_left(sources)
+        await self._client.move_to(to.bucket)
+        self.to_close = [] if force else earlier.to_close
+        self._findings.append(f"The store starts again at {to.bucket.url}.")
+        self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self.to_close]
+        if mirror := Mirroring.of(self._checkout.local.view()).url:
+            self._findings.append(f"It will not use the mirror {mirror}.")
+        if target.copy_of and found.head:
+            self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
+        await self._plan_purge(target)
+        if force:
+            self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
+            self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
+            if not is_own and to.bucket.endpoint == self._origin.bucket.endpoint:
+                self._findings.append("This checkout goes to the new one.")
+        return found
+
+    def writer_after_copy(self) -> _NextWriter:
+        """Only a round of format 3 states the rule for the next. Before that, each writer chose by its server."""
+        if self._was_old_format or not (frames := self._checkout.local.recent_frames()):
+            return _ANY_WRITER
+        return _NextWriter(may_wait=frames[-1].leaves_wait_on, must_wait=frames[-1].leaves_wait_on)
+
+    async def stop_if_overtaken(self, head: Head) -> None:
+        """A swap cannot tell that `head` came back, took a write, and was lost again."""
+        client = self._client
+        if not await is_overtaken(client, head):
+            return
+        if self._is_dry_run:
+            raise NotLive(
+                f"The last recovery of {client.bucket.url} lacks a write that came while it ran",
+                advice="Run `bucketlog recover`, which finds it.",
+            )
+        found = await examine(client)
+        if found.head and found.head.position == head.position:
+            await client.swap(names.HEAD, overtaken_notice(head.position.round), found.replaces)
+        raise RecoveryOvertaken(late_write_message(client.bucket.url))
+
+    async def _plan_purge(self, target: Place) -> None:
+        """The client must be at that place."""
+        client, held, forward = self._client, self.held, target.found.forward
+        erased, collected, began = erased_through(self._checkout.local.view()), 0, 0
+        try:
+            if self.is_elsewhere and not target.is_live:
+                known = [index.history_round for index in self.salvage.indexes if index.history_round <= held.round]
+                began = max([self.history_round, collected := await self._collected_round(), *known])
+                collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
+            rounds = await rounds_below(client, math.inf) if erased or began else {}
+            copy = target.last_head or (await kept_by_move(client, forward, rounds) if forward else None)
+        except Unavailable as error:
+            return self.do_without(error)
+        lineages = noted_in(self._checkout.local.view())
+        dropped = Dropped(erased, collected, held.time - self.history_s(), lineages)
+        purge = plan_purge(dropped, rounds, copy, held.round, target.found.round)
+        if purge and self.is_elsewhere and not (target.found.store_id or self.predecessors.has_met_target):
+            purge = replace(purge, lineages={*(each.id for each in lineages), *self.salvage.ancestry.lineages})
+        if purge and self.left_out.commit is None:
+            self.purge = purge
+            self._on_erasures = (
+                " The store may have erased values that this place still holds, so its older objects are deleted."
+            )
+            rounds = {key: round for key, round in rounds.items() if not purge.takes(key, round)}
+            copy = copy if purge.first_round else None
+        if plan_purge(replace(dropped, collected=began, lineages=()), rounds, copy, held.round, target.found.round):
+            self._on_erasures += (
+                " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
+            )
+
+    async def _collected_round(self) -> int:
+        """With `head` lost, only the trail tells a checkout of a collection that it slept through."""
+        rounds = [0]
+        for place in self.predecessors.places:
+            async with aclosing(place.client()) as old:
+                try:
+                    rounds += await read_collected_rounds(old, self.held.store_id)
+                except Unavailable as error:
+                    self.do_without(error)
+        return max(round for round in rounds if round <= self.held.round)
+
+    def do_without(self, error: Unavailable) -> None:
+        """An object that holds no record that is known. A server may never give one that has rotted."""
+        if not self.may_discard:
+            raise unread(error) from error
+        logger.warning("The recovery does without an object. %s.", error.problem)
+
+    def original_of(self, home: Home | None) -> Home | None:
+        return original_of(self._client.bucket, home, self._checkout.folder)
+
+    def history_s(self) -> float:
+        return setting.last_known(self._checkout.local.view(), best_index(self.salvage.indexes, self.held))
+
+    def _trouble_at(self, found: HeadStatus, url: str) -> str:
+        if any(url == emptied for emptied, _ in self.emptied):
+            return f"The objects of {url} have been deleted, all but its head."
+        if found.head is None:
+            return f"The head of {url} is {'missing' if found.is_missing else 'damaged'}."
+        return f"{url} was rolled back, and is now at commit {found.head.position.commit}."
+
+    async def require_none_reopened(self) -> None:
+        """Or the commits that the survey could not reach may be a live store's, which nobody should discard."""
+        for place in self._surveyed:
+            if not (place.is_live or place.unread):
+                async with aclosing(place.client()) as client:
+                    if (await look_at(client, place.server, self._checkout.folder, None)).is_live:
+                        raise Conflict(f"{place.url} takes writes again, so nothing was recovered.")
+
+    def require_nothing_lost(self) -> None:
+        if not self.may_discard:
+            self.left_out.refuse()
+
+    def report(self, found: HeadStatus) -> Recovery:
+        held, abandoned = self.held, self.left_out.commit
+        salvaged = held.commit - self._began_at.commit
+        finding = (
+            " ".join(self._findings if self.is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
+            + self._on_erasures
+            + (f" {self.left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
+            + f" The store goes on from the records at commit {held.commit}"
+            + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
+            + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
+            + f" History starts again, and is kept for {spell_span(self.history_s())}."
+            + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
+            + "".join(
+                f" {url}, which it had left, did not answer: keep writers away."
+                for url in self.predecessors.left_unread
+            )
+            + f" It goes on in format {FORMAT_VERSION}, which older releases cannot use." * self._was_old_format
+        )
+        return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True)
+
+    async def _take(self, places: list[Place]) -> None:
+        """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
+        checkout, salvage, env = self._checkout, self.salvage, self._checkout.env
+        self._surveyed = places
+        settled_at = env.now() + LATE_SPARE_WAIT_S  # every `head` has been read
+        heads = {place: head for place in places if (head := place.last_head)}
+        for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
+            await self._go_to(place)
+            if not place.is_live and await salvage.reach(head):
+                for other in heads.values():
+                    if other.position.round < head.position.round:
+                        await self.left_out.compare(other, head)
+        snapshots: dict[tuple[Place, Position], FoundSnapshot] = {}
+        replaced, unread_versions = await self._replaced_heads(places)
+        may_lead_on = True
+        while may_lead_on:  # one place's rounds may continue another's
+            before, is_settled = checkout.position, self._is_dry_run or env.now() >= settled_at
+            for place in places:
+                await self._go_to(place)
+                bodies = [place.found.body, replaced.get(place, b"")]
+                await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
+                snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
+            may_lead_on = len(places) > 1 and checkout.position != before
+            if self.writer_after_copy().may_wait and not is_settled:
+                await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
+                may_lead_on = True
+        if unread_versions and self.writer_after_copy().must_wait:
+            logger.warning("%s. But this store waits for a spare of every write.", unread_versions.problem)
+        elif unread_versions:
+            self.do_without(unread_versions)
+        salvage.require_nothing_unread()
+        held = self.held = checkout.position
+        salvage.ancestry.add_forks(noted_in(checkout.local.view()))
+        for place, head in heads.items():
+            witnesses = [each for each in self.predecessors.places if place.copy_of and each is not place]
+            if head.position.round + RECOVERY_GAP <= held.round:  # the trail leads back from that recovery's fork
+                witnesses = list(dict.fromkeys([*witnesses, *places]))
+            for witness in witnesses:
+                if self.left_out.is_in_doubt(head, held):
+                    await self._go_to(witness)
+                    await salvage.trace_back(head.position.round, witness.last_head)
+            await self._go_to(place)
+            is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
+            await self.left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)
+            salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
+        for tip, url in salvage.last_commits.items():
+            self.left_out.note_remains(url, tip, held)
+        for (place, _), snapshot in snapshots.items():
+            await self._go_to(place)
+            source = salvage.origins.source_of_unopened(snapshot.head.position.lineage)
+            await self.left_out.note_snapshot(place.url, snapshot.head, held, snapshot.stored_at, source)
+        for place in places:
+            found = place.found
+            is_new = found.replaces == CREATE and place is places[-1] and not self.predecessors.has_met_target
+            if (found.store_id is None and not (is_new or place.unread)) or place.is_live:
+                self._findings.append(self._trouble_at(found, place.url))
+            salvage.highest_round = max(salvage.highest_round, found.round)
+
+    async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unavailable | None]:
+        """The old version of `head` at each place that may have lost one, and why any could not be read."""
+        replaced, failure = {}, None
+        for place in places:
+            if not place.copy_of and may_hide_a_lost_head(place.found, self._checkout.position):
+                await self._go_to(place)
+                try:
+                    replaced[place] = await last_replaced_head(
+                        self._client, self._checkout.store_id, self.history_round
+                    )
+                    self.old_heads[place.url, self._client.bucket.endpoint] = replaced[place]
+                except Unavailable as error:
+                    failure = error
+        return replaced, failure
+
+    def _require_heads_read(self, places: list[Place]) -> None:
+        """`force` speaks for a place that is gone. One that lists its `head` may only be throttled."""
+        status = self._checkout.local.status()
+        for place in places:
+            if place.unread and not (self.may_discard or (status and status.etag == place.found.replaces)):
+                raise unread(place.unread) from place.unread
+
+    def _require_not_left(self, places: list[Place]) -> None:
+        """A move keeps a copy of its forwarding address, which shows what a `head` that is past reading was."""
+        for place in places:
+            is_damaged = place.found.store_id is None and not place.found.is_missing
+            if is_damaged and self.salvage.left_at.get(place.url, -1) >= self.held.round:
+                raise _damaged_forward(place.url)
+
+    async def _go_to(self, place: Place) -> None:
+        if self.is_elsewhere:
+            await self._client.move_to(place.client().bucket)
+
+    async def require_unhealthy(self, head: Head) -> None:
+        client, held = self._client, self.held
+        divergence.require_same_store(held.store_id, head.position)
+        await self.stop_if_overtaken(head)
+        if await is_emptied(client, head):
+            self.emptied.add((client.bucket.url, client.bucket.endpoint))
+            return
+        try:
+            divergence.require_not_ahead(held, head.position)
+            await self._checkout.is_proven_prefix(held, head)
+        except Diverged as error:
+            if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
+                raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
+            return
+        if (contradiction := await contradiction_of(client, head)) and not is_end_mark(contradiction):
+            return
+        if contradiction.startswith(STOP_NOTICE):
+            raise NotLive(
+                f"The head of {self._client.bucket.url} was put back after a recovery had begun, so the next write "
+                "will stop the store. Nothing was changed",
+                advice="Try any write, which will fail, and then run `bucketlog recover` again.",
+            )
+        advice = "`bucketlog sync` brings this checkout up to date, and `bucketlog rewind` undoes commits."
+        if self.is_elsewhere:
+            advice = f"Use {self._client.bucket.url}, or run `bucketlog move` in a checkout of it."
+        raise Conflict(f"The store is healthy at commit {head.position.commit}, so nothing was changed. {advice}")
+
+    def _require_own_home(self) -> None:
+        """A checkout of a rehearsal on another server is ahead of the store too, when its settings lead back there."""
+        bucket = self._client.bucket
+        if is_same_address(bucket, self._origin.bucket) and (home := self.original_of(remembered_home(self._checkout))):
+            raise Conflict(
+                f"This checkout last followed {home.url} on {home.shown_endpoints}, so it cannot show that "
+                f"{bucket.url} on {bucket.endpoint or 'AWS'} was rolled back, and nothing was changed. "
+                "Check the AWS settings, or recover in another checkout."
+            )
+
+
+def late_write_message(url: str) -> str:
+    return (
+        f"A write has reached {url} since this recovery began, so nothing was recovered. "
+        "Run it again, and it keeps that write."
+    )
+
+
+def _damaged_forward(url: str) -> NotLive:
+    return NotLive(
+        f"The store has left {url}, whose forwarding address is damaged, so nothing was changed",
+        advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
+    )
