@@ -96,3 +96,29 @@ async def test_a_segment_that_outlasts_an_erasure_leaves_nothing_of_the_value(wo
         await asyncio.sleep(5)
 
         assert objects_with_secret(world) == []
+
+
+@pytest.mark.parametrize("folder", ["/segments/", "/parts/", "inbox/"])
+@virtual
+async def test_a_second_erasure_deletes_what_a_killed_process_had_sent(folder):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        if folder == "inbox/":
+            world.bucket.inject("conflict", "PUT", "head", client=b.name)
+        upload = world.bucket.inject("hold", "PUT", client=b.name, when=lambda key: folder in key)
+
+        async def leak():
+            await b.db.put("token", SECRET)
+            await b.db.snapshot()
+
+        b.spawn(leak())
+        await upload.reached()
+        b.crash()
+        await a.db.commit(delete=["token"])
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        world.bucket.heal()
+        await asyncio.sleep(1)
+        assert any(folder in key for key in objects_with_secret(world))
+        await a.db.gc(keep_history=0)
+        assert objects_with_secret(world) == []
