@@ -1,15 +1,16 @@
 # other-17: no snapshot from short commands
 
-State: open
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
-Showed: A store that only short commands use gets no snapshot on a slow link.
+Showed: A store that only short commands use got no snapshot on a slow link, and no layer after a large write.
 
-Cause: A command gives upkeep 5 s (`maintenance/maintainer.py`), and the next one starts the upload afresh.
+Cause: A command gives upkeep 5 s, and the next one started the upload afresh. And attachments did not count towards an overdue layer.
 
-[Layers](../layered-snapshots.md) narrow it: a large store that grows by small writes now gets one for each 2 MiB. A base, a large
-merge or the layer of a large write may still take too long. A command may spend only 5 s on upkeep, so resuming the upload would not do where one part takes
-longer, as in the test. That needs uploads in pieces, or a process that outlives its command. Meanwhile: Run `snapshot`, or keep `follow` running.
+Fix: The command [leaves a process to finish](../upkeep-after-a-command.md). A large write makes a layer overdue after ten minutes.
 
-Test: `test_short_commands_alone_get_a_snapshot_made_on_a_slow_link`, in `tests/known_issues/`, expected to fail.
+Cost: Such a command says which process it has left running.
+
+Test: `tests/cli/test_cli_background_upkeep.py`, `tests/maintenance/test_overdue_upkeep.py` and
+`test_a_later_short_command_makes_the_layer_of_a_large_write`. The old test ran in the simulation, where no command can start a process.

@@ -217,6 +217,20 @@ async def test_a_short_command_leaves_the_layer_of_its_own_large_write_to_others
         assert "snapshot" in await db.keep_up()
 
 
+@pytest.mark.parametrize("small_writes", [0, 12])
+@virtual
+async def test_a_later_short_command_makes_the_layer_of_a_large_write(small_writes):
+    with World(tuning=replace(LAYERED_UNASKED, layer_log_bytes=4000)) as world:
+        db = (await with_a_base(world)).db
+        await db.put("large", Random(0).randbytes(20_000).hex())
+        for n in range(small_writes):
+            await db.put("small", n)
+        await asyncio.sleep(world.tuning.snapshot_every_s + world.tuning.layer_every_s)
+        await db.put("k", 1)
+        assert any(frame.has_attachments for frame in head_of(world).frames) == (not small_writes)
+        assert "snapshot" in await db.keep_up(only_if_overdue=True)
+
+
 @virtual
 async def test_a_wrong_layer_is_found_and_loses_nothing(monkeypatch):
     with World(tuning=LAYERED) as world:

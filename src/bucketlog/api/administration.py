@@ -244,11 +244,11 @@ def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str
     return aclosing(client.at(url, endpoint, profile))
 
 
-async def keep_up_if_overdue(checkout: Checkout) -> list[str]:
+async def keep_up_if_overdue(checkout: Checkout, hand_over: Callable[[Checkout], bool] | None = None) -> list[str]:
     from bucketlog.maintenance.chores import is_overdue
 
     if not is_overdue(checkout):
         return []
-    from bucketlog.maintenance.maintainer import keep_up_briefly
+    from bucketlog.maintenance.overdue import keep_up_briefly
 
-    return await keep_up_briefly(checkout)
+    return await keep_up_briefly(checkout, hand_over)

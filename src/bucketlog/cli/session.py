@@ -7,12 +7,14 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
 from typing import TypeVar
 
+from bucketlog.api.administration import keep_up_if_overdue
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.api.results import Position, Record
 from bucketlog.checkout import Checkout, left_in_doubt
 from bucketlog.cli import text
+from bucketlog.cli.background_upkeep import start_background_upkeep
 from bucketlog.cli.console import STDIN, Console
 from bucketlog.errors import Error, Unavailable
 from bucketlog.handoff.caller import Call
@@ -87,7 +89,7 @@ class Session:
                 checkout_of(db).expect_a_write()
             yield db
             with optional:
-                await db.keep_up(only_if_overdue=True)
+                await keep_up_if_overdue(checkout_of(db), start_background_upkeep)
 
     @contextmanager
     def picking_up(self) -> Iterator[None]:

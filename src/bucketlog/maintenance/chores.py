@@ -33,11 +33,10 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
     merge_factor = 1 if is_sealer else OVERDUE if only_overdue else 2
     needs_layer = is_layer_due(head, now, tuning, only_overdue)
-    has_time_for_base = not only_overdue or checkout.is_whole or head.index.snapshots[-1].size <= tuning.streamed_bytes
     only_overdue = only_overdue or is_crowded
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
-        Chore.SNAPSHOT: needs_layer or (has_time_for_base and is_base_due(head, now, tuning, only_overdue)),
+        Chore.SNAPSHOT: needs_layer or is_base_due(head, now, tuning, only_overdue),
         Chore.COLLECT: _is_collection_due(head, clock, tuning, OVERDUE if only_overdue else 1),
     }
     return [chore for chore in Chore if is_due[chore]]

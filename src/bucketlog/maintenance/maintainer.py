@@ -10,7 +10,6 @@ The lease only spares them duplicate work. Safety rests on the edits of the inde
 import asyncio
 import math
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
@@ -160,10 +159,11 @@ async def keep_up(
     *,
     only_overdue: bool = False,
     eager: bool = False,
+    wait_s: float = 0.0,
     fences: Sequence[Fence] = (),
     leaves: Callable[[Chore, Head], bool] = lambda *_: False,
 ) -> list[Chore]:
-    """Do what is due, and say what was done. Nothing is, while another process holds the lease."""
+    """Do what is due, and say what was done. Nothing is, if another process holds the lease for `wait_s`."""
     from bucketlog.leases.acquire import acquire
 
     done: list[Chore] = []
@@ -184,7 +184,7 @@ async def keep_up(
         if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
             done.append(await _do(checkout, head, chores.pop(0), False, fences))
         if chores:
-            lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning))
+            lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning), wait_s)
             working, lost = asyncio.create_task(do_the_rest()), asyncio.create_task(lease.lost())
             try:
                 if working in (await asyncio.wait([working, lost], return_when=asyncio.FIRST_COMPLETED))[0]:
@@ -221,26 +221,13 @@ async def _do(checkout: Checkout, head: Head, chore: Chore, as_base: bool, fence
     return chore
 
 
-async def keep_up_once(checkout: Checkout, only_overdue: bool, fences: Sequence[Fence] = ()) -> list[str]:
+async def keep_up_once(
+    checkout: Checkout,
+    only_overdue: bool,
+    fences: Sequence[Fence] = (),
+    leaves: Callable[[Chore, Head], bool] = lambda *_: False,
+) -> list[str]:
     """With expiry, for a caller that has no `Maintainer`, or will not wait for it."""
-    chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences)
+    chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences, leaves=leaves)
     swept = [await sweep_if_due(checkout, prefix, fences) for prefix in prefixes_to_sweep(checkout, only_overdue)]
     return [*map(str, chores), *["expire"] * any(swept)]
-
-
-async def keep_up_briefly(checkout: Checkout) -> list[str]:
-    """For a short-lived writer. Running out of time is noted, or every later command would start the same work."""
-    tuning, note = checkout.env.tuning, checkout.folder / "upkeep-cut-short"
-    with suppress(OSError, ValueError):
-        if abs(checkout.clock.time() - float(note.read_text())) < tuning.parting_rest_s:
-            return []
-    try:
-        async with asyncio.timeout(tuning.parting_upkeep_s):
-            return await keep_up_once(checkout, only_overdue=True)
-    except TimeoutError:
-        logger.warning("the store's upkeep is overdue: run `bucketlog snapshot`, or keep `bucketlog follow` running")
-        with suppress(OSError):
-            note.write_text(str(checkout.clock.time()))
-    except Error as error:
-        logger.info("overdue upkeep was left for later: %s", error)
-    return []

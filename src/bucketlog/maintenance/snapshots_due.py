@@ -25,7 +25,7 @@ def is_base_old(head: Head, now: float, history_s: float, tuning: Tuning) -> boo
 
 
 def is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
-    """One large write makes it due, but not overdue: its writer's exit should not wait for what others will do."""
+    """One large write makes it overdue only later: its writer's exit should not wait for what others will do."""
     newest, log_bytes = head.index.snapshots[-1], head.replay_bytes()
     if not head.index.takes_layers(tuning) or abs(now - newest.time) < tuning.layer_every_s:
         return False
@@ -34,8 +34,18 @@ def is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> 
         return False
     if not only_overdue or log_bytes >= _overdue_bytes(newest, tuning):
         return True
-    later = [ref for ref in head.index.segments if ref.first_round > newest.position.round]
-    return sum(ref.size for ref in later if now - ref.last_time >= tuning.snapshot_every_s) >= tuning.layer_log_bytes
+    return _had_grown_by(head, now - tuning.snapshot_every_s, tuning)
+
+
+def _had_grown_by(head: Head, time: float, tuning: Tuning) -> bool:
+    """Whether the log after the newest snapshot already had a large write then, or a layer's worth of small ones."""
+    after = head.index.snapshots[-1].position.round
+    old = [ref for ref in head.index.segments if ref.last_round > after and ref.last_time <= time]
+    return (
+        sum(ref.size for ref in old if ref.first_round > after) >= tuning.layer_log_bytes
+        or any(ref.oldest_attachment is not None and ref.oldest_attachment >= after for ref in old)
+        or any(frame.has_attachments and frame.round > after and frame.time <= time for frame in head.frames)
+    )
 
 
 def _overdue_bytes(snapshot: SnapshotRef, tuning: Tuning) -> float:

@@ -1,0 +1,92 @@
+"""Short commands hand over the overdue upkeep that they have no time for."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+from upkeep_helpers import head_of, joined_records
+
+from bucketlog import Error
+from bucketlog.api.administration import keep_up_if_overdue
+from bucketlog.api.database import checkout_of
+from bucketlog.maintenance.overdue import finish_overdue
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+SMALL = Tuning(snapshot_least_bytes=2000, snapshot_every_s=0)
+LARGE = replace(SMALL, layered_least_bytes=1, streamed_bytes=10_000)
+
+
+async def put_as_a_command(world, name, key, on_demand=False):
+    """The process that it leaves behind, if any, and that one's task."""
+    node, handed = (machine := world.machine(name)).new_node(), []
+    if not any(machine.path.iterdir()):
+        await node.run(node.join(on_demand=on_demand) if world.bucket.objects else node.init())
+    await node.run(node.open(follow=False))
+    await node.run(node.db.put(key, world.bucket.random.randbytes(20_000).hex()))
+    began_at = true_time()
+    await node.run(keep_up_if_overdue(checkout_of(node.db), lambda checkout: not handed.append(checkout)))
+    assert true_time() - began_at < 6
+    await node.run(node.db.close())
+    if not handed:
+        return None
+    await (left := machine.new_node()).run(left.open(follow=False))
+    return left, left.spawn(finish_overdue(checkout_of(left.db)))
+
+
+def slow_parts(world):
+    return world.bucket.inject("latency", "PUT", "lineages/", when=lambda key: "/parts/" in key, seconds=6)
+
+
+@pytest.mark.parametrize(("checkouts", "on_demand"), [(5, False), (15, False), (15, True)])
+@virtual
+async def test_commands_that_keep_coming_get_a_snapshot_made_on_a_slow_link(checkouts, on_demand):
+    with World(tuning=SMALL) as world:
+        slow = slow_parts(world)
+        left = [await put_as_a_command(world, f"c{n % checkouts}", f"k{n}", on_demand) for n in range(15)]
+        await asyncio.gather(*(task for _, task in filter(None, left)))
+        assert slow.fired and head_of(world).index.snapshots[-1].commit
+        assert sum(map(bool, left)) <= 2 and len(await joined_records(world)) == 15
+
+
+@virtual
+async def test_a_new_runner_takes_over_from_one_that_was_thrown_away_in_its_upload():
+    with World(tuning=SMALL) as world:
+        slow_parts(world)
+        process, _ = await put_as_a_command(world, "first", "a")
+        await asyncio.sleep(3)
+        process.crash()
+        await asyncio.sleep(600)
+        assert not head_of(world).index.snapshots[-1].commit
+        await (await put_as_a_command(world, "second", "b", on_demand=True))[1]
+        assert head_of(world).index.snapshots[-1].commit
+
+
+@pytest.mark.parametrize("has_full_checkout", [False, True])
+@virtual
+async def test_a_command_on_demand_gets_a_large_base_made_unless_a_full_checkout_does(has_full_checkout):
+    with World(tuning=LARGE) as world:
+        assert await put_as_a_command(world, "full", "a") is None
+        before = head_of(world).index.base
+        _, finishing = await put_as_a_command(world, "runner", "b", on_demand=True)
+        if has_full_checkout:
+            await asyncio.sleep(60)
+            await (await world.start("full", follow=False)).db.keep_up()
+        await finishing
+        assert head_of(world).index.base.commit > before.commit > 0
+        uploaders = {it.client for it in world.bucket.requests if it.method == "PUT" and "/parts/" in it.key}
+        assert any(name.startswith("runner") for name in uploaders) != has_full_checkout
+
+
+@pytest.mark.parametrize("fault", ["outage", "hang", "denied"])
+@pytest.mark.parametrize("folder", ["", "/parts/"])
+@virtual
+async def test_the_process_ends_if_the_bucket_keeps_failing(fault, folder):
+    with World(tuning=SMALL) as world:
+        slow_parts(world)
+        _, finishing = await put_as_a_command(world, "a", "k")
+        world.bucket.heal()
+        world.bucket.inject(fault, "PUT", when=lambda key: folder in key)
+        with pytest.raises(Error):
+            await asyncio.wait_for(finishing, 600)
