@@ -61,7 +61,7 @@ that case.
 Commit d08e288. **The test was not wrong.** It depended on chance, but what it met was
 [other-17](bugs/other-17-no-snapshot-from-short-commands.md), and it was given a time that fits.
 
-To do: slow every part again once other-17 is fixed.
+Commands now [leave a process to finish](upkeep-after-a-command.md), and its tests slow every part. A script's `close()` still has only 5 s.
 
 ## loose-07: three smaller cases
 

@@ -209,7 +209,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-14](other-14-quiet-watch.md) | a quiet `watch` cannot resume as it advises | fixed |
 | [other-15](other-15-many-watches.md) | beside 500 watches, the process's own put waits 6 s | fixed |
 | [other-16](other-16-slow-neighbour.md) | a join waits 31 s for a slow neighbour's download | fixed |
-| [other-17](other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | open |
+| [other-17](other-17-no-snapshot-from-short-commands.md) | no snapshot from short commands | fixed |
 | [other-18](other-18-shared-with-a-group.md) | the manual's way to share a checkout with a group does not work | fixed |
 | [other-19](other-19-polling-goes-on.md) | with `follow=False`, polling goes on after a wait | fixed |
 | [other-20](other-20-rejected-cached-keys.md) | rejected cached keys are never replaced by a command | fixed |
