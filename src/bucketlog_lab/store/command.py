@@ -7,10 +7,11 @@ import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from bucketlog_lab.store.control import StoreControl, StoreError
 from bucketlog_lab.store.faults import KINDS, Fault
-from bucketlog_lab.store.server.coordinator import serve
+from bucketlog_lab.store.server.processes import Listening, serve, serve_front
 from bucketlog_lab.store.settings import PROFILES, Settings
 
 MAX_WORKERS = 256
@@ -25,7 +26,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default="serve",
         choices=list(ACTIONS),
         help="serve (the default); replace a running store's faults, release its held requests or show its stats; "
-        "or measure a new store's limits",
+        "be a front that answers some of its clients; or measure a new store's limits",
     )
     parser.add_argument(
         "-f",
@@ -44,6 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     serving.add_argument("--host", default="127.0.0.1", help="whoever can reach this address can control the store")
     serving.add_argument("--port", type=int, default=DEFAULT_PORT, help="0 picks a free one (default %(default)s)")
     serving.add_argument("--workers", type=int, default=min(8, os.cpu_count() or 1), help="default %(default)s")
+    serving.add_argument("--fronts-port", type=int, help="where fronts join the store (default: none can)")
     serving.add_argument("--exit-with-stdin", action="store_true", help="stop when standard input closes")
 
     running = parser.add_argument_group("for a running store")
@@ -65,16 +67,26 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def run_server(args: argparse.Namespace) -> None:
+def listening(args: argparse.Namespace) -> Listening:
     if not 1 <= args.workers <= MAX_WORKERS:
         raise ValueError(f"--workers must be between 1 and {MAX_WORKERS}")
     if not 0 <= args.port <= 65535:
         raise ValueError("--port must be between 0 and 65535")
-    settings = Settings(profile_named(args.profile), args.seed or 0)
+    return Listening(args.host, args.port, args.workers, announce)
+
+
+def run_server(args: argparse.Namespace) -> None:
+    on, settings = listening(args), Settings(profile_named(args.profile), args.seed or 0)
     with ExitStack() as stack:
         folder = args.folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="bucketlog-store-")))
         faults = [Fault.parse(text) for text in args.faults]
-        serve(folder, args.host, args.port, args.workers, settings, faults, args.exit_with_stdin, announce)
+        serve(on, folder, settings, faults, args.exit_with_stdin, args.fronts_port)
+
+
+def run_front(args: argparse.Namespace) -> None:
+    if not (args.fronts_port and (store_host := urlsplit(args.endpoint).hostname)):
+        raise ValueError("a front needs its store's --endpoint and --fronts-port")
+    serve_front(listening(args), store_host, args.fronts_port)
 
 
 def announce(endpoint: str) -> None:
@@ -119,6 +131,7 @@ def profile_named(name: str | None) -> str | None:
 
 ACTIONS = {
     "serve": run_server,
+    "front": run_front,
     "faults": change_faults,
     "release": release,
     "stats": print_stats,

@@ -82,7 +82,7 @@ def test_a_request_takes_effect_halfway_through_its_round_trip(
 ):
     moments = []
 
-    async def note(*_):
+    async def note(*_, **__):
         moments.append(now())
         return exchange.Reply()
 
@@ -90,11 +90,10 @@ def test_a_request_takes_effect_halfway_through_its_round_trip(
         request = Request("GET", b"", {}, b"", now(), size, is_new, client=client)
         peer, meter = SimpleNamespace(send=note, head_of=lambda _: b""), SimpleNamespace(count=lambda *_: None)
         peer.opened_at = request.arrived_at
-        await exchange.Exchange(request, peer, None, workers[0], meter).run()
+        await exchange.Exchange(request, peer, SimpleNamespace(perform=note), workers[0], meter).run()
         return [moment - request.arrived_at for moment in moments]
 
     monkeypatch.setattr(exchange, "authenticate", lambda *_: None)
-    monkeypatch.setattr(exchange, "perform", note)
     assert run(main()) == pytest.approx([effect_s, reply_s], abs=0.001)
 
 

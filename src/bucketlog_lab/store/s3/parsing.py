@@ -1,4 +1,4 @@
-"""Work out what a request is about. Addressing is by path: /bucket/key."""
+"""Work out what a request is about. Addressing is by path, /bucket/key, or by a directory bucket's host name."""
 
 from urllib.parse import parse_qsl, unquote
 from xml.etree import ElementTree
@@ -28,6 +28,8 @@ def address(request: Request) -> None:
     except UnicodeDecodeError:
         raise S3Error("InvalidURI") from None
     request.bucket, _, request.key = request.path[1:].partition("/")
+    if is_directory_bucket(named := request.headers.get("host", "").partition(".")[0]):
+        request.bucket, request.key = named, request.path[1:]
     request.is_express = is_directory_bucket(request.bucket)
     if request.method not in METHODS:
         raise S3Error("NotImplemented")

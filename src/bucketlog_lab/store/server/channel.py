@@ -1,4 +1,4 @@
-"""Calls in both directions between the coordinator and one worker."""
+"""Calls in both directions between two of the store's processes."""
 
 import asyncio
 import itertools
@@ -24,7 +24,7 @@ class Channel(asyncio.Protocol):
         self._waiting: dict[int, asyncio.Future[Any]] = {}
 
     async def connect(self, link: socket.socket) -> None:
-        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=link)
+        await asyncio.get_running_loop().create_connection(lambda: self, sock=link)
 
     def call(self, name: str, argument: object = None) -> asyncio.Future[Any]:
         number = next(self._call_numbers)

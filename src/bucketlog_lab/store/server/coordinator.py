@@ -1,4 +1,4 @@
-"""The first process. It forks the workers, commits their writes in groups, and passes on control requests."""
+"""The first process. It commits the workers' writes in groups, and passes on control requests."""
 
 import asyncio
 import itertools
@@ -7,75 +7,23 @@ import signal
 import socket
 import sys
 import time
-import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
 import msgspec
 
-from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.store.disk.bodies import remove_bodies
 from bucketlog_lab.store.disk.layout import BUCKETS, Change, Entry, bodies_folder
-from bucketlog_lab.store.disk.writer import Writer, claim_folder
+from bucketlog_lab.store.disk.writer import Writer
 from bucketlog_lab.store.faults import Fault
 from bucketlog_lab.store.server.channel import Channel, Respond
-from bucketlog_lab.store.server.injector import Injector, Orders
-from bucketlog_lab.store.server.ports import bound_socket, endpoint_of, free_port
+from bucketlog_lab.store.server.injector import Orders
 from bucketlog_lab.store.server.tallies import FAULT_SLOTS, Tallies
-from bucketlog_lab.store.server.worker import Worker
 from bucketlog_lab.store.settings import BUCKET, EXPRESS_BUCKET, FaultChange, Settings
 
-BACKLOG = 16384
 MAX_FAULTS = 1000
-
-
-def serve(
-    folder: Path,
-    host: str,
-    port: int,
-    workers: int,
-    settings: Settings,
-    faults: list[Fault],
-    exit_with_stdin: bool,
-    announce: Callable[[str], None],
-) -> None:
-    """Serve until SIGINT or SIGTERM. Nothing needs saving at the end, so being killed is just as good."""
-    allow_many_files()
-    with claim_folder(folder):
-        port = free_port(host, port)
-        tallies = Tallies(workers)
-        links: dict[int, socket.socket] = {}
-        try:
-            for index in range(workers):
-                with bound_socket(host, port) as listener:
-                    listener.listen(BACKLOG)
-                    link, workers_link = socket.socketpair()
-                    if (pid := os.fork()) == 0:
-                        for inherited in (link, *links.values()):
-                            inherited.close()
-                        become_worker(Worker(folder, Injector(tallies, index)), workers_link, listener)
-                    workers_link.close()
-                    links[pid] = link
-            coordinator = Coordinator(folder, tallies, settings)
-            asyncio.run(coordinator.run(links, faults, exit_with_stdin, lambda: announce(endpoint_of(host, port))))
-        finally:
-            for pid in links:
-                os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
-
-
-def become_worker(worker: Worker, link: socket.socket, listener: socket.socket) -> NoReturn:
-    # A signal to the whole group is the coordinator's to act on.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    try:
-        asyncio.run(worker.run(link, listener))
-    except Exception:
-        traceback.print_exc()
-    finally:
-        os._exit(1)
 
 
 class Coordinator:
@@ -90,8 +38,21 @@ class Coordinator:
         self._faults: dict[int, Fault] = {}
         self._slot_numbers = itertools.cycle(FAULT_SLOTS)
         self._workers: dict[int, Channel] = {}
+        self._fronts_workers: set[Channel] = set()
+        self._objects_port = 0
         self._group: list[tuple[Change, Respond]] = []
         self._controls: set[asyncio.Task[None]] = set()
+
+    async def admit_fronts(self, host: str, port: int, objects_port: int) -> None:
+        """Their workers join here, and are told of the port at which ours carry out requests."""
+
+        def admit() -> Channel:
+            channel: Channel = Channel(self._on_call, lambda: self._fronts_workers.discard(channel))
+            self._fronts_workers.add(channel)
+            return channel
+
+        self._objects_port = objects_port
+        await asyncio.get_running_loop().create_server(admit, host, port)
 
     async def run(
         self, links: dict[int, socket.socket], faults: list[Fault], exit_with_stdin: bool, ready: Callable[[], None]
@@ -116,6 +77,8 @@ class Coordinator:
             if not self._group:
                 loop.call_soon(self._commit_group)
             self._group.append((msgspec.convert(argument, Change), respond))
+        elif name == "join":
+            respond((self._objects_port, self._orders()))
         else:
             task = loop.create_task(self._answer_control(argument[0], argument[1], respond))
             self._controls.add(task)
@@ -172,8 +135,12 @@ class Coordinator:
         self._faults = faults
         await self._send_orders()
 
+    def _orders(self) -> Orders:
+        return Orders(self._settings, list(self._faults.items()))
+
     async def _send_orders(self) -> None:
-        await self._ask_workers("orders", Orders(self._settings, list(self._faults.items())))
+        await self._ask_workers("orders", self._orders())
 
     async def _ask_workers(self, name: str, argument: object = None) -> list[Any]:
-        return await asyncio.gather(*(worker.call(name, argument) for worker in self._workers.values()))
+        workers = *self._workers.values(), *self._fronts_workers
+        return await asyncio.gather(*(worker.call(name, argument) for worker in workers))

@@ -6,7 +6,8 @@ import time
 from collections.abc import Container
 from typing import Final
 
-from bucketlog_lab.store.disk.objects import Objects
+from msgspec.structs import replace
+
 from bucketlog_lab.store.faults import (
     BODY_FAULTS,
     DEMANDED_HEADERS,
@@ -21,8 +22,8 @@ from bucketlog_lab.store.s3.express import check_directory_rules
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.parsing import name_deleted_keys
 from bucketlog_lab.store.s3.payload import verify_payload
-from bucketlog_lab.store.s3.routes import perform
 from bucketlog_lab.store.s3.signature import authenticate
+from bucketlog_lab.store.server.backends import Backend
 from bucketlog_lab.store.server.connection import COPIED_BYTES, Connection, sleep_until
 from bucketlog_lab.store.server.injector import READS, Armed, Injector
 from bucketlog_lab.store.server.links import Wire
@@ -37,11 +38,11 @@ HTML_PAGE: Final = b"<!DOCTYPE html><html><head><title>Proxy</title></head><body
 
 class Exchange:
     def __init__(
-        self, request: Request, connection: Connection, objects: Objects, injector: Injector, meter: Meter
+        self, request: Request, connection: Connection, backend: Backend, injector: Injector, meter: Meter
     ) -> None:
         self._request = request
         self._connection = connection
-        self._objects = objects
+        self._backend = backend
         self._injector = injector
         self._meter = meter
         self._profile = injector.profile_of(request)
@@ -105,10 +106,8 @@ class Exchange:
 
     async def _take_effect(self) -> Reply:
         request, busy_keys = self._request, self._injector.busy_keys
-        if self._profile and not self._injector.admit(self._profile, request):
-            return S3Error("SlowDown").reply()
         request.now, request.session_s = self._injector.date(), self._injector.settings.session_s
-        reply = await perform(self._objects, request)
+        reply = await self._backend.perform(request, is_limited=True)
         if self._profile and self._profile.overlaps_conflict and request.is_conditional_put():
             if reply.status == 200:
                 busy_keys.occupy(request.path, self._effect_at + self._finishing_s)
@@ -137,7 +136,7 @@ class Exchange:
 
         if code := self._unmet_demand() or await self._meet_rivals():
             return S3Error(code).reply()
-        self._weaken_request()
+        await self._weaken_request()
         reply = await self._take_effect()
         if reply.status == 304 and self._strike(("untagged_304",)):
             reply = Reply(304)
@@ -176,11 +175,13 @@ class Exchange:
             del armed_now.occupied[request.path]
         return "ConditionalRequestConflict" if len(rivals) > 1 else None
 
-    def _weaken_request(self) -> None:
+    async def _weaken_request(self) -> None:
         request = self._request
         is_swap = request.kind == "PUT" and "if-match" in request.headers
-        if is_swap and not self._objects.find(request.bucket, request.key) and self._strike(("match_missing",)):
-            del request.headers["if-match"]
+        if is_swap and any(armed.fault.kind == "match_missing" for armed in self._faults):
+            look = replace(request, method="HEAD", kind="HEAD", headers={}, body=b"")
+            if (await self._backend.perform(look, is_limited=False)).status == 404 and self._strike(("match_missing",)):
+                del request.headers["if-match"]
         for kind, header in IGNORED_HEADERS.items():
             if header in request.headers and self._strike((kind,)):
                 del request.headers[header]

@@ -2,6 +2,8 @@
 
 import socket
 
+BACKLOG = 16384
+
 
 def free_port(host: str, port: int) -> int:
     """Check `port`, or for 0 choose one. Otherwise SO_REUSEPORT would let two stores split a port's clients."""
@@ -22,6 +24,11 @@ def bound_socket(host: str, port: int, shared: bool = True) -> socket.socket:
         bound.close()
         raise
     return bound
+
+
+def listening_socket(host: str, port: int) -> socket.socket:
+    (listener := bound_socket(host, port)).listen(BACKLOG)
+    return listener
 
 
 def endpoint_of(host: str, port: int) -> str:

@@ -16,7 +16,7 @@ from bucketlog_lab.store.disk.objects import Objects
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import Reply, Request
 from bucketlog_lab.store.s3.parsing import address
-from bucketlog_lab.store.s3.routes import perform
+from bucketlog_lab.store.server.backends import Backend, OwnObjects, RemoteObjects
 from bucketlog_lab.store.server.channel import Channel, Respond
 from bucketlog_lab.store.server.connection import Connection
 from bucketlog_lab.store.server.exchange import Exchange
@@ -29,8 +29,9 @@ ACCEPT_PAUSE_S = 1.0
 
 
 class Worker:
-    def __init__(self, folder: Path, injector: Injector) -> None:
-        self._folder = folder
+    _backend: Backend
+
+    def __init__(self, injector: Injector) -> None:
         self._injector = injector
         self._meter = Meter()
         self._connections: set[Connection] = set()
@@ -38,10 +39,27 @@ class Worker:
         self._coordinator = Channel(self._obey, on_close=partial(os._exit, 0))
         self._ordered = asyncio.Event()
 
-    async def run(self, link: socket.socket, listener: socket.socket) -> None:
+    async def run(
+        self, folder: Path, link: socket.socket, listener: socket.socket, fronts: socket.socket | None
+    ) -> None:
         await self._coordinator.connect(link)
         await self._ordered.wait()  # the first orders come once the catalog is ready
-        self._objects = Objects(self._folder, partial(self._coordinator.call, "commit"))
+        self._backend = own = OwnObjects(Objects(folder, partial(self._coordinator.call, "commit")), self._injector)
+        if fronts:
+            await asyncio.get_running_loop().create_server(partial(Channel, own.serve_front, lambda: None), sock=fronts)
+        await self._serve(listener)
+
+    async def run_in_front(self, link: socket.socket, listener: socket.socket) -> None:
+        await self._coordinator.connect(link)
+        objects_port, orders = msgspec.convert(await self._coordinator.call("join"), tuple[int, Orders])
+        if not self._ordered.is_set():
+            self._injector.obey(orders)
+        store = Channel(self._obey, on_close=partial(os._exit, 0))
+        await store.connect(socket.create_connection((link.getpeername()[0], objects_port)))
+        self._backend = RemoteObjects(store)
+        await self._serve(listener)
+
+    async def _serve(self, listener: socket.socket) -> None:
         listener.setblocking(False)
         asyncio.get_running_loop().add_reader(listener, self._accept_all, listener)
         gc.freeze()
@@ -78,7 +96,7 @@ class Worker:
             if is_control:
                 await connection.send(await self._control(request))
             else:
-                await Exchange(request, connection, self._objects, self._injector, self._meter).run()
+                await Exchange(request, connection, self._backend, self._injector, self._meter).run()
             return
         except S3Error as error:
             reply = error.reply()
@@ -94,7 +112,7 @@ class Worker:
     async def _control(self, request: Request) -> Reply:
         if request.bucket != CONTROL_BUCKET:
             request.now = self._injector.now()
-            return await perform(self._objects, request)
+            return await self._backend.perform(request, is_limited=False)
         status, body = await self._coordinator.call("control", (request.key, request.body))
         return Reply(status, body=body)
 

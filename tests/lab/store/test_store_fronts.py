@@ -1,0 +1,87 @@
+"""A front answers as the store itself would."""
+
+import asyncio
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from minio_server import s3_client
+from signed_http import ask
+
+from bucketlog_lab.store import Fault, StoreControl
+from bucketlog_lab.store.s3.messages import Request
+from bucketlog_lab.store.s3.parsing import address
+from bucketlog_lab.store.server.backends import RemoteObjects
+from bucketlog_lab.store.server.ports import bound_socket
+from bucketlog_lab.store.settings import EXPRESS_BUCKET
+
+
+@contextmanager
+def serving(*arguments):
+    command = [sys.executable, "-m", "bucketlog_lab", "store", *arguments, "--port=0", "--workers=2"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield StoreControl(process.stdout.readline().partition(" at ")[2].partition(". ")[0]), process
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with bound_socket("127.0.0.1", 0) as reserved:
+        joining = f"--fronts-port={reserved.getsockname()[1]}"
+        with (
+            serving("serve", f"--folder={tmp_path / 'store'}", joining) as store,
+            serving("front", f"--endpoint={store[0].endpoint}", joining) as front,
+        ):
+            yield store, front
+
+
+def test_a_front_shares_the_objects_faults_and_counts_and_stops_with_the_store(machines):
+    (store, stores_process), (front, fronts_process) = machines
+    etag = ask(store, "PUT", key := store.url("key"), b"x" * 100_000).headers["ETag"]
+    assert ask(front, "GET", key, headers={"Range": "bytes=-3"}).body == b"xxx"
+    with ThreadPoolExecutor(8) as pool:
+        swaps = pool.map(lambda n: ask((store, front)[n % 2], "PUT", key, b"%d" % n, {"If-Match": etag}), range(8))
+    assert sorted(answer.status for answer in swaps) == [200] + [412] * 7
+    assert store.stats().requests("PUT") == front.stats().requests("PUT") == 9
+
+    writer, reader = s3_client(store.environ()), s3_client(front.environ())
+    for body in b"one", b"two":
+        writer.put_object(Bucket=EXPRESS_BUCKET, Key="copy", Body=body)
+        assert reader.get_object(Bucket=EXPRESS_BUCKET, Key="copy")["Body"].read() == body
+
+    store.set_faults([Fault("slow_down")])
+    assert ask(front, "GET", key).code == "SlowDown"
+    stores_process.terminate()
+    assert fronts_process.wait() == 1
+
+
+async def test_reads_share_only_a_call_that_leaves_after_they_came():
+    calls = []
+
+    class Store:
+        def call(self, name, argument):
+            calls.append(asyncio.get_running_loop().create_future())
+            return calls[-1]
+
+    async def begin_read():
+        address(request := Request("GET", f"/{EXPRESS_BUCKET}/copy".encode(), {}, b"", 0))
+        task = asyncio.create_task(objects.perform(request, is_limited=True))
+        await asyncio.sleep(0)
+        return task
+
+    objects = RemoteObjects(Store())
+    first, *later = [await begin_read() for _ in range(3)]
+    calls[0].set_result((200, "", b"old"))
+    assert (await first).body == b"old"
+    calls[1].set_result((200, "", b"new"))
+    assert [(await read).body for read in later] == [b"new", b"new"]
+    assert len(calls) == 2
+
+
+def test_a_directory_bucket_may_be_named_in_the_host():
+    address(request := Request("GET", b"/a/b", {"host": f"{EXPRESS_BUCKET}.store:9000"}, b"", 0))
+    assert (request.bucket, request.key, request.is_express) == (EXPRESS_BUCKET, "a/b", True)
