@@ -62,7 +62,7 @@ async def test_a_move_to_a_newer_snapshot_reads_none_of_the_log_again():
             await laptop.db.sync()
             await full.db.commit(put=rows("later/", [number]))
         world.bucket.requests.clear()
-        await checkout_of(laptop.db)._log.fetcher.move_on()
+        await checkout_of(laptop.db)._log.fetcher.hold((b"flags/",))  # so its own tail will not do
         asked = [sent.key for sent in world.bucket.requests if sent[1] == laptop.name]
         assert any("/snapshots/" in key for key in asked) and not any("/segments/" in key for key in asked)
         assert await scanned(laptop.db) == await scanned(full.db)

@@ -5,13 +5,18 @@ from contextlib import nullcontext
 
 import pytest
 from lab.planted.plants import Plant
+from msgspec.structs import replace
 
 from bucketlog import Unavailable
 from bucketlog.checkout.fetching import Fetching
-from bucketlog.local import view
+from bucketlog.local import kept_runs, view
 from bucketlog.local.holding import Miss
+from bucketlog.local.merge import without_deletions
+from bucketlog.local.on_demand_stage import OnDemandStage
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.remote_table import RemoteTable
+from bucketlog.local.split_tables import SplitTables
+from bucketlog.local.tail import Rounds
 from bucketlog.protocol.judge import Judge
 from bucketlog_lab.simulation.command import simulate_all
 
@@ -49,12 +54,50 @@ def a_precondition_on_a_fetched_record_holds(first_unmet, judge, expectations):
     return first_unmet(judge, [(key, version) for key, version in expectations if held(key, key + b"\0")])
 
 
+def a_run_lacks_the_last_round(kept_changes, rounds, keep):
+    return kept_changes(Rounds(rounds.frames[:-1], rounds.attachments), keep)
+
+
+def a_run_drops_every_deletion(_, beneath, changes):
+    return without_deletions(changes)
+
+
+def its_runs_answer_for_every_key(*_):
+    return True
+
+
+def a_missed_layer_is_left_out(over_own_tables, stage, manifest):
+    layers = [*manifest.layers[:-1], *(replace(layer, tables=[]) for layer in manifest.layers[-1:])]
+    return over_own_tables(stage, replace(manifest, layers=layers))
+
+
 def planted(owner, function, bug, breaks, needs, **settings):
     settings = {"has_on_demand": True, "keeps": [None, (), (), ()], "fetch_ahead_bytes": 1} | settings
     return Plant(owner, function, bug, breaks, COLD | needs, settings | {"fault_phase_s": 15}, nullcontext)
 
 
+def planted_in_a_move(owner, function, bug, needs=frozenset(), **settings):
+    settings |= {"keeps": [None, ("key/",), ("bulk/", "key/")], "tail_changes": 10, "layered_least_bytes": 0}
+    return planted(
+        owner, function, bug, {"wrong read"}, {"put", "put many", "delete prefix", "scan", *needs}, **settings
+    )
+
+
 PLANTS = {
+    "a kept run that lacks a round": planted_in_a_move(kept_runs, "_kept_changes", a_run_lacks_the_last_round),
+    "a kept record that comes back": planted_in_a_move(
+        kept_runs, "_without_idle_deletions", a_run_drops_every_deletion
+    ),
+    "a false absence outside the kept runs": planted_in_a_move(SplitTables, "_is_kept", its_runs_answer_for_every_key),
+    "a gap under a layer": planted_in_a_move(
+        OnDemandStage,
+        "_over_own_tables",
+        a_missed_layer_is_left_out,
+        {"pause", "old disk"},
+        layer_log_bytes=1,
+        inline_max_bytes=0,
+        inline_min_bytes=0,
+    ),
     "a false absence after a failed fetch": planted(
         Fetching,
         "fetch",

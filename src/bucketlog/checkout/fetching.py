@@ -82,18 +82,23 @@ class Fetching:
         fetched.result()
         return True
 
-    async def move_on_if_due(self) -> None:
+    async def move_on(self) -> None:
+        await self._while_progressing(self._log.fetcher.move_on())
+
+    async def move_on_if_due(self, *, quick: bool = False) -> None:
         """To a newer snapshot, which is how a copy on demand shortens its tail, and erases."""
         if self._local.needs_newer_snapshot():
-            await self._while_progressing(self._log.fetcher.move_on())
+            await self._while_progressing(self._log.fetcher.shorten_tail())
             self._log.replica.advanced.notify()
+            if not quick:
+                await self._log.fetcher.merge_runs()
 
     async def move_on_in_parting(self) -> None:
         """What it has fetched in the time stays in the cache, so a few short commands finish it between them."""
         if self._local.needs_newer_snapshot():
             with suppress(TimeoutError):
                 async with asyncio.timeout(self._local.env.tuning.parting_upkeep_s):
-                    await self.move_on_if_due()
+                    await self.move_on_if_due(quick=True)
 
     async def keep_moving_on(self) -> None:
         replica, tried_round = self._log.replica, -1

@@ -43,7 +43,7 @@ from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
 from bucketlog.tuning import Tuning
 
-_ON_DEMAND_ROUNDS_FACTOR: Final = 4  # such a copy shortens its tail by a download, and only to the newest snapshot
+_ON_DEMAND_ROUNDS_FACTOR: Final = 4  # such a copy can shorten its tail only to the newest snapshot
 _OVERDUE: Final = 4  # this far past a threshold, whoever holds the lock is taken to be stopped
 _OVERDUE_LEVELS: Final = 32
 _MANY_LEVELS: Final = 12  # beyond this, each must be larger than all those after it
@@ -85,7 +85,7 @@ class Compactor:
         self._look_at = self._purge_overdue_at = self._fold_overdue_at = math.inf
 
     def _tail_fullness(self, state: CopyState) -> float:
-        """A copy on demand never sorts its tail, but moves to a newer snapshot."""
+        """A copy on demand shortens its tail by moving to a newer snapshot."""
         return tail_fullness(state, self._tuning) if state.keep is None else 0
 
     def is_due(self, state: CopyState) -> bool:
@@ -229,7 +229,7 @@ class Compactor:
 
     def _merge(self, aside_from: float, state: CopyState) -> None:
         files, tables = self._files, self._files.tables(state)
-        if (first := _first_to_merge(tables.levels, self._tuning)) is None:
+        if (first := first_to_merge(tables.levels, self._tuning)) is None:
             return
         if sum(run.ref.count for run in tables.runs[first:]) >= aside_from:
             self._move_down_aside(may_merge=True)
@@ -372,7 +372,7 @@ def _held_among(tables: Tables, keys: list[bytes]) -> list[bool] | None:
     return list(map(bool, map(found.get, keys)))
 
 
-def _first_to_merge(levels: Sequence[Level], tuning: Tuning) -> int | None:
+def first_to_merge(levels: Sequence[Level], tuning: Tuning) -> int | None:
     """The number of the first run in the oldest level that those after it have outgrown."""
     newer = sum(level.count for level in levels)
     for number, level in enumerate(levels):

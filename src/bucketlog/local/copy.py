@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from bucketlog.environment import Environment, release_free_memory
 from bucketlog.errors import Corrupt, DiskError, Diverged, Unavailable
 from bucketlog.local.compaction import Compactor, tail_fullness
-from bucketlog.local.disk import LacksFile, damaged, entries
+from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold, recounted_digest, with_tail_as_run
 from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read_membership
-from bucketlog.local.holding import Keep, Need, Remote, kept_ranges, not_whole
+from bucketlog.local.holding import Keep, Need, Remote, kept_ranges, lost_piece, not_whole
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate
 from bucketlog.local.owed import OwedRound
@@ -142,7 +142,7 @@ class LocalCopy:
         """Layers stay true over runs that were made of their rounds. They go once what is left is cheap to index."""
         if (held := self._layers) and held[0].table_sets != state.table_sets:
             is_useful = sum(layer.weight for layer in held[1]) < _MOST_LAYERS_PER_TAIL * state.tail_changes
-            if not (is_useful and held[0].parts == state.parts):
+            if not (is_useful and (held[0].parts, held[0].snapshot) == (state.parts, state.snapshot)):
                 held = self._layers = None
         if held and held[0].base.round <= state.base.round <= held[0].position.round <= state.position.round:
             return held
@@ -365,7 +365,7 @@ class LocalCopy:
             with closing(Files(folder, self.env)) as files:
                 parts, runs = (_sealed_twin(files, state, each) for each in (tables.parts, tables.runs))
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
-                twin = replace(twin, keep=state.keep, snapshot=state.snapshot)
+                twin = replace(twin, keep=state.keep, snapshot=state.snapshot, manifest=state.manifest)
                 if is_exact:
                     recent = self._held_frames(state.position.round - self.env.tuning.kept_rounds, state.position)
                     frames = [frame for frame in recent if frame.round <= state.base.round] + tail.frames
@@ -436,10 +436,9 @@ def _extended(layers: Sequence[AnyLayer], rounds: Rounds, state: CopyState, tabl
 def _sealed_twin(files: Files, state: CopyState, tables: Sequence[Table]) -> str:
     if state.keep is None:
         return files.new_table_set().seal(tables)
-    from bucketlog.local.remote_table import link_pieces
+    from bucketlog.local.remote_table import seal_on_demand
 
-    link_pieces(tables, table_set := files.new_table_set())
-    return table_set.seal_list([table.ref for table in tables])
+    return seal_on_demand(files.new_table_set(), tables)
 
 
 def _check_digests(tables: Tables, state: CopyState) -> None:
@@ -457,10 +456,10 @@ def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool, 
     recount &= state.keep is None
     changes = [rounds.changes() for rounds in files.tail(state.base, state.position) if recount]
     for table in *tables.parts, *tables.runs:
-        if state.keep is None:
+        if state.keep is None or not table.ref.key:
             table.check(thorough)
         elif cast(Remote, table).lacking(Need(ranges=kept_ranges(state.keep))):
-            raise damaged(f"it has lost a piece of {table.ref.key} that it keeps", LacksFile)
+            raise lost_piece(table.ref.key)
     _check_digests(tables, state)
     if thorough:
         files.database.check()

@@ -16,9 +16,10 @@ from bucketlog.local.machine_cache import DOWNLOADS, SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
 from bucketlog.local.table import Table
-from bucketlog.local.table_set import TableSet, open_table_set, sweep
+from bucketlog.local.table_set import SHELVES, TableSet, open_table_set, sweep
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
+from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
 
 if TYPE_CHECKING:
@@ -69,15 +70,23 @@ class Files:
         if state.keep is None:
             return Tables(parts, runs)
         holding = Holding(state.keep, state.snapshot, state.base.round, self.piece_cache(state), self.waiting)
-        return Tables(parts, runs, holding=holding)
+        if state.manifest is None:
+            return Tables(parts, runs, holding=holding)
+        from bucketlog.local.split_tables import RemoteManifest, SplitTables
+
+        snapshot = SnapshotRef(
+            state.snapshot, state.base, state.manifest.tables_bytes, checksum=state.manifest.checksum
+        )
+        part_set = TableSet(self.folder / SHELVES / state.parts, self.env)
+        return SplitTables(parts, runs, holding, RemoteManifest(snapshot, part_set, holding.cache))
 
     def _open_set(self, state: CopyState, name: str) -> list[Table]:
         if state.keep is None:
             return open_table_set(self.folder, name, self.env)
-        from bucketlog.local.remote_table import RemoteTable
+        from bucketlog.local.remote_table import open_on_demand
 
-        remote = partial(RemoteTable, cache=self.piece_cache(state), is_run=name == state.runs)
-        return open_table_set(self.folder, name, self.env, remote)
+        make = partial(open_on_demand, cache=self.piece_cache(state), is_run=name == state.runs)
+        return open_table_set(self.folder, name, self.env, make)
 
     def piece_cache(self, state: CopyState) -> "PieceCache":
         from bucketlog.local.pieces import PieceCache
@@ -110,7 +119,7 @@ class Files:
         change_count, expanded_bytes = rounds.change_count, rounds.expanded_bytes
         forget_through = min(base.round, self.database.newest_forgettable(began.position.round))
         while (now := self.state()).table_sets == began.table_sets:
-            moved = replace(now, parts=new.parts, runs=new.runs, folded_round=new.folded_round, base=base)
+            moved = replace(now.with_tables_of(new), base=base)
             left = {"tail_changes": now.tail_changes - change_count, "tail_bytes": now.tail_bytes - expanded_bytes}
             if self.database.swap(now, replace(moved, **left), forget_through=forget_through):
                 remove_tree(self.folder / DOWNLOADS)  # a copy that moves on by replay has given up that restore

@@ -4,7 +4,8 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 
-from bucketlog.errors import NotFetched, NotRestored, Unavailable
+from bucketlog.errors import Corrupt, NotFetched, NotRestored, Unavailable
+from bucketlog.local.disk import LacksFile, damaged
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.manifest import LIVE_RANGES
 from bucketlog.protocol.records import END, SYSTEM, prefix_end
@@ -93,6 +94,10 @@ def outgrown() -> Unavailable:
         "This needs more records at once than the cache of a checkout on demand holds",
         advice="Read fewer at a time, or join again with --keep and their prefix.",
     )
+
+
+def lost_piece(key: str) -> Corrupt:
+    return damaged(f"it has lost a piece of {key} that it keeps", LacksFile)
 
 
 def not_whole(what: str) -> NotRestored:

@@ -16,6 +16,10 @@ def cut(batch: Changes, start: int, end: int | None) -> Changes:
     return Changes(batch.keys[start:end], batch.values[start:end], batch.versions[start:end])
 
 
+def within(batch: Changes, start: bytes, end: bytes) -> Changes:
+    return cut(batch, bisect_left(batch.keys, start), bisect_left(batch.keys, end))
+
+
 def concatenate(batches: Iterable[Changes]) -> Changes:
     joined = Changes()
     for batch in batches:

@@ -10,13 +10,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from bucketlog.environment import Environment
-from bucketlog.errors import DiskError
+from bucketlog.errors import DiskError, Error
 from bucketlog.local.disk import Descriptor, disk_errors, entries, require_room
 from bucketlog.local.lazy import lazy
 from bucketlog.local.machine_cache import PartPool, private_folder
+from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.tables import POINTER
 
 _MACHINES_FOLDER: Final = "bucketlog-fetched"
@@ -98,6 +99,22 @@ class PieceCache:
 
     def paths(self, name: str) -> list[str]:
         return [f"{folder}/{self._prefix}{name}" for folder in self._folders]
+
+    @staticmethod
+    def name_of(key: str) -> str:
+        """For an object that is known by its key, and not by its checksum."""
+        return xxh3_128_digest(key.encode()).hex()
+
+    def wrap_whole(self, name: str, data: bytes) -> bytes:
+        """What to write of an object that no pointer vouches for."""
+        return wrap(Kind.LOCAL_STATE, bytes.fromhex(name), NO_LINEAGE, data)
+
+    def read_whole(self, name: str) -> bytes | None:
+        for path in self.paths(name):
+            with suppress(OSError, Error):
+                if (envelope := unwrap_first(Kind.LOCAL_STATE, Path(path).read_bytes())).store_id.hex() == name:
+                    return envelope.payload
+        return None
 
     def write(self, name: str, start: int, data: bytes) -> None:
         if folder := private_folder(self.env, _MACHINES_FOLDER):

@@ -2,20 +2,15 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import pairwise
-from pathlib import Path
 from typing import Final
 
-from xxhash import xxh3_128_digest
-
-from bucketlog.errors import Error
 from bucketlog.local.holding import Holding, Miss, Need
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, in_step, merge, newest_by_key
 from bucketlog.local.pieces import WHOLE, Piece, PieceCache, Span
 from bucketlog.local.tail import AnyLayer, Rounds, Versioned, paged_stream, with_rounds
-from bucketlog.protocol.encoding import NO_LINEAGE, Kind, expand, unpack, unwrap_first, wrap
+from bucketlog.protocol.encoding import expand, unpack
 from bucketlog.protocol.frames import NO_WRITES, attachment_payload, attachment_writes
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.records import SYSTEM, Changes, Writes
@@ -35,20 +30,18 @@ class RemoteAttachment:
         self._outline = outline
         self._store_id = store_id
         self._cache = cache
-        self._id = xxh3_128_digest(key.encode())
+        self._name = cache.name_of(key)
 
     def _follow(self, pointers: bytes, number: int = 0) -> bytes:
         piece = Piece.at(pointers, number)
-        if (data := piece.read(self._cache.paths(self._id.hex()))) is None:
+        if (data := piece.read(self._cache.paths(self._name))) is None:
             raise Miss(self, piece)
         return data
 
     def _whole(self) -> bytes:
-        for path in self._cache.paths(self._id.hex()):
-            with suppress(OSError, Error):
-                if (envelope := unwrap_first(Kind.LOCAL_STATE, Path(path).read_bytes())).store_id == self._id:
-                    return envelope.payload
-        raise Miss(self, None)
+        if (payload := self._cache.read_whole(self._name)) is None:
+            raise Miss(self, None)
+        return payload
 
     @lazy
     def _index(self) -> IndexPage:
@@ -104,14 +97,14 @@ class RemoteAttachment:
         return [piece.span() for piece in pieces if not self.holds(piece)]
 
     def holds(self, piece: Piece) -> bool:
-        return piece.read(self._cache.paths(self._id.hex())) is not None
+        return piece.read(self._cache.paths(self._name)) is not None
 
     def verified(self, whole: bytes) -> bytes:
         payload = attachment_payload(self._store_id, whole)
-        return whole if self._outline.index else wrap(Kind.LOCAL_STATE, self._id, NO_LINEAGE, payload)
+        return whole if self._outline.index else self._cache.wrap_whole(self._name, payload)
 
     def store(self, start: int, data: bytes) -> None:
-        self._cache.write(self._id.hex(), start, data)
+        self._cache.write(self._name, start, data)
 
 
 class OutlinedLayer:

@@ -10,13 +10,14 @@ from pathlib import Path
 from typing import Final
 
 from bucketlog.local.disk import disk_errors, link
-from bucketlog.local.holding import Miss, Need
+from bucketlog.local.holding import Miss, Need, lost_piece
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream
 from bucketlog.local.pieces import Piece, PieceCache, Span, write_at
 from bucketlog.local.table import PASSES_ALL, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.tables import Words, filter_bytes, passing
 
 _REQUEST_BYTES: Final = 8 << 10  # what a small request counts for
@@ -107,8 +108,8 @@ class RemoteTable(Table):
             return spans
         return [*self._lacking_for(keys), *(span for each in ranges for span in self._lacking_in(*each, need))]
 
-    def _unheld(self, pointers: bytes, number: int = 0, lead: int = 0) -> list[Span]:
-        return [] if self._held(pointers, number) else [Piece.at(pointers, number).span(lead)]
+    def _unheld(self, pointers: bytes, number: int = 0) -> list[Span]:
+        return [] if self._held(pointers, number) else [Piece.at(pointers, number).span()]
 
     def _first_spans(self, need: Need) -> list[Span]:
         """A file has its blocks in order, with a page after every few, then any filter, and last its root."""
@@ -175,6 +176,30 @@ class KeptTable(RemoteTable):
     def store(self, start: int, data: bytes) -> None:
         write_at(self._table_set.env, self.path, start, data)
         super().store(start, data)  # for the machine's other checkouts, and for a join that has to resume
+
+
+class _WithoutMisses(RemoteTable):
+    """For reads within the kept ranges. Its object may have been collected."""
+
+    def _follow(self, pointers: bytes, number: int = 0) -> bytes:
+        if (data := self._held(pointers, number)) is None:
+            raise lost_piece(self.key)
+        return data
+
+
+def without_misses(tables: Iterable[Table]) -> list[Table]:
+    """The same tables, in which a piece that is not held is damage."""
+    return [_WithoutMisses(it._table_set, it.ref, it._cache) if isinstance(it, RemoteTable) else it for it in tables]
+
+
+def open_on_demand(table_set: TableSet, ref: PartRef, cache: PieceCache, is_run: bool) -> Table:
+    """A table that names no object is a run that the copy has made."""
+    return RemoteTable(table_set, ref, cache, is_run) if ref.key else Table(table_set, ref)
+
+
+def seal_on_demand(table_set: TableSet, tables: Sequence[Table], base: Position | None = None) -> str:
+    link_pieces(tables, table_set)
+    return table_set.seal_list([table.ref for table in tables], base)
 
 
 def link_pieces(tables: Iterable[Table], table_set: TableSet) -> None:

@@ -55,6 +55,13 @@ def _age_s(moment: Moment | None, env: Environment) -> float:
     return math.inf if moment is None or moment.uptime > env.now() else env.age_s(moment)
 
 
+class ManifestRef(Struct, frozen=True, array_like=True, gc=False):
+    """What `head` said of a snapshot whose manifest need not have been fetched."""
+
+    checksum: bytes
+    tables_bytes: int
+
+
 class CopyState(Struct, frozen=True, array_like=True, gc=False):
     """The copy's position, the tables that hold its records, and when it was last confirmed."""
 
@@ -76,6 +83,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     vouched: Moment | None = None
     keep: Keep | None = None  # None for a full copy. One on demand holds these prefixes,
     snapshot: str = ""  # and its tables are those of this manifest
+    manifest: ManifestRef | None = None  # set once its table sets serve only the kept ranges, and that the rest
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -85,6 +93,10 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     def rests_on_erased(self) -> bool:
         """Whether it is a copy on demand whose snapshot is from before the store's history."""
         return self.keep is not None and self.folded_round < self.history_round
+
+    def with_tables_of(self, other: "CopyState") -> "CopyState":
+        named = replace(self, parts=other.parts, runs=other.runs, base=other.base, folded_round=other.folded_round)
+        return replace(named, keep=other.keep, snapshot=other.snapshot, manifest=other.manifest)
 
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None

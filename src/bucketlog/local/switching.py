@@ -39,9 +39,8 @@ def switch_to(
                 return False
             if any(frame.is_reset for frame in later.frames) or not later.suffice_for(built.keep):
                 return False
-            state = replace(held, parts=built.parts, runs=built.runs, base=built.base, folded_round=built.folded_round)
             sizes = built.tail_changes + later.change_count, built.tail_bytes + later.expanded_bytes
-            state = replace(state, tail_changes=sizes[0], tail_bytes=sizes[1], keep=built.keep, snapshot=built.snapshot)
+            state = replace(held.with_tables_of(built), tail_changes=sizes[0], tail_bytes=sizes[1])
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
         state = state.confirmed(confirmation, local.env.boot_id())
         # Its own files may be newer than the history, but the machine's cache need not be.

@@ -12,13 +12,13 @@ from typing import TypeVar, cast
 
 from bucketlog.errors import Error
 from bucketlog.local.disk import damaged
-from bucketlog.local.holding import Holding, KeyRange, Miss, Need, Remote
+from bucketlog.local.holding import Holding, KeyRange, Miss, Need, Remote, lost_piece
 from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Kept, Table
 from bucketlog.local.table_writer import records_digest
 from bucketlog.local.tail import AnyLayer
-from bucketlog.protocol.manifest import total_digest
+from bucketlog.protocol.manifest import reaching, total_digest
 from bucketlog.protocol.records import END, Changes, Entry, Row, Writes, digest_bytes, record_hash
 from bucketlog.protocol.tables import passing
 
@@ -81,6 +81,9 @@ class Tables:
     @property
     def size(self) -> int:
         return sum(table.ref.size for table in (*self.parts, *self.runs))
+
+    def most_bytes_within(self, start: bytes, end: bytes) -> int:
+        return sum(ref.size for ref in reaching((table.ref for table in (*self.parts, *self.runs)), start, end))
 
     def _candidates(self, key: bytes) -> Iterator[Table]:
         """The tables that may hold the key, newest first."""
@@ -202,7 +205,8 @@ class LocalView:
         if (holding := self.tables.holding) is None:
             return False
         if holding.covers(*keys):
-            raise damaged(f"it has lost a piece of {miss.source.key} that it keeps") from miss
+            raise lost_piece(miss.source.key) from miss
+        need = need._replace(sorted_keys=[key for key in need.sorted_keys if not holding.covers(key, key + b"\0")])
         attachments = [each for layer in self.layers for each in getattr(layer, "attachments", ())]
         miss.sources = list(
             dict.fromkeys([miss.source, *cast(list[Remote], self.tables.needed_for(need)), *attachments])

@@ -27,8 +27,7 @@ def must_download(checkout: Checkout, prefix: bytes) -> bool:
     """Whether a scan of the prefix would cost a checkout on demand enough to leave it to a full one."""
     with suppress(Error):  # the scan meets it too
         if not checkout.is_whole and (holding := (tables := checkout.local.view().tables).holding):
-            end, refs = prefix_end(prefix), (table.ref for table in (*tables.parts, *tables.runs))
-            size = sum(ref.size for ref in refs if prefix <= ref.last and ref.first < end)
+            size = tables.most_bytes_within(prefix, end := prefix_end(prefix))
             return size > checkout.env.tuning.layer_log_bytes and not holding.covers(prefix, end)
     return False
 

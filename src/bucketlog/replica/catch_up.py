@@ -88,7 +88,9 @@ class CatchUp:
             is_restored = bool(planner and await planner.can_beat(held, cost))
         else:
             skipped_bytes = head.index.snapshots[-1].position.log_bytes - held.log_bytes
-            is_restored = cost == math.inf or skipped_bytes > tuning.layer_log_bytes
+            state = self._local.files.state()  # layers would bring the kept changes in its tail again
+            repeated_bytes = state.position.log_bytes - state.base.log_bytes if state.keep else 0
+            is_restored = cost == math.inf or skipped_bytes > tuning.layer_log_bytes + repeated_bytes
         if is_restored:
             await self.require_prefix(held, head)
         elif await self._replay(held, head):

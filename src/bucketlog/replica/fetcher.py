@@ -2,20 +2,22 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Final, TypeVar
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, Retry
-from bucketlog.errors import Unavailable
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, Retry, logger
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.holding import Keep, Miss, outgrown
+from bucketlog.local.holding import Keep, Miss, Need, outgrown
 from bucketlog.protocol.head import Head
-from bucketlog.replica.catch_up import CatchUp
+from bucketlog.replica.replica import Replica
 
 if TYPE_CHECKING:
     from bucketlog.stored_log.ranges import RangeReader
 
 T = TypeVar("T")
+ReadHead = Callable[[], Awaitable[Head]]
 
 _MOST_REPEATS: Final = 4  # of one miss in one piece of work
 
@@ -33,12 +35,12 @@ class Fetcher:
     """Its calls are patient, and the caller sets the time limit."""
 
     def __init__(
-        self, client: BucketClient, local: LocalCopy, catch_up: CatchUp, whole_head: Callable[[], Awaitable[Head]]
+        self, client: BucketClient, local: LocalCopy, replica: Replica, whole_head: ReadHead, index_of_head: ReadHead
     ) -> None:
         self._client = client
         self._local = local
-        self._catch_up = catch_up
-        self._whole_head = whole_head
+        self._replica = replica
+        self._whole_head, self._index_of_head = whole_head, index_of_head
         self._moving = asyncio.Lock()
 
     @cached_property
@@ -68,6 +70,48 @@ class Fetcher:
         async with self._moving:
             await self._restore(lambda: self._local.keep_prefixes)
 
+    async def shorten_tail(self) -> None:
+        """Like `move_on`, but while the copy's own tail will do, it reads only the index of `head`."""
+        async with self._moving:
+            head, state = await self._index_of_head(), self._local.files.state()
+            is_there = state.snapshot == head.index.snapshots[-1].key
+            if state.rests_on_erased or not (is_there or await self._move_by_tail(head)):
+                await self._restore(lambda: self._local.keep_prefixes)
+        if state.keep == ():  # then every read of a record needs it, and a job's start would wait
+            await self._fetch_manifest()
+
+    async def _fetch_manifest(self) -> None:
+        from bucketlog.local.split_tables import SplitTables
+
+        files = self._local.files
+        with suppress(Missing, Corrupt):  # the next read meets it too
+            if isinstance(tables := files.consistently(files.tables), SplitTables):
+                await self._ranges.fetch([tables.manifest], Need())
+
+    async def merge_runs(self) -> None:
+        """Slow, but it makes no request."""
+        from bucketlog.local.kept_runs import merge_kept_runs
+
+        await self._rewrite(partial(merge_kept_runs, self._local.files))
+
+    async def _move_by_tail(self, head: Head) -> bool:
+        from bucketlog.local.kept_runs import move_by_tail
+
+        return bool(await self._rewrite(partial(move_by_tail, self._local.files, head.index)))
+
+    async def _rewrite(self, work: Callable[[], T]) -> T | None:
+        """None if the copy is damaged. The next read of `head` repairs it."""
+        if self._replica.is_damaged:
+            return None
+        try:
+            result = await self._client.env.offload(work)
+            await self._client.env.offload(self._local.sweep)
+        except Corrupt as error:
+            logger.warning("%s. It will be repaired from the bucket.", error.problem)
+            self._replica.note_damage()
+            return None
+        return result
+
     async def hold(self, keep: Keep | None) -> None:
         """Make a copy on demand keep those prefixes, or with None every record. A full copy stays as it is."""
         if self._local.files.state().keep != keep:
@@ -79,10 +123,11 @@ class Fetcher:
             head = await self._whole_head()
             state = self._local.files.state()
             is_newer = state.snapshot != began.snapshot or state.snapshot == head.index.snapshots[-1].key
-            if state.keep is None or (state.keep == keep() and is_newer):
+            will_do = state.keep == keep() and not (state.manifest and state.rests_on_erased)
+            if state.keep is None or (will_do and (is_newer or await self._move_by_tail(head))):
                 return
             try:
-                await self._catch_up.rebuild(head, keep())
+                await self._replica.catch_up.rebuild(head, keep())
             except Missing:
                 if (await self._whole_head()).index == head.index:
                     raise

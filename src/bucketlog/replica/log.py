@@ -40,7 +40,7 @@ class Log:
             found, etag, held, self.poller.awaits_verdicts
         )
         self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
-        self.fetcher = Fetcher(client, local, self.replica.catch_up, self.whole_head)
+        self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
         self.poller.mirror = self.mirror.current
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read

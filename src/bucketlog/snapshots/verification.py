@@ -14,6 +14,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.snapshots.kept_records import require_kept_records
 from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.rounds import read_attachments, read_segment
@@ -30,6 +31,7 @@ async def verify_checkout(checkout: Checkout) -> Verification:
     repaired = checkout.health.is_damaged
     with checkout.noting_damage():
         await check()
+        await require_kept_records(checkout)
     repaired |= checkout.health.is_damaged
     position = await checkout.sync()
     if repaired:

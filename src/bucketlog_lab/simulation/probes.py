@@ -11,10 +11,12 @@ from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog.jobs.runner.chores import Chores
 from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
+from bucketlog.local import kept_runs, on_demand_stage
 from bucketlog.local import staging as stage
 from bucketlog.local.on_demand_stage import OnDemandStage
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.shared_tables import SharedTables
+from bucketlog.local.split_tables import RemoteManifest
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead
@@ -39,6 +41,10 @@ _CALLS = {
     "on demand: fetched": (RangeReader, "fetch_missed"),
     "on demand: attachment fetched": (RemoteAttachment, "store"),
     "on demand: snapshot taken up": (OnDemandStage, "publish"),
+    "on demand: kept changes sorted": (kept_runs, "_kept_changes"),
+    "on demand: kept runs merged": (kept_runs, "kept_streams"),
+    "on demand: manifest fetched late": (RemoteManifest, "store"),
+    "on demand: layers laid on its runs": (on_demand_stage, "ManifestRef"),
     "on demand: collected under a view": (Collected, "__init__"),
     "on demand: write held back": (OldRecords, "fetch"),
     "poll: aimed by a glance": (HeadRead, "aim_by"),

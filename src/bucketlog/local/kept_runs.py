@@ -1,0 +1,108 @@
+"""A copy on demand sorts the kept changes of its tail into runs of its own, and so need not fetch them in layers.
+
+Its tables always stand at a published snapshot, with which they can be compared. Every function blocks.
+"""
+
+from collections.abc import Sequence
+from itertools import chain
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.local.compaction import first_to_merge
+from bucketlog.local.disk import disk_errors, sync
+from bucketlog.local.files import Files
+from bucketlog.local.holding import Keep, kept_ranges
+from bucketlog.local.merge import Stream, merge, newest_by_key, select, within
+from bucketlog.local.remote_table import seal_on_demand, without_misses
+from bucketlog.local.state import CopyState, ManifestRef
+from bucketlog.local.table import Table
+from bucketlog.local.table_set import TableSet
+from bucketlog.local.table_writer import write_layer
+from bucketlog.local.tail import Rounds
+from bucketlog.local.view import Tables, levels_of
+from bucketlog.local.workers import until
+from bucketlog.protocol.frames import NO_WRITES
+from bucketlog.protocol.index import Index
+from bucketlog.protocol.manifest import PartRef
+from bucketlog.protocol.records import Changes
+
+_MOST_LEVELS: Final = 32  # only short commands leave so many, since they merge none
+
+
+def can_add_runs(state: CopyState, tables: Tables, index: Index) -> bool:
+    """False if the copy must start again from published tables, which is also how it erases."""
+    is_erased = state.rests_on_erased or state.folded_round < index.history_round
+    return state.keep is not None and not is_erased and len(tables.levels) < _MOST_LEVELS
+
+
+def reaches_kept(ref: PartRef, keep: Keep) -> bool:
+    return any(ref.first < end and start <= ref.last for start, end in kept_ranges(keep))
+
+
+def kept_streams(oldest_first: Sequence[Table], keep: Keep) -> list[Stream]:
+    """One for each level."""
+    return [chain(*(level.stream(*keys) for keys in kept_ranges(keep))) for level in levels_of(oldest_first)]
+
+
+def move_by_tail(files: Files, index: Index) -> bool:
+    """To the newest snapshot, with no download. False unless the copy's own tail leads there."""
+    snapshot, goal = index.snapshots[-1], index.snapshots[-1].position
+
+    def move(state: CopyState) -> bool:
+        tables, keep = files.tables(state), state.keep
+        is_in_tail = state.base.round < goal.round <= state.position.round and not snapshot.reset_commit
+        if keep is None or not (is_in_tail and can_add_runs(state, tables, index)):
+            return False
+        tail = Rounds.joined(files.tail(state.base, state.position))
+        rounds = Rounds.of([frame for frame in tail.frames if frame.round <= goal.round], tail.attachments)
+        if rounds.frames[-1].position(state.base.store_id) != goal:
+            return False
+        older = [run for run in tables.runs if reaches_kept(run.ref, keep)]
+        made = _write(table_set := files.new_table_set(), tables.parts, older, _kept_changes(rounds, keep))
+        moved = replace(state, snapshot=snapshot.key, manifest=ManifestRef(snapshot.checksum, snapshot.size))
+        files.move_base(state, replace(moved, runs=seal_on_demand(table_set, [*older, *made], goal)), rounds)
+        return files.state().snapshot != state.snapshot
+
+    return files.consistently(move)
+
+
+def merge_kept_runs(files: Files) -> None:
+    """By the rule for a full copy's runs."""
+
+    def merge_runs(state: CopyState) -> None:
+        tables = files.tables(state)
+        if state.keep is None or not state.manifest:
+            return
+        if (first := first_to_merge(tables.levels, files.env.tuning)) is not None:
+            older, stream = tables.runs[:first], merge(kept_streams(tables.runs[first:], state.keep))
+            made = _write(table_set := files.new_table_set(), tables.parts, older, until(files.closed, stream))
+            runs = seal_on_demand(table_set, [*older, *made], state.base)
+            files.move_base(state, replace(state, runs=runs), Rounds())
+
+    files.consistently(merge_runs)
+
+
+def _kept_changes(rounds: Rounds, keep: Keep) -> Stream:
+    """An attachment is missing from a tail only if it changes nothing that is kept."""
+    payloads = {key: payload or NO_WRITES for key, payload in rounds.attachments.items()}
+    changes = newest_by_key(Rounds(rounds.frames, payloads).changes())
+    return (batch for keys in kept_ranges(keep) if (batch := within(changes, *keys)).keys)
+
+
+def _write(table_set: TableSet, parts: Sequence[Table], older: Sequence[Table], changes: Stream) -> list[Table]:
+    beneath = Tables(without_misses(parts), without_misses(older))
+    made = write_layer(table_set, _without_idle_deletions(beneath, changes))
+    with disk_errors(table_set.path):
+        for table in made:
+            sync(table.path)
+    return made
+
+
+def _without_idle_deletions(beneath: Tables, changes: Stream) -> Stream:
+    """Each is looked up, since no fold will ever drop it."""
+    last_blocks: dict[Table, Changes] = {}
+    for batch in changes:
+        pairs = zip(batch.keys, batch.values, strict=True)
+        if any(needed := [value is not None or beneath.get(key, last_blocks) is not None for key, value in pairs]):
+            yield select(batch, needed)

@@ -1,0 +1,203 @@
+"""A checkout on demand sorts the kept changes that it has followed, and does not download them again."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+from on_demand.on_demand_stores import TUNING, fetches, join_again, on_demand, rows, scanned, varied_store
+from on_demand.test_on_demand_changes import CHANGES
+from upkeep_helpers import head_of, recover, until
+
+from bucketlog import Unavailable
+from bucketlog.api.database import checkout_of
+from bucketlog.local import kept_runs
+from bucketlog.maintenance.snapshots import take_snapshot
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import Downlink
+from bucketlog_lab.simulation.world import World
+
+SHORT_TAILS = replace(TUNING, tail_changes=20, layer_log_bytes=1000, inline_min_bytes=0, inline_max_bytes=20_000)
+KEEP = ["flags/", "k/1"]
+
+
+@pytest.fixture
+def world():
+    with World(tuning=SHORT_TAILS) as world:
+        yield world
+
+
+def state_of(node):
+    return checkout_of(node.db).local.files.state()
+
+
+async def make_layer(full):
+    await take_snapshot(checkout_of(full.db), as_base=False)
+
+
+async def write(full, turn):
+    await full.db.commit(put=rows("flags/", range(turn, 200, 9), turn), delete=[f"flags/{turn + 1:04d}"])
+    await full.db.commit(put=rows("k/", range(990 + turn, 1010, 3), turn), delete=[f"k/{1500 + 2 * turn}"])
+    await full.db.commit(put=rows("k/", range(3000 + turn, 3100), turn))
+
+
+async def follow(full, laptop, turns):
+    for turn in turns:
+        await write(full, turn)
+        await laptop.db.sync()
+        await make_layer(full)
+        await laptop.db.sync()
+        await checkout_of(laptop.db).fetching.move_on_if_due()
+        assert state_of(laptop).snapshot == (await checkout_of(full.db).head()).index.snapshots[-1].key
+
+
+async def followed(world, **options):
+    full = await varied_store(world)
+    laptop = await on_demand(world, "laptop", KEEP, follow=False, **options)
+    await follow(full, laptop, range(3))
+    assert state_of(laptop).manifest
+    return full, laptop
+
+
+async def require_same(full, laptop):
+    await asyncio.gather(full.db.sync(), laptop.db.sync())
+    for reverse in False, True:
+        assert await scanned(laptop.db, reverse=reverse) == await scanned(full.db, reverse=reverse)
+    assert not (await laptop.db.verify()).repaired
+
+
+def asked_by(node):
+    return [sent.key for sent in node.machine.world.bucket.requests if sent[1:3] == (node.name, "GET")]
+
+
+@virtual
+async def test_a_follower_fetches_no_table_and_no_manifest(world):
+    full, laptop = await followed(world)
+    world.bucket.requests.clear()
+    await follow(full, laptop, range(3, 45))
+    for prefix in KEEP:
+        assert await scanned(laptop.db, prefix) == await scanned(full.db, prefix)
+    assert not [key for key in asked_by(laptop) if "/parts/" in key or "/snapshots/" in key]
+    assert len(checkout_of(laptop.db).local.view().tables.levels) < 20
+    await require_same(full, laptop)
+
+
+@virtual
+async def test_a_move_reads_only_the_index_of_head(world):
+    world.tuning = replace(SHORT_TAILS, attachment_bytes=1 << 20, hefty_bytes=1 << 20, inline_min_bytes=20_000)
+    full, laptop = await followed(world)
+    await write(full, 3)
+    await make_layer(full)
+    await laptop.db.sync()
+    link = world.bucket.downlinks["laptop"] = Downlink(1e9)
+    await checkout_of(laptop.db).fetching.move_on_if_due()
+    assert state_of(laptop).snapshot == head_of(world).index.snapshots[-1].key
+    assert 0 < link.carried_bytes < len(world.bucket.objects["head"].body) / 2
+
+
+@pytest.mark.parametrize("fault", ["hang", "corrupt_body", "html_200", "cut_body"])
+@virtual
+async def test_without_the_manifest_it_reads_what_it_keeps_and_refuses_the_rest(world, fault):
+    full, laptop = await followed(world, timeout=5)
+    injected = world.bucket.inject(fault, "GET", when=lambda key: "/snapshots/" in key)
+    assert await scanned(laptop.db, "k/1") == await scanned(full.db, "k/1")
+    for read in laptop.db.get("k/0010"), laptop.db.get("nowhere"), scanned(laptop.db, start="k/1990"):
+        with pytest.raises(Unavailable):
+            await read
+    world.bucket.heal(injected)
+    await require_same(full, laptop)
+
+
+@virtual
+async def test_after_an_absence_it_fetches_only_the_layers_that_it_missed(world):
+    world.tuning = replace(SHORT_TAILS, most_layers=20, inline_max_bytes=0)
+    full, laptop = await followed(world)
+    followed_objects = set(world.bucket.keys("lineages/"))
+    for turn in range(3, 6):
+        await write(full, turn)
+        await make_layer(full)
+    world.bucket.requests.clear()
+    await laptop.db.sync()
+    tables = {key for key in asked_by(laptop) if "/parts/" in key}
+    assert tables and not tables & followed_objects
+    await require_same(full, laptop)
+    await follow(full, laptop, range(6, 20))
+    await require_same(full, laptop)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@virtual
+async def test_it_reads_and_writes_on_after(world, change):
+    full, laptop = await followed(world)
+    await CHANGES[change](full)
+    await full.db.sync()
+    await write(full, 3)
+    await make_layer(full)
+    await laptop.db.put("flags/0003", 1)
+    await require_same(full, laptop)
+    await follow(full, laptop, range(4, 6))
+    await require_same(full, laptop)
+    checkout_of(full.db).local.check(thorough=True)
+
+
+@virtual
+async def test_an_erasure_reaches_its_runs_though_it_had_moved_to_the_new_base(world):
+    full, laptop = await followed(world)
+    await write(full, 3)
+    await laptop.db.sync()
+    await full.db.snapshot(full=True)
+    await checkout_of(laptop.db).fetching.move_on()
+    assert state_of(laptop).manifest and (await laptop.db.get("k/0010")).exists
+    old = [*laptop.machine.path.glob(".bucketlog/shelves/*/*"), *laptop.machine.path.rglob("fetched/*")]
+    await full.db.gc(keep_history=0)
+    await laptop.db.sync()
+    await laptop.db.close()
+    await until(lambda: not any(path.exists() for path in old))
+
+
+@pytest.mark.parametrize("files", ["*.pieces", "?" * 32])
+@pytest.mark.parametrize("finder", ["a read", "a move", "verify"])
+@virtual
+async def test_damage_is_repaired(world, files, finder):
+    full, laptop = await followed(world)
+    damaged = list(laptop.machine.path.glob(f".bucketlog/shelves/*/{files}"))
+    for path in *damaged, *laptop.machine.path.rglob("fetched/*"):
+        path.write_bytes(b"damaged")
+    assert damaged
+    if finder == "a move":
+        await follow(full, laptop, range(3, 20))
+    elif finder == "verify":
+        assert (await laptop.db.verify()).repaired
+    await require_same(full, laptop)
+
+
+@virtual
+async def test_verify_finds_a_run_that_was_made_wrongly(world):
+    full, laptop = await followed(world)
+    with mock.patch.object(kept_runs, "_kept_changes", lambda *_: iter([])):
+        await follow(full, laptop, [3])
+    await follow(full, laptop, [4])
+    assert (await laptop.db.verify()).repaired
+    await require_same(full, laptop)
+
+
+@pytest.mark.parametrize("keep", [["k/"], ["k/10"], None])
+@virtual
+async def test_it_joins_again_with_other_prefixes(world, keep):
+    full, laptop = await followed(world)
+    await join_again(laptop, keep or (), on_demand=keep is not None)
+    before = fetches(world, laptop)
+    assert await scanned(laptop.db, *keep or ()) == await scanned(full.db, *keep or ())
+    assert fetches(world, laptop) == before
+    await require_same(full, laptop)
+
+
+@virtual
+async def test_it_can_become_a_full_checkout_without_head(world):
+    full, laptop = await followed(world)
+    expected = await scanned(full.db)
+    await asyncio.gather(full.db.close(), laptop.db.close())
+    del world.bucket.objects["head"]
+    await (helper := laptop.machine.new_node()).run(helper.join(fetch_only=True))
+    await recover(laptop)
+    assert await scanned((await world.start("newcomer")).db) == expected
