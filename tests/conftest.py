@@ -7,6 +7,7 @@ import tempfile
 import uuid
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from bucketlog_lab.machine import allow_many_files
@@ -15,6 +16,7 @@ from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
 from bucketlog_lab.store.settings import client_environ
 
 pytest_plugins = ["bucket.aws_settings"]
+hypothesis.settings.load_profile("ci")  # seeded, with no deadline. For new examples: --hypothesis-profile=default
 
 AMBIENT_PREFIXES = ("AWS_", "BUCKETLOG_", "BOTO_")
 PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy")

@@ -28,7 +28,7 @@ class Client:
         self.folder, self.path, self.name = Path(folder), path, uuid.uuid4().hex[:10]
         self.about = {"client": self.name, "path": str(path), **about}
         self.file = os.open(self.folder / "events" / self.name, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        self.random = random.Random()
+        self.random = random.Random(f"{os.getenv('CLIENT_SEED')} {os.getenv('BUCKETLOG_GENERATION')}")
         self.versions, self.doubts, self.latest = {}, [], 0
 
     def note(self, **event):

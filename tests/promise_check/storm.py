@@ -1,6 +1,7 @@
 """Runs client processes while the store, the processes and their disks fail, and gathers what they recorded."""
 
 import collections
+import itertools
 import json
 import random
 import shutil
@@ -59,6 +60,7 @@ class Member:
         self.staleness = 0 if self.role == "upkeep" else storm.random.choice(storm.stalenesses)
         self.keep = storm.kept_by(number)
         self.is_harmed, self.wakes_at, self.backup = False, None, None
+        self.starts = itertools.count()
         self.start()
 
     def start(self):
@@ -73,6 +75,7 @@ class Member:
             settings = json.dumps([str(self.path), world.url, self.role, self.staleness, self.is_harmed, self.keep])
             argv = [sys.executable, "-m", self.storm.client_module, "member", folder, settings]
         environ = {"AWS_ACCESS_KEY_ID": self.site} if world.store else {}
+        environ["CLIENT_SEED"] = f"{self.storm.seed} {self.number} {next(self.starts)}"
         if self.number % 2:
             environ["BUCKETLOG_CACHE"] = str(folder / "cache")
         with open(folder / f"member-{self.number}.log", "a") as log:
@@ -121,6 +124,7 @@ class Storm:
 
     def __init__(self, world, seed):
         self.world, self.folder, self.random = world, world.folder, random.Random(seed)
+        self.seed = seed
         self.done, self.faults, self.kinds, self.members = collections.Counter(), [], [], []
         world.environ["PYTHONPATH"] = str(Path(__file__).parents[1])
         (self.folder / "events").mkdir()

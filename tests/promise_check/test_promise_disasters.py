@@ -11,7 +11,7 @@ import time
 
 import pytest
 from promise_check.storm import FAULTS, damage
-from promise_check.world import COMMAND, IS_LARGE, fill, send, small_disk, until
+from promise_check.world import COMMAND, IS_LARGE, SEED, fill, send, small_disk, until
 
 import bucketlog
 from bucketlog_lab.store import Fault
@@ -106,7 +106,7 @@ def test_a_damaged_checkout_answers_rightly_or_not_at_all(world):
         world.run("a", "import", "-", stdin=lines_of(15_000))
         for number in range(30):
             db.put(f"k/{number}", number)
-    truth, draw = world.run("a", "export").stdout, random.Random()
+    truth, draw = world.run("a", "export").stdout, random.Random(SEED)
     files = [file.relative_to(world.folder / "a") for file in (world.folder / "a").rglob("*") if file.is_file()]
     for number, file in enumerate([file for file in files if (world.folder / "a" / file).stat().st_size] * 3):
         name = f"copy-{number}"

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from promise_check.test_promise_strains import pytestmark  # noqa: F401
 from promise_check.test_promise_work import define, lines_in, outcomes
-from promise_check.world import COMMAND, send, until
+from promise_check.world import COMMAND, SEED, send, until
 
 import bucketlog
 from bucketlog_lab.store import Fault
@@ -247,7 +247,7 @@ def is_alive(pid, word):
 @pytest.mark.parametrize("victim", ["nobody", "watchdog", "runner"])
 def test_a_backlog_of_brief_jobs_starts_each_once_and_leaves_no_process(world, victim):
     """Each job leaves a process in a session of its own."""
-    nap = f"987.{random.randrange(10**6)}"
+    nap = f"987.{random.randrange(10**6)}"  # only a name, which no other run may share
     script = f"""setsid sleep {nap} & echo $BUCKETLOG_JOB_ID $BUCKETLOG_GENERATION $! >> ../starts
         echo '{{"add": {{"n": 1}}}}' > $BUCKETLOG_RESULT"""
     for name in "bc":
@@ -258,13 +258,13 @@ def test_a_backlog_of_brief_jobs_starts_each_once_and_leaves_no_process(world, v
         def start(name):
             return world.start([COMMAND, "-C", world.folder / name, "work", "-j", 40, "--ttl", 10])
 
-        runners, strikes = {name: start(name) for name in "bc"}, 0
+        runners, strikes, draw = {name: start(name) for name in "bc"}, 0, random.Random(SEED)
         while (db.get("n").value or 0) < 1500:
             time.sleep(0.2)
             assert [runner.poll() for runner in runners.values()] == [None, None]
             if victim != "nobody" and lines_in(world.folder / "starts") > 100 * (strikes + 1) and strikes < 8:
                 strikes += 1
-                for pid in children_of((runner := runners[name := random.choice("bc")]).pid):
+                for pid in children_of((runner := runners[name := draw.choice("bc")]).pid):
                     os.kill(pid, signal.SIGKILL if victim == "watchdog" else signal.SIGSTOP)
                     if victim == "runner":
                         time.sleep(0.05)

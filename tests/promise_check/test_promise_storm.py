@@ -3,7 +3,6 @@
 import collections
 import copy
 import os
-import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
@@ -14,7 +13,7 @@ from promise_check.crowd import STRIKES, Crowd
 from promise_check.mirrored import MirroredStorm
 from promise_check.on_demand import OnDemandStorm
 from promise_check.storm import Storm
-from promise_check.world import IS_LARGE, World
+from promise_check.world import IS_LARGE, SEED, World
 
 from bucketlog_lab.store import LocalStore
 from bucketlog_lab.store.control import StoreError
@@ -23,7 +22,7 @@ MEMBERS, SECONDS = (24, int(os.environ.get("PROMISE_CHECK_SECONDS", 90))) if IS_
 
 
 def weather(world, monkeypatch, seconds, kind=Storm, members=MEMBERS):
-    seed = random.randrange(10**6) if IS_LARGE else 1
+    seed = f"{SEED} {os.environ['PYTEST_CURRENT_TEST']}" if IS_LARGE else SEED  # large storms all differ
     storm = kind(world, seed)
     for name, value in world.environ.items():
         monkeypatch.setenv(name, value)

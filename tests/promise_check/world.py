@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 IS_LARGE = os.environ.get("PROMISE_CHECK") == "large"
+SEED = int(os.environ.get("PROMISE_CHECK_SEED", 1))
 COMMAND = str(Path(sys.executable).with_name("bucketlog"))
 
 

@@ -13,7 +13,9 @@ SMALL = ["--records", "500", "--profile", "none"]
 
 
 def lab(*arguments):
-    return subprocess.run([*LAB, *map(str, arguments)], capture_output=True, text=True)
+    """A run's name seeds its plan and its values, and would otherwise be random."""
+    name = [] if arguments[:2] == ("bench", "report") else ["--run=seeded"]
+    return subprocess.run([*LAB, *map(str, arguments), *name], capture_output=True, text=True)
 
 
 def figures(*arguments):

@@ -176,7 +176,7 @@ def test_an_interrupted_run_leaves_nothing(ending, tmp_path):
                 continue
         return found
 
-    command = [*LAB, "bench", "everyday", "--checkouts=3", *SMALL]
+    command = [*LAB, "bench", "everyday", "--checkouts=3", "--run=seeded", *SMALL]
     with subprocess.Popen(command, stderr=subprocess.PIPE, env=os.environ | {"TMPDIR": str(tmp_path)}) as run:
         assert any(b"running" in line for line in run.stderr)
         assert len(processes()) > 3

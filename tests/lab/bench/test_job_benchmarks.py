@@ -1,12 +1,9 @@
 """Each job workload, small. The figures are not judged: only the checks and the counts."""
 
-import json
-import subprocess
-import sys
-
 import pytest
+from bench_runs import figures
 
-SMALL = "--checkouts 6 --runners 4 --records 500 --profile none --ttl 5 --lead-in-s 3 --json"
+SMALL = "--checkouts 6 --runners 4 --records 500 --profile none --ttl 5 --lead-in-s 3"
 
 
 @pytest.mark.parametrize(
@@ -24,7 +21,4 @@ SMALL = "--checkouts 6 --runners 4 --records 500 --profile none --ttl 5 --lead-i
     ],
 )
 def test_a_small_run_passes_its_checks(workload, jobs):
-    command = [sys.executable, "-m", "bucketlog_lab", "bench", *workload.split(), *SMALL.split()]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
-    assert json.loads(done.stdout)["jobs_done"] == jobs
+    assert figures("bench", *workload.split(), *SMALL.split())["jobs_done"] == jobs

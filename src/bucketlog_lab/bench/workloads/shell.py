@@ -63,8 +63,11 @@ def measure(harness: BenchHarness) -> None:
     harness.join(range(others.stop))
     harness.set_profile(timed=True)
     harness.say("running commands")
+    seed = harness.options["seed"]
     writers = [
-        harness.fleet.spawn(commit_now_and_then, str(harness.checkout(n)), harness.environ(f"member-{n}"))
+        harness.fleet.spawn(
+            commit_now_and_then, (str(harness.checkout(n)), f"{seed}/{n}"), harness.environ(f"member-{n}")
+        )
         for n in others
     ]
     harness.fleet.hear(writers, SET_UP_TIMEOUT_S)
@@ -73,11 +76,12 @@ def measure(harness: BenchHarness) -> None:
     harness.fleet.hear(writers, SET_UP_TIMEOUT_S)
 
 
-async def commit_now_and_then(link: Link, checkout: str) -> None:
+async def commit_now_and_then(link: Link, task: tuple[str, str]) -> None:
+    checkout, rng = task[0], random.Random(task[1])
     async with aio.open(checkout) as db:
         ending, rate = asyncio.ensure_future(link.ask()), COMMITS_PER_S / OTHER_WRITERS
-        while not (await asyncio.wait([ending], timeout=random.SystemRandom().expovariate(rate)))[0]:
-            await db.commit(put={f"others/{os.getpid()}/{n}": os.urandom(30).hex() for n in range(3)})
+        while not (await asyncio.wait([ending], timeout=rng.expovariate(rate)))[0]:
+            await db.commit(put={f"others/{os.getpid()}/{n}": rng.randbytes(30).hex() for n in range(3)})
 
 
 async def _at_every_site(harness: BenchHarness) -> dict[str, Any]:
@@ -111,11 +115,11 @@ class _Site:
 
     def measure(self) -> dict[str, list[tuple[float, float]]]:
         """Seconds, and seconds of CPU."""
-        taken = defaultdict(list)
+        taken, rng = defaultdict(list), random.Random(f"{self._harness.options['seed']}/{self._name}")
         self._put("first")
         for repeat in range(self._harness.args.repeats + 1):
             for case in self._harness.args.only:
-                time.sleep(random.uniform(0.2, 0.8))
+                time.sleep(rng.uniform(0.2, 0.8))
                 taken[case].append(getattr(self, f"_{case}")(f"{self._harness.run}-{self._name}-{case}-{repeat}"))
         return {case: times[1:] for case, times in taken.items()}
 
