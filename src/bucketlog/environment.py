@@ -69,7 +69,7 @@ class Environment:
         return uptime_s()
 
     def work_time(self) -> float:
-        """For waits whose end fails nothing. It is `now`, but in a job it stands once an outage or a freeze is seen.
+        """The clock of waits whose end fails nothing: `now`, but in a job it stops once an outage or freeze is seen.
 
         Jobs' clocks differ, so compare only times that one task, or those that it started, have read.
         """
@@ -140,7 +140,7 @@ class Environment:
         return Moment(self.now(), self.wall_time())
 
     def age_s(self, moment: Moment) -> float:
-        """By whichever clock has moved further: some virtual machines stop the boot clock while their host sleeps.
+        """The time since then, by whichever clock has moved further: a sleep may stop a virtual machine's.
 
         It is for ending a trust early. A wait that safety rests on counts with `now` alone.
         """
@@ -218,7 +218,7 @@ class Timer:
 
 
 def share_memory_among_threads() -> None:
-    """Otherwise glibc keeps each thread's peak for that thread. Only for a process that is all ours."""
+    """Stops glibc from keeping each thread's peak for that thread. Only for a process that is all ours."""
     import ctypes
 
     with suppress(AttributeError):

@@ -35,7 +35,7 @@ class _ShortSwitchInterval:
                     self._restore()
 
     def reset(self) -> None:
-        """In a forked child, which has none of the users' threads."""
+        """Runs in a forked child, which has none of the users' threads."""
         if self._users:
             self._restore()
         self._lock, self._users = threading.Lock(), 0

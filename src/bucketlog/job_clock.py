@@ -52,7 +52,7 @@ JobClock = Callable[[float], JobClockState]  # as it is at that uptime
 
 
 def slowest(clocks: Iterable[JobClock | None]) -> JobClock | None:
-    """For a call that may be any of these jobs'. It waits by the first, and gives up only when all of them would."""
+    """The clock of a call that may be any of these jobs'. It waits by the first, and gives up only when all would."""
     if not (known := [clock for clock in clocks if clock]):
         return None
 
@@ -109,7 +109,7 @@ def current_clock() -> JobClock | None:
 
 @contextmanager
 def on_clock(clock: JobClock | None) -> Iterator[None]:
-    """For this task, and the tasks and threads that take its context. None changes nothing."""
+    """Sets the clock of this task, and of the tasks and threads that take its context. None changes nothing."""
     before = _in_context.get()
     _in_context.set(clock or before)
     try:

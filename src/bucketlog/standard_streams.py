@@ -4,7 +4,7 @@ import os
 
 
 def fill_closed_streams() -> None:
-    """Otherwise a socket or a file of the checkout could be opened as standard output, and be printed to."""
+    """Opens /dev/null on each, or a socket or a checkout's file could become standard output and be printed to."""
     while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
         os.set_inheritable(descriptor, True)
     os.close(descriptor)

@@ -119,7 +119,7 @@ async def stop(*tasks: asyncio.Task[Any] | None) -> None:
 
 
 def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *arguments: object) -> None:
-    """From any thread. A loop that has closed has nobody left to tell."""
+    """Schedules the call from any thread. A loop that has closed has nobody left to tell."""
     with suppress(RuntimeError):
         loop.call_soon_threadsafe(function, *arguments)
 
@@ -157,7 +157,7 @@ async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]], l
 
 
 def unreported(done_bytes: int, total_bytes: int) -> None:
-    """For a caller that gave no `Progress`."""
+    """The `Progress` of a caller that gave none."""
 
 
 async def race(

@@ -669,7 +669,7 @@ async def _close(checkout: Checkout) -> None:
 def when_dropped(
     owner: object, loop: asyncio.AbstractEventLoop, close: Callable[[], Coroutine[Any, Any, None]]
 ) -> Callable[[], object]:
-    """Or a database that nothing refers to would poll for ever. Gives the function that calls this off."""
+    """Closes a database that nothing refers to, which would poll for ever. Gives the function that calls this off."""
 
     def start() -> None:
         _closing.add(task := loop.create_task(close()))

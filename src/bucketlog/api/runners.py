@@ -48,7 +48,7 @@ class AsyncQueues:
         self._database = database
 
     async def list(self) -> builtins.list[Queue]:
-        """In the order of their names."""
+        """The queues, in the order of their names."""
         from bucketlog.jobs.ledger.queues import Survey
 
         checkout, max_staleness = self._database._checkout, self._database._max_staleness

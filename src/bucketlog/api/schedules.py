@@ -25,7 +25,7 @@ class AsyncScheduleBook:
         self._opened_at = opened_at
 
     async def list(self) -> builtins.list[Schedule]:
-        """In the order of their names."""
+        """The schedules, in the order of their names."""
         from bucketlog.jobs.schedules.schedule_changes import Planner
 
         checkout = self._database._checkout

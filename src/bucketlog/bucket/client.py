@@ -226,7 +226,7 @@ class BucketClient:
         )
 
     def require_keys(self) -> None:
-        """For a loop that would otherwise wait out any outage."""
+        """Raises if the keys have expired for good. Call it in a loop that would otherwise wait out any outage."""
         if error := self.keys_error:
             raise error
 
@@ -505,7 +505,7 @@ class BucketClient:
         return [entry async for page in self.pages(prefix, after) for entry in page]
 
     async def whole_listing(self, prefix: str) -> list[Listed]:
-        """For where a key that is left out would be lost. It may also give a garbled key that names no object.
+        """A listing for callers that would lose a key that was left out. It may give a garbled key of no object.
 
         It lists twice, and takes a sorted listing's word for its end only once another has found nothing after that.
         """

@@ -135,7 +135,7 @@ class Resolver:
         self._lookup: asyncio.Task[None] | None = None
 
     def twin(self, unix_time: Callable[[], float]) -> "Resolver":
-        """For another event loop. Each refreshes keys by itself, and takes any that the other has found since."""
+        """A copy for another event loop. Each refreshes keys by itself, and takes any that the other finds."""
         twin = copy.copy(self)
         twin._unix_time, twin._lookup = unix_time, None
         return twin
@@ -365,7 +365,7 @@ class Resolver:
         is_wanted = True
 
         def read() -> bytes:
-            """In steps, since what a killed script has started may keep the pipe open."""
+            """Reads its output in steps, since what a killed script has started may keep the pipe open."""
             for _ in range(round(LOOKUP_TIMEOUT_S / _READ_STEP_S)):
                 with suppress(subprocess.TimeoutExpired):
                     return child.communicate(timeout=_READ_STEP_S)[0] if is_wanted else b""

@@ -24,12 +24,12 @@ class _Loops:
         self._forked = threading.Event()
 
     def add(self, loop: asyncio.AbstractEventLoop) -> None:
-        """Before its thread starts."""
+        """Call it before the loop's thread starts."""
         with self._forking:
             self._loops = [*(ref for ref in self._loops if (old := ref()) and not old.is_closed()), weakref.ref(loop)]
 
     def hold(self) -> None:
-        """In the order of their making, so that the loop which renews a checkout's leases is held for least long."""
+        """Pauses the loops in the order of their making, so that one which renews leases pauses for least long."""
         self._forking.acquire()
         self._forked, give_up_at = threading.Event(), time.monotonic() + _LONGEST_WAIT_S
         for loop in filter(None, (ref() for ref in self._loops)):

@@ -38,7 +38,7 @@ class _HeadStart:
             pass
 
     def remember(self, server: Server) -> None:
-        """For the checkout's next command. A note that is lost or torn only costs it the head start."""
+        """Notes the server for the checkout's next command. A lost or torn note only costs that the head start."""
         if (path := self._path) and self._note != (note := _note_of(server)):
             self._path = ""
             try:

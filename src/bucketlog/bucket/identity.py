@@ -32,7 +32,7 @@ def settings_digest(environ: Mapping[str, str], cwd: str, *more: object) -> str:
 
 
 def identity_digest(environ: Mapping[str, str]) -> str:
-    """Of this process's settings, and the tokens that it would show just now. Empty if it cannot tell."""
+    """A digest of this process's settings, and of the tokens that it would show now. Empty if it cannot tell."""
     try:
         network = sys.platform == "linux" and os.readlink("/proc/self/ns/net")  # another may lack the metadata service
         return settings_digest(environ, os.getcwd(), network, [*map(_version_of, _logins(environ))])

@@ -35,7 +35,7 @@ def moves_to_intelligent_tiering(rules: "Element", prefix: str) -> bool:
 
 
 def threat_of(expiration: str) -> str:
-    """From what a reply says of one object."""
+    """Describes the rule that a reply's expiration header names. Empty if there is none."""
     return expiration and f"a lifecycle rule deletes them ({expiration})"
 
 

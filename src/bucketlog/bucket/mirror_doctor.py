@@ -25,7 +25,7 @@ _SEE_POLICIES: Final = "docs/storage.md has the policies for a mirror's readers 
 async def diagnose_mirror(
     store_url: str, mirror_url: str, env: Environment, timeout_s: float, environ: Mapping[str, str] | None = None
 ) -> list[Diagnosis]:
-    """For a store that has passed `diagnose`. Writes only objects under `probe/`."""
+    """Checks the mirror of a store that has passed `diagnose`. Writes only objects under `probe/`."""
     store = S3Bucket(store_url, env, environ)
     async with (
         aclosing(_Subject(store, env, timeout_s)) as own,

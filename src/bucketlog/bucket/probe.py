@@ -26,7 +26,7 @@ _EXACT_SERVERS = "AmazonS3", "bucketlog-lab"  # they never accept two swaps of o
 
 
 def may_swap_twice(bucket: Bucket) -> bool:
-    """Unless its last answer named a server that never does."""
+    """Whether two swaps of one version might both succeed: true unless the server is known never to allow it."""
     return bucket.server not in _EXACT_SERVERS
 
 

@@ -108,7 +108,7 @@ def is_directory_bucket(url: str) -> bool:
 
 
 def require_general_purpose(url: str) -> None:
-    """For a place that is to hold a store or its backup."""
+    """Refuses a directory bucket as the place of a store or its backup."""
     if is_directory_bucket(url):
         raise InvalidInput(
             "A directory bucket (S3 Express One Zone) cannot hold a store or a backup, since it is lost with its zone "

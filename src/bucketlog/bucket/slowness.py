@@ -17,7 +17,7 @@ _LARGE_UPLOAD_BYTES = 16 << 10
 
 
 class Headway:
-    """Asked each time that a timeout has passed. Transfers that keep ending with nothing gained stop counting."""
+    """Tells, after each timeout, whether to wait on. Transfers that keep ending with nothing gained stop counting."""
 
     def __init__(self, traffic: Callable[[], Traffic], gains: Callable[[], int] = int) -> None:
         self._traffic, self._gains = traffic, gains

@@ -93,7 +93,7 @@ class TraitSource:
         self._is_doubted = not self._is_chosen
 
     def read_ahead(self, timeout_s: float) -> None:
-        """For a join, which tries once to read them while it looks for the store. It must then be `confirming`."""
+        """Starts one try at reading the traits while a join looks for the store. It must then be `confirming`."""
 
         async def read() -> None:
             listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))

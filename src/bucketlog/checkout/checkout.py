@@ -257,7 +257,7 @@ class Checkout:
             raise self.client.nothing_written() from None
 
     def expect_a_write(self) -> None:
-        """For a caller that plans its write from what it reads: the next `sync` serves the write too."""
+        """Has the next `sync` serve a write too, for a caller that plans the write from what it reads."""
         self._is_write_expected = True
         self._poller.schedule.put_off(self.env.now())
 
@@ -351,7 +351,7 @@ class Checkout:
         return await self.repairing(read_once)
 
     async def read_as_is(self, reader: Callable[[LocalView], T]) -> T:
-        """To describe the copy, even one that may not answer for its records."""
+        """Reads even a copy that may not answer for its records. Use it only to describe the copy."""
 
         async def read_once() -> T:
             if self._replica.is_damaged:
@@ -387,7 +387,7 @@ class Checkout:
 
     @contextmanager
     def noting_damage(self) -> Iterator[None]:
-        """For work that can be left undone: damage ends the block, and the next poll repairs it."""
+        """Wraps work that can be left undone: damage ends the block, and the next poll repairs it."""
         try:
             yield
         except Corrupt as error:
@@ -402,7 +402,7 @@ class Checkout:
         self._replica.note_damage()
 
     async def confirm(self, head: Head) -> None:
-        """As a write would before it builds on that `head`. If its last round has a rival, this stops the store."""
+        """Confirms the last round of `head`, as a write would first. If that has a rival, this stops the store."""
         await self._log.confirmer.confirm_last(head)
 
     async def refresh_mirror(self) -> None:
@@ -411,7 +411,7 @@ class Checkout:
             await mirror.refresh()
 
     async def require_home(self) -> None:
-        """Before anything is sent. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
+        """Call it before sending. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
         await self.residence.require(self.head)
         seen: HeadHeader | CopyStatus | None = None
         with self.noting_damage():

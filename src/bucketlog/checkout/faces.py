@@ -82,7 +82,7 @@ class Rebuilder:
         await restore(self._client, self._local, head, confirmation=None, plan=plan)
 
     async def keep_copy(self) -> None:
-        """Before it replaces records that it cannot compare with the log."""
+        """Saves the local copy, before a recovery replaces records that it cannot compare with the log."""
         if not self.is_dry_run:
             await self._replica.catch_up.keep_copy()
 

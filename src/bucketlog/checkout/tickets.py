@@ -20,7 +20,7 @@ class TicketQueue:
         return self.prefix + random.randbytes(8).hex().encode()
 
     def tickets(self, state: State) -> list[bytes]:
-        """From the front."""
+        """The keys of the queue's tickets, oldest first."""
         return [row[0] for row in sorted(state.scan(self.prefix, prefix_end(self.prefix)), key=lambda row: row[2])]
 
 

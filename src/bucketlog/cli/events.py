@@ -9,6 +9,6 @@ from bucketlog.history.events import Event, LineageChanged
 
 
 def event_document(event: Event, feed: AsyncWatch) -> dict[str, Any]:
-    """For the event that the feed has just given."""
+    """The JSON document for the event that the feed has just given."""
     kind = "lineage" if isinstance(event, LineageChanged) else "delete" if event.deleted else "put"
     return {"event": kind, **asdict(event), "ends_commit": (feed.commit or 0) >= event.commit}

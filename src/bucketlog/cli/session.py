@@ -93,7 +93,7 @@ class Session:
 
     @contextmanager
     def picking_up(self) -> Iterator[None]:
-        """Around the whole command, which answers for any write that its host has sent."""
+        """Wraps the whole command, which answers for any write that its host has sent."""
         with left_in_doubt(self.call.write_id) if self.call.write_id else nullcontext() as self._handed_write:
             yield
 

@@ -56,7 +56,7 @@ def need_no_escapes(keys: list[bytes]) -> bool:
 
 
 def show_key(key: str) -> str:
-    """As it is, or as a JSON string if it has control characters or could be taken for one."""
+    """The key as it is, or as a JSON string if it has control characters or could be taken for one."""
     return to_json(key).decode() if key.startswith('"') or safe(key) != key else key
 
 

@@ -123,7 +123,7 @@ class Copier:
         self._listed = {entry.key: entry for entry in entries}
 
     def has_found(self, key: str) -> bool:
-        """At the target, in the last survey."""
+        """Whether the last survey listed that key at the target."""
         return key in self._listed
 
     def lacking_bytes(self, head: Head) -> int:

@@ -144,7 +144,7 @@ class Call:
 
 
 def likely_folder(words: list[str]) -> str:
-    """Of the checkout that the line seems to mean. The host parses it, and declines if it means another."""
+    """The `.bucketlog` that the line seems to mean. The host parses it, and declines if it means another."""
     named = [word for at, word in enumerate(words[1:]) if words[at] in ("-C", "--directory")]
     path = os.path.realpath(named[0] if named else os.environ.get("BUCKETLOG_DIR") or ".")
     while path != "/" and not os.path.isdir(f"{path}/.bucketlog"):

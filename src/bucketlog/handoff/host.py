@@ -48,7 +48,7 @@ Serve = Callable[[Caller], Awaitable[None]]
 
 
 async def host(folder: Path, serve: Serve) -> None:
-    """Until it is cancelled. A checkout has one host, and its other open processes wait to succeed it."""
+    """Serves commands until cancelled. A checkout has one host, and its other open processes wait to succeed it."""
     loop, calls, settings = asyncio.get_running_loop(), Children(), ""
     try:
         while True:

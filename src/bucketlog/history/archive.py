@@ -73,7 +73,7 @@ class Wanted:
 
 
 class Archive:
-    """It keeps what it has fetched for the next question, but only briefly, since that may have to be erased."""
+    """Fetches the log's history. It keeps that for the next question, but only briefly, since it may be erased."""
 
     head: Head  # once refreshed
 

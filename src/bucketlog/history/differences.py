@@ -28,7 +28,7 @@ class Differences(NamedTuple):
 async def differences(
     archive: Archive, commit: int, wanted: Wanted, first_count: int | None = None
 ) -> AsyncGenerator[Differences, None]:
-    """In batches whose old records would fit in one commit. The first has at most `first_count`."""
+    """A commit's differences, in batches whose old records fit in a commit. The first has at most `first_count`."""
     head = archive.head
     count = first_count = min(first_count or MAX_COMMIT_RECORDS, MAX_COMMIT_RECORDS)
     reading.require_made(head, commit)

@@ -116,7 +116,7 @@ class Past:
         count = len(refs) if limit is None else 1
 
         def first_parts() -> tuple[list[PartRef], tuple[bytes, bytes]]:
-            """In the scan's order, with the keys for which they are enough."""
+            """The first parts in the scan's order, with the range of keys for which they are enough."""
             if count >= len(refs):
                 return refs, (start, end)
             if reverse:

@@ -16,14 +16,14 @@ def noting(history_s: float) -> Writes:
 
 
 def first_note(state: State, index: Index) -> Request | None:
-    """For a setting that an earlier release made."""
+    """The write that copies into the records a setting that an earlier release kept only in the index."""
     if state.get(HISTORY_KEY) or index.history_s == DEFAULT_HISTORY_S:
         return None
     return Request(noting(index.history_s), expect=[(HISTORY_KEY, 0)], message="note how long history is kept")
 
 
 def last_known(state: State, index: Index | None) -> float:
-    """In seconds. The index may be older than the records."""
+    """For how many seconds history is kept. The index may be older than the records."""
     if entry := state.get(HISTORY_KEY):
         return json.decode(entry[0], type=float)
     return index.history_s if index else DEFAULT_HISTORY_S

@@ -39,7 +39,7 @@ class _Sorted:
 
 
 class Sleeper:
-    """Its `woken` is set by the first round that may concern it, or by a failure that it should meet for itself."""
+    """A waiting watcher. Its `woken` is set by the first round that may concern it, or by a failure to read."""
 
     def __init__(self, sieve: "Sieve", since: Position) -> None:
         self._sieve = sieve

@@ -47,7 +47,7 @@ def require_schedule(schedule: object, timezone: object) -> None:
 
 
 def zone_name(timezone: str) -> str:
-    """As the zone data spells it. A disk that ignores case, as a Mac's does, finds "utc" too, and others do not."""
+    """The name as the zone data spells it. Only a disk that ignores case, as a Mac's does, would find "utc"."""
     return _zone_names().get(timezone.casefold(), timezone)
 
 

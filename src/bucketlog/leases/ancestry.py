@@ -35,7 +35,7 @@ class _Process(NamedTuple):
 
     @property
     def identity(self) -> bytes:
-        """Among this boot's processes, as a marker has it."""
+        """Unique among this boot's processes, and spelled as in a marker."""
         return b"%d %d " % (self.pid, self.started)
 
 

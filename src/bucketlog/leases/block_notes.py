@@ -43,13 +43,13 @@ class BlockNote:
         env.start_thread("bucketlog deadlines", self._keep_current)
 
     def await_ending(self) -> None:
-        """Before the release. Programs that it refuses then wait to hear whether they are let go."""
+        """Marks the ending undecided, before the release. Programs then wait to hear whether they are let go."""
         with self._lock:
             self._is_undecided = True
             write_ending(self.path, self.ending_at, BlockEnding.UNDECIDED)
 
     def end(self, ending: BlockEnding) -> None:
-        """Unless it lets them go, its programs can save nothing more."""
+        """Records the ending. Unless that lets them go, the block's programs can save nothing more."""
         with self._lock:
             self._ended.set()
             write_ending(self.path, self.ending_at, ending)

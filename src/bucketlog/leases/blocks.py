@@ -117,7 +117,7 @@ class Block:
         self._note_change()
 
     def settle(self, was_held: bool) -> None:
-        """Once the release is over. Only the log can show that it `was_held`, and only the first call counts."""
+        """Call it after the release. Only the log can show that it `was_held`, and only the first call counts."""
         with _changing:
             if self.pid == os.getpid() and not self._is_settled:
                 self._is_settled = True
@@ -135,7 +135,7 @@ class Block:
         self._is_forgotten |= self._hold() is Hold.LOST or (self._hold() is Hold.HELD and self._is_lost())
 
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
-        """For another process. Empty once it binds no more."""
+        """The block's lease, as handed to another process. Empty once it binds no more."""
         from bucketlog.leases.block_notes import BlockNote, Stamped
 
         with _changing:
@@ -151,7 +151,7 @@ class Block:
             return [parent if is_certain else parent.as_likely()]
 
     def disown(self) -> None:
-        """In a forked child."""
+        """Lets go of the parent's note, in a forked child."""
         if self._note:
             self._note.disown()
 
@@ -312,7 +312,7 @@ def possible_blocks() -> list[Block]:
 
 
 def likely_blocks() -> list[Block]:
-    """Of the possible ones, those that started its thread."""
+    """Those of the `possible_blocks` that started the caller's thread."""
     return _unclaimed(origin.get().likely)
 
 
@@ -327,7 +327,7 @@ def is_labelled(scope: Scope) -> bool:
 
 
 def blocks_as_parents() -> list[ParentLease]:
-    """For a process that the caller starts."""
+    """The leases to hand to a process that the caller starts."""
     own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
     likely = [parent for block in likely_blocks() for parent in block.as_parent(is_certain=False)]
     return [*without_opted_out(origin.get().parents), *own, *likely]

@@ -48,12 +48,12 @@ class Timing(Struct, frozen=True):
 
     @property
     def least_left_s(self) -> float:
-        """Of a deadline whose renewals are on time."""
+        """The least time that a deadline has left while its renewals are on time."""
         return self.ttl_s - self.margin_s - self.renewal_s - _RENEWAL_TRIP_S
 
     @property
     def first_write_s(self) -> float:
-        """By now the holder has written a marker or a renewal. If not, a watcher writes a marker."""
+        """The time within which a holder writes a marker or a renewal. If not, a watcher writes a marker."""
         return 2.0 if self.renewal_s > 2.5 else self.renewal_s
 
     @property
@@ -147,7 +147,7 @@ class HeartbeatDeadline:
                 self._announce()
 
     def adopt(self, renewed_at: Moment, seen_open_at: Moment, ended_by: str | None = None) -> None:
-        """From another process's deadline for this heartbeat. That moved in time, however late we hear of it."""
+        """Takes over another process's deadline for this heartbeat. That moved in time, however late we hear of it."""
         before = self.renewed_at, self.seen_open_at
         if self.ended_by is None:
             self.renewed_at = max(self.renewed_at, renewed_at)
@@ -188,7 +188,7 @@ class OutlastingDeadline(HeartbeatDeadline):
 
 
 class LeaseDeadline:
-    """Its heartbeat's, until the lease is ended. Safe from any thread, except for `ended`."""
+    """One lease's deadline, which is its heartbeat's until it is ended. Safe from any thread, except for `ended`."""
 
     def __init__(self, name: str, shared: HeartbeatDeadline, env: Environment) -> None:
         self._name, self._shared, self._env = name, shared, env

@@ -41,7 +41,7 @@ class Liveness(enum.Enum):
 
     @property
     def has_stopped(self) -> bool:
-        """Then anyone may close the grant or replace it."""
+        """Whether anyone may close the grant or replace it."""
         return self in (Liveness.REVOKED, Liveness.EXCLUDED)
 
 
@@ -200,7 +200,7 @@ def by_heartbeat(grants: list[Grant]) -> dict[str, list[Grant]]:
 
 
 async def delete_if_spent(checkout: Checkout, key: str) -> None:
-    """After closing one of its grants. Unless it is revoked, its holder may have another on the way."""
+    """Deletes a revoked heartbeat that no grant uses. Unless it is revoked, its holder may have another on the way."""
     with suppress(Error):  # what is left behind, a sweeper deletes
         is_in_use = key in by_heartbeat(await checkout.read(open_grants, None))
         if not is_in_use and isinstance(await (heartbeat := Heartbeat(checkout, key)).read(), Revoked):

@@ -166,7 +166,7 @@ def note_left(block: Block) -> None:
 
 @contextmanager
 def running_jobs() -> Iterator[None]:
-    """Around a runner. Its report tells the caller how the jobs ended, so their losses do not refuse the caller."""
+    """Wraps a runner. Its report tells the caller how the jobs ended, so their losses do not refuse the caller."""
     outer = origin.get().runner
     origin.set(origin.get()._replace(runner=(runner := outer or object())))
     try:
@@ -185,7 +185,7 @@ def _wrap_standard_library() -> None:
 
 
 def borrowing_no_fence(checkout: Checkout) -> AbstractContextManager[None]:
-    """For code that is known to work for no block but those that it is in."""
+    """Wraps code that is known to work for no block but those that it is in."""
     return nullcontext() if is_labelled(_scope(checkout)) else inside(new_block(checkout, None))
 
 
@@ -197,18 +197,18 @@ def own_fences(checkout: Checkout) -> list[Fence]:
 
 
 def known_fences(checkout: Checkout) -> list[Fence]:
-    """For one write. With those of the blocks that handed its work to a pool."""
+    """The `own_fences` of one write, with those of the blocks that handed its work to a pool."""
     handed = [block for block in not_opted_out(own_blocks()) if block not in entered.get()]
     return [*own_fences(checkout), *_borrowed(checkout, handed, is_certain=True)]
 
 
 def entered_fences() -> list[Fence]:
-    """Of the blocks that this thread or task is in, on any store."""
+    """The fences of the blocks that this thread or task is in, on any store."""
     return [block.fence for block in entered.get() if block.fence]
 
 
 def ambient_fences(checkout: Checkout) -> list[Fence]:
-    """For a user's write that names no lease."""
+    """The fences of a user's write that names no lease."""
     if is_labelled(scope := _scope(checkout)):
         return known_fences(checkout)
     borrowed = _borrowed(checkout, possible_blocks(), is_certain=False)  # before the losses, which they may join
@@ -218,7 +218,7 @@ def ambient_fences(checkout: Checkout) -> list[Fence]:
 
 
 def require_not_under(fences: list[Fence], name: str) -> None:
-    """Before a wait for that lease, which would never end. Work that may outlive a block does wait."""
+    """Refuses a wait for the caller's own lease, which would never end. Work that may outlive a block does wait."""
     for fence in fences:
         if isinstance(fence, HoldersFence) or (isinstance(fence, _Borrowed) and fence.block.is_releasing):
             continue

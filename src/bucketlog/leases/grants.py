@@ -136,7 +136,7 @@ def closing(grant: Grant, extra: Request | None = None) -> Request:
 
 
 def is_closing(request: Request, grant: Grant) -> bool:
-    """Of a holder's own requests. A large one's changes are in its attachment."""
+    """Whether a holder's own request closes its grant. A large one's changes are in its attachment."""
     return (grant.key, grant.generation) in request.fences and bool(
         request.attachment or grant.key in request.writes.keys
     )
@@ -149,7 +149,7 @@ def breaking(grant: Grant, author: str, message: str) -> Request:
 
 
 def recovery_writes(state: State) -> Writes:
-    """For the commit that `recover` makes. Holders of grants that it never heard of may still be working."""
+    """Closes every grant in a recovery's commit. Holders of grants that it never heard of may still be working."""
     keys = [row[0] for row in state.scan(_GRANTS, prefix_end(_GRANTS))]
     values: list[bytes | None] = [None] * len(keys)
     return Writes([RECOVERY, *keys], [b"null", *values])

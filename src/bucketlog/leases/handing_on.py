@@ -44,7 +44,7 @@ before_thread: Callable[[], object] = bool  # is called before any thread is sta
 
 
 def wrap_standard_library() -> None:
-    """For every block, since a mock that has ended puts the original back.
+    """Runs for every block, since a mock that has ended puts the original back.
 
     It loads the modules of pools, since a block may be the first to use one.
     """

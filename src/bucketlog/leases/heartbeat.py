@@ -59,7 +59,7 @@ class Revoked(Struct, frozen=True):
 
 
 class Damaged(Struct, frozen=True):
-    """Its bytes say nothing. A swap can still test whether its ETag has stood for a TTL."""
+    """A heartbeat whose bytes say nothing. A swap can still test whether its ETag has stood for a TTL."""
 
     etag: str
 
@@ -72,12 +72,12 @@ Reading = Renewed | Revoked | Departed | Damaged | Unknown
 
 
 def departure(store_id: bytes, key: str, round: int) -> bytes:
-    """For the place that a store leaves at that round, where a holder that does not follow must lose its lease."""
+    """The heartbeat for the place that a store leaves, where a holder that does not follow must lose its lease."""
     return _body(store_id, key, _DEPARTED + b"%d" % round)
 
 
 def arrival(store_id: bytes, key: str, round: int) -> bytes:
-    """For the new place. No watcher has seen this version, so each starts its count again."""
+    """The heartbeat for a store's new place. No watcher has seen this version, so each starts its count again."""
     return _body(store_id, key, _ARRIVED + b"%d" % round)
 
 
@@ -140,7 +140,7 @@ class Heartbeat:
         return await self._put(_REVOKED, replaces, REQUEST_TIMEOUT_S)
 
     async def exclude(self, found: Renewed, more: Exclusions, timeout_s: float) -> Stored | Unknown:
-        """For a break. Watchers of its other grants go on counting."""
+        """Names broken grants in the heartbeat. Watchers of its other grants go on counting."""
         state = _renewal(found.counter, found.exclusions | more, found.stands_for or found.etag)
         return await self._put(state, found.etag, timeout_s)
 
@@ -171,7 +171,7 @@ class Heartbeat:
         return Renewed(reply.etag, counter, is_marker=len(reply.body) == MARKER_BYTES)
 
     async def written_at(self, if_absent: float) -> float | None:
-        """By the bucket's clock, and from a listing, so only ever a hint. None if there is none to be had."""
+        """Its date in a listing, by the bucket's clock, and so only a hint. None if there is none to be had."""
         entry = await look_up(self._store.bucket, self.key, REQUEST_TIMEOUT_S)
         if isinstance(entry, Unknown):
             return None

@@ -78,7 +78,7 @@ class HeldHeartbeat(Generic[L]):
 
     @property
     def etag(self) -> str:
-        """As this process's own renewals last knew it."""
+        """The heartbeat's ETag, as this process's own renewals last knew it."""
         return self._renewal.etag
 
     @property
@@ -122,7 +122,7 @@ class HeldHeartbeat(Generic[L]):
                 lease.note_excluded(exclusion)
 
     def exclude(self, lease: L) -> None:
-        """Once it has ended. Safe from any thread."""
+        """Stops keeping a lease that has ended. Safe from any thread."""
         self.ended[token := lease.grant.token] = lease
         self._kept.pop(token, None)
         if token not in self.leases:  # asked afterwards, since the loop may be forgetting it just now
@@ -171,7 +171,7 @@ class HeldHeartbeat(Generic[L]):
             self._side.cancel(self._renewal.run)
 
     def hand_to(self, delegate: Delegate | None) -> None:
-        """Once, from any thread."""
+        """Leaves the renewals to another process. Call it once, from any thread."""
         if delegate:
             self._delegate, self.deadline.refresh = delegate, delegate.refresh
             self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post

@@ -143,7 +143,7 @@ class HeldLease:
         await self.heartbeat.delete_if_unused()
 
     def leave_heartbeat(self, reason: str) -> None:
-        """Once its grant is not open, and never can be."""
+        """Call it once the grant is not open, and never can be."""
         self.heartbeat.forget(self.grant.token)
         self.stop(reason)
 
@@ -169,7 +169,7 @@ class HeldLease:
 
     @asynccontextmanager
     async def being_closed(self) -> AsyncIterator[None]:
-        """For a block that commits the grant's closing, or raises."""
+        """Wraps code that either commits the grant's closing or raises."""
         await self.wait_for_borrowers(self._checkout.timeout_s)
         before, self.state = self.state, LeaseState.CLOSING
         try:

@@ -151,7 +151,7 @@ class HolderFile:
             self._is_behind = False
 
     def disown(self) -> None:
-        """In a forked child."""
+        """Closes the parent's files, in a forked child."""
         for file in self._files:
             file.close()
 

@@ -58,7 +58,7 @@ class Descent(NamedTuple):
 
 
 def announce() -> None:
-    """To the processes that this one starts from now on."""
+    """Names this process as a holder to those that it starts from now on."""
     with suppress(LeaseLost):  # a damaged variable already refuses their writes
         if own_id() not in (holders := _decode(os.environ.get(HOLDERS_VARIABLE, ""))):
             os.environ[HOLDERS_VARIABLE] = encode_holders(holders | {own_id(): {}})
@@ -117,7 +117,7 @@ def descent_of(pid: int, environ: Mapping[str, str]) -> Descent:
 def holders_fences(
     checkout: Checkout, holders: Holders, descent: Descent, parents: Sequence[ParentLease]
 ) -> list[Fence]:
-    """For a process with those ancestors. One that has said which of its leases the work is under adds no more."""
+    """The fences that those ancestors impose. One that has said which of its leases the work is under adds no more."""
     store_id = checkout.store_id.hex()
     fences: list[Fence] = []
     for holder, stores in holders.items():

@@ -98,7 +98,7 @@ class Holdings:
         return any(lease.open_at_commit >= commit for lease in older)
 
     async def note_closed(self, grant: Grant) -> None:
-        """After closing or replacing a grant, which may be another holder's."""
+        """Call it after closing or replacing a grant, which may be another holder's."""
         for heartbeat in self._heartbeats:
             if heartbeat.key == grant.heartbeat:
                 if lease := heartbeat.leases.get(grant.token):

@@ -32,13 +32,13 @@ class Label(NamedTuple):
     leases: list[ParentLease]
 
     def take_on(self) -> None:
-        """In the new process."""
+        """Applies the label, in the new process."""
         os.environ.update(self.variables)
         note_program(os.getpid(), self.leases)
 
 
 def label_for_program(environ: Mapping[Any, Any]) -> Label | None:
-    """For one that the caller starts with those variables. None if they already say all that there is to say."""
+    """The label of a program that starts with those variables. None if they already say all that there is to say."""
     if origin.get().starts_worker:
         return None
     given = environ.get(FENCES_VARIABLE)

@@ -48,11 +48,11 @@ class Line:
         return now < self._free_since[1] + poll_s + _TURN_S + min(len(self.ahead) - 1, _MOST_STAGGERED)
 
     def passing(self) -> Request:
-        """For the commit of the caller's grant: it deletes the caller's ticket, and any that are still ahead."""
+        """The part of a grant's commit that deletes the caller's ticket, and any that are still ahead."""
         return removing([*self.ahead, *([self._ticket] if self._ticket else [])])
 
     async def join(self) -> None:
-        """Unless the last look found the caller in line."""
+        """Takes a ticket, unless the last look found the caller in line."""
         if not self._is_in:
             self._ticket = self._ticket or self._queue.new_ticket(self._checkout.env.random)
             await self._write(adding(self._ticket))

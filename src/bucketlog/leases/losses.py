@@ -10,7 +10,7 @@ from bucketlog.leases.grants import describe
 
 @dataclass
 class Losses:
-    """Of one process, on one store."""
+    """The leases that one process has lost on one store."""
 
     count: int = 0
     forgotten: int = 0
@@ -31,7 +31,7 @@ class Losses:
         self.forgotten, self.since = self.count, None
 
     def refusal(self, heard: int) -> str:
-        """For a write that is clear of that many. Empty if it may go ahead."""
+        """Why a write that has heard of that many losses is refused. Empty if it may go ahead."""
         if self.count <= max(heard, self.forgotten):
             return ""
         return (

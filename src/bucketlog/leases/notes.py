@@ -49,7 +49,7 @@ class Stamp(Struct, frozen=True):
         return _ROW.pack(self.generation, self.warn_at, self.deadline, self.booted_at)
 
     def extended(self, path: str) -> "Stamp":
-        """By its table, if it has one."""
+        """The stamp with the later deadline that its table gives, if it has one."""
         if not self.table:
             return self
         with suppress(struct.error):

@@ -93,11 +93,11 @@ class Observations:
         return first if unwatched_s <= max(_LONGEST_UNWATCHED_S, grant.ttl_s / 3) else self._now()
 
     def time_left_s(self, grant: Grant) -> float:
-        """Until the version that was seen may be swapped for "revoked", or the exclusion has outlasted the holder."""
+        """The time until the version seen may be swapped for "revoked", or the exclusion has outlasted the holder."""
         return self.counts_from(grant) + grant.ttl_s - self._now()
 
     def marker_due_in_s(self, grant: Grant) -> float:
-        """Until a live holder should have written its heartbeat. The bucket's clock only saves time here."""
+        """The time until a live holder should have written its heartbeat. The bucket's clock only saves time here."""
         if (seen := self.of(grant)).etag != CREATE:
             return math.inf
         age_s = max(self._now() - seen.since, self._checkout.clock.time() - grant.granted_at)
@@ -108,7 +108,7 @@ class Observations:
         return self.of(grant).since + grant.ttl_s <= self._now()
 
     def recovery_left_s(self, version: int) -> float:
-        """Until every holder from before the `recover` that wrote this version has stopped."""
+        """The time until every holder from before the `recover` that wrote this version has stopped."""
         name = f"recovery {version}"
         sighting = self._sightings.get(name) or self._begin(name, RECOVERY, version)
         return sighting.since + self._checkout.env.tuning.max_ttl_s - self._now()

@@ -56,7 +56,7 @@ def require_text_path(folder: Path) -> None:
 
 
 def encode_parents(parents: Sequence[ParentLease]) -> str:
-    """Or the name of a file with them, if they are too many for a variable."""
+    """The value of `FENCES_VARIABLE`: JSON, or the name of a file with it if that is too long for a variable."""
     encoded = msgspec.json.encode(list(dict.fromkeys(parents)))
     if len(encoded) > _LONGEST_VARIABLE and (beside := max(parent.deadline_file for parent in parents)):
         path = Path(beside).with_name(f"fences-{hashlib.sha256(encoded).hexdigest()[:32]}")

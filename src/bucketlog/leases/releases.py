@@ -38,7 +38,7 @@ class Release(Struct, frozen=True):
 
 
 class ReleaseWait:
-    """Of a write that was refused. `key` and `generation` are its fence for the lease that is being released."""
+    """The wait of a refused write. `key` and `generation` are its fence for the lease that is being released."""
 
     def __init__(self, checkout: Checkout, key: bytes, generation: int) -> None:
         self._checkout, self._key, self._generation = checkout, key, generation

@@ -33,7 +33,7 @@ class KeptHeartbeat(Protocol):
     def deadline(self) -> HeartbeatDeadline: ...
 
     def exclusions(self) -> Exclusions:
-        """For the next renewal."""
+        """The ended leases that the next renewal must name."""
 
     def note_exclusions(self, found: Exclusions) -> None:
         """Those leases must have ended before the deadline moves again."""
@@ -75,7 +75,7 @@ class Renewal:
         return self._etag
 
     def note_etag(self, etag: str) -> None:
-        """Of a version whose exclusions have been noted. It spares a refused try and a read."""
+        """The version's exclusions must have been noted first. It spares a refused try and a read."""
         self._etag = etag
 
     async def run(self) -> None:

@@ -55,7 +55,7 @@ class Reprieve:
 
     @contextmanager
     def timing(self) -> Iterator[None]:
-        """Around requests that are retried. Time that they take with failures is a lapse."""
+        """Wraps requests that are retried. Time that they take with failures is a lapse."""
         client = self._checkout.client
         began_at, failures = self._env.now(), client.failures
         try:
@@ -72,7 +72,7 @@ class Reprieve:
         return self._observations.time_left_s(grant) - (1 - _OVERDUE_SHARE) * grant.ttl_s
 
     async def test(self, surveyed: Sequence[Grant]) -> None:
-        """After each survey. It makes no request while every job's heartbeat is on time."""
+        """Tests the bucket, after each survey. It makes no request while every job's heartbeat is on time."""
         before, now = self._overdue, self._env.now()
         if any(_is_successor(grant, before[grant.name][0]) for grant in surveyed if grant.name in before):
             self._returned_at = now
@@ -90,7 +90,7 @@ class Reprieve:
         }
 
     def left_s(self, grant: Grant, is_revoked: bool) -> float:
-        """Until this watcher may end the grant."""
+        """The time until this watcher may end the grant."""
         if not grant.may_be_regained:
             return 0.0
         self._tick()

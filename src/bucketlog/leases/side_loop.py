@@ -72,7 +72,7 @@ class SideLoop:
         call_on(self._loop, self._closed.set)
 
     def hurrying(self) -> AbstractContextManager[None]:
-        """Around a request that a deadline waits for, so that the process's busy threads cannot starve it."""
+        """Wraps a request that a deadline waits for, so that the process's busy threads cannot starve it."""
         return nullcontext() if self._loop is self._home else short_switch_interval()
 
     def note_failure(self, what: str, failure: Unknown) -> None:

@@ -155,7 +155,7 @@ def link(source: Path, target: Path) -> None:
 
 
 def entries(folder: Path) -> list[Path]:
-    """Without the hidden files that desktops leave everywhere."""
+    """A folder's entries in order, without the hidden files that desktops leave everywhere."""
     try:
         return [folder / name for name in sorted(os.listdir(folder)) if not name.startswith(".")]
     except (FileNotFoundError, NotADirectoryError):

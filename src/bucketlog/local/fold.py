@@ -73,7 +73,7 @@ def _neighbourhoods(
 
 
 def recounted_digest(scratch: TableSet, tables: Tables, stop: threading.Event) -> bytes:
-    """From the records themselves. Slow: it reads every one."""
+    """The digest, worked out from the records themselves. Slow: it reads every one."""
     bounds = [b"", *(part.ref.first for part in tables.parts[1:]), END]
     landmarks = Landmarks(tables.runs, scratch.env.tuning)
     ranges = [keys for start, end in pairwise(bounds) for keys in landmarks.split(start, end)]

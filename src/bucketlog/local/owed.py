@@ -45,7 +45,7 @@ class OwedRound:
         return seen
 
     def prepare(self) -> None:
-        """Before a write is sent, since afterwards there may be no room for a new file."""
+        """Makes the file before a write is sent, since afterwards there may be no room for one."""
         with disk_errors(self.folder), suppress(FileNotFoundError):  # a deleted checkout answers no read
             if not (self._seen.path and os.access(self._seen.path, os.F_OK)):
                 self._file()

@@ -209,7 +209,7 @@ class StagedCopy:
         return LocalView(CopyStatus(self.position, "", None), tables)
 
     def release_downloads(self) -> None:
-        """Once no retry will need them."""
+        """Call it once no retry will need the downloads."""
         self._held = {}
         remove_tree(self._downloads.folder)
         if self._cache:

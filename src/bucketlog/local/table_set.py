@@ -94,7 +94,7 @@ class TableSet:
 
 
 def jitter(name: str) -> float:
-    """From 0.6 to 1, so that a fleet's machines do not compact in step. A set's name is random."""
+    """A factor from 0.6 to 1, so that a fleet's machines do not compact in step. A set's name is random."""
     return 0.6 + 0.4 * int(name[:2], 16) / 255
 
 

@@ -76,7 +76,7 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
 async def upload_merged(
     client: BucketClient, head: Head, run: Sequence[SegmentRef], is_crowded: bool = False
 ) -> MergeSegments:
-    """Without any rounds from before the history."""
+    """Uploads a run of segments as one, without any rounds from before the history."""
     env, store_id = client.env, head.position.store_id
     read: dict[str, list[Frame]] = {}
 

@@ -102,7 +102,7 @@ async def sweep_mirror(checkout: Checkout) -> None:
 
 
 async def examine_mirror(checkout: Checkout, head: Head) -> MirrorStatus | None:
-    """As this machine finds it, at the store's home. None if the store has no mirror."""
+    """The mirror's status as this machine finds it, at the store's home. None if the store has no mirror."""
     setting, polling = await checkout.read(lambda view: (Mirroring.of(view), Polling.of(view)), None)
     if not setting.url:
         return None

@@ -21,7 +21,7 @@ class FoundStore(NamedTuple):
 
 
 class Search:
-    """For the store at a client's URL. The client follows one that has moved."""
+    """Looks for the store at a client's URL. The client follows one that has moved."""
 
     def __init__(self, client: BucketClient) -> None:
         self.client = client

@@ -95,7 +95,7 @@ class Residence:
                     raise Unavailable(f"Nothing was written. {error.problem}", advice=error.advice) from error
 
     async def examine(self, index: Index) -> None:
-        """Before each round. Raises `NotLive` at a copy, and waits for nothing at an endpoint that is known."""
+        """Runs before each round. Raises `NotLive` at a copy, and waits for nothing at an endpoint that is known."""
         bucket, home = self._client.bucket, index.home
         if self._approved is bucket and home == self._home:
             return
@@ -124,7 +124,7 @@ class Residence:
 
     @contextmanager
     def vouched_for(self) -> Iterator[None]:
-        """For the commit that lists this endpoint on its user's word."""
+        """Wraps the commit that lists this endpoint on its user's word."""
         self._is_vouched_for = True
         try:
             yield

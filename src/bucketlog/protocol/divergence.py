@@ -88,7 +88,7 @@ def was_left_out(round: int, lineages: list[Lineage]) -> bool:
 
 
 def require_kept(commit: int, lineages: list[Lineage]) -> None:
-    """For a number that the log has passed. A recovery jumps over those that it lost."""
+    """Refuses a commit number that the log has passed without giving it. A recovery jumps over those that it lost."""
     for lineage in lineages:
         if lineage.cause == "recover" and lineage.fork and commit < lineage.commit:
             if lineage.fork.commit < commit:

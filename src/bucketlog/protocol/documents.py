@@ -170,7 +170,7 @@ def is_number(value: object) -> TypeGuard[float]:
 
 
 def require_message(message: object) -> str:
-    """As a plain `str`, since no subclass can be stored."""
+    """The message as a plain `str`, since no subclass can be stored."""
     return encode_text(message, "message", MAX_MESSAGE_BYTES).decode()
 
 

@@ -63,7 +63,7 @@ def checksum_of(envelope: bytes) -> bytes:
 
 
 def envelope_start(kind: Kind, store_id: bytes, version: int) -> bytes:
-    """By which to find one in a damaged object."""
+    """The first bytes of an envelope, by which to find one in a damaged object."""
     return _MAGIC + bytes([version, kind]) + store_id
 
 

@@ -243,7 +243,7 @@ class Frame(Struct, frozen=True, gc=False):
 
     @property
     def _marks_at(self) -> int:
-        """Or its filter."""
+        """The offset of its keys' marks, or of its filter."""
         return self.size - (self.change_count * _MARK_BYTES if self.flags & _MARKED else self.filter_units * UNIT_BYTES)
 
     def _compressed_body(self) -> bytes:

@@ -72,7 +72,7 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def frames_at(self) -> int:
-        """In the object. The index lies before them."""
+        """The offset of the frames in the object. The index lies before them."""
         return self.position.log_bytes - self.frames_bytes - (self.origins[0] if self.origins else 0)
 
     def trailer(self, format: int = FORMAT_VERSION) -> bytes:

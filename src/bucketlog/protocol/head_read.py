@@ -75,7 +75,7 @@ class HeadRead:
         return None
 
     def next_offset(self) -> int | None:
-        """After an offset that lay past the end, or past the rounds that are lacking."""
+        """The offset to try after one that lay past the end, or past the rounds that are lacking."""
         self._tries += 1
         offset = self._offsets.pop(0) if self._offsets and self._tries <= _MOST_OFFSETS else 0
         return offset if offset > 0 else None

@@ -55,7 +55,7 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
 
     @property
     def is_base(self) -> bool:
-        """Then its records were checked against the digest, and none of them is covered by a later change."""
+        """A base's records were checked against the digest, and none of them is covered by a later change."""
         return not self.layer_bytes
 
     @property

@@ -103,7 +103,7 @@ class Manifest(Struct, frozen=True, array_like=True):
         return sum(table.size for table in self.layer_tables)
 
     def at_version(self, version: int) -> "Manifest":
-        """Once the import that wrote it has its commit number. With 0 it stays as it is."""
+        """The manifest with the commit number of the import that wrote it. With 0 it stays as it is."""
         layers = [replace(layer, tables=[ref.at_version(version) for ref in layer.tables]) for layer in self.layers]
         return replace(self, parts=[ref.at_version(version) for ref in self.parts], layers=layers)
 

@@ -38,7 +38,7 @@ class Mirroring(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def urls(self) -> list[str]:
-        """Of every mirror that may hold rounds."""
+        """The URL of every mirror that may hold rounds."""
         return [*self.former, self.url] if self.url else self.former
 
     def changed_to(self, url: str | None, copies: int = 1) -> "Mirroring":

@@ -78,7 +78,7 @@ def new_post(round: int, first_id: bytes, shards: int, random: Random, must_be_r
 
 
 def must_be_read(post: str) -> bool:
-    """Even if its first id is decided."""
+    """Whether the post must be fetched even if its first id is decided."""
     return post[POST_STEM - 1 : POST_STEM] in _ODD_DIGITS
 
 
@@ -92,7 +92,7 @@ def answer(first_id: bytes) -> str:
 
 
 def renewal(guest: bytes) -> str:
-    """Of a long turn. It is rewritten each second, so any collection may take it."""
+    """The key that renews a long turn. It is rewritten each second, so any collection may take it."""
     return f"{RENEWALS}{0:015d}-{guest.hex()}"
 
 
@@ -111,7 +111,7 @@ def round_of(key: str) -> int | None:
 
 
 def lineage_of(key: str) -> bytes:
-    """Of an object in a lineage's folder."""
+    """The lineage in whose folder that object lies."""
     return bytes.fromhex(key.split("/")[1])
 
 

@@ -37,7 +37,7 @@ class Outline(Struct, frozen=True, array_like=True):
 
 
 class AttachmentOutline(Struct, frozen=True, array_like=True):
-    """It is part of its commit's note, which every follower downloads, so it is small."""
+    """Which keys an attachment may change. It is in its commit's note, which every follower downloads, so is small."""
 
     keys: Outline
     count: int  # of users' keys

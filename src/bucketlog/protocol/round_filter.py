@@ -14,7 +14,7 @@ _MULTIPLIERS: Final = 0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D
 
 
 def round_filter(marks: Collection[bytes]) -> bytes:
-    """Of distinct `key_mark`s. It is empty if they are too many."""
+    """A Bloom filter of distinct `key_mark`s. It is empty if they are too many."""
     if (units := -(-len(marks) * _BITS_PER_KEY // _UNIT_BITS)) > _MOST_UNITS:
         return b""
     filter, bits = bytearray(units * UNIT_BYTES), units * _UNIT_BITS

@@ -40,7 +40,7 @@ def slices_of(view: LocalView, keys: KeyRange) -> list[KeyRange]:
 
 
 def estimated_records(tables: Iterable[Table], keys: KeyRange) -> int:
-    """To within a page of each table at the range's ends."""
+    """The records in that range, to within a page of each table at its ends."""
     return sum(
         table.ref.count
         if keys[0] <= table.ref.first and table.ref.last < keys[1]

@@ -33,7 +33,7 @@ async def keep_compact(
         return (header := replica.known.header) is not None and header.is_crowded(client.time(), env.tuning)
 
     def is_flooded() -> bool:
-        """By few writers, as in a backlog of jobs. Most of what those write is replaced within seconds."""
+        """Whether a few writers change much, as in a backlog of jobs. Most of that is replaced within seconds."""
         since = client.time() - _FLOOD_S
         changes = sum(frame.change_count for frame in replica.latest if frame.time > since)
         return changes >= _FLOOD_CHANGES and local.tail_changes() < _MOST_FLOODED_TAILS * env.tuning.tail_changes

@@ -18,7 +18,7 @@ _last_waiter = 0  # the id of this process, once it has begun its last wait
 
 
 def is_too_late_to_hold_exit() -> bool:
-    """As for the exit handlers that run after this module's, such as that of `logging`."""
+    """True in the exit handlers that run after this module's, such as that of `logging`."""
     return _last_waiter == os.getpid()
 
 

@@ -34,11 +34,11 @@ class MirrorTrust(Struct, frozen=True, array_like=True, gc=False):
     silent_at: float = -math.inf  # with no further answer by then, polls go back to `head`
 
     def finding(self, label: Label, sent: Moment) -> "MirrorTrust":
-        """Before the copy has reached that version."""
+        """The trust after a poll has found a version that the copy has yet to reach."""
         return replace(self._polled(label.id, sent), etag="", chain=b"")
 
     def finding_again(self, sent: Moment) -> "MirrorTrust":
-        """After a 304."""
+        """The trust after a poll that got a 304."""
         return self._polled(next(reversed(self.polls)), sent)
 
     def vouched_at(self, label: Label) -> Moment:

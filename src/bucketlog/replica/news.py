@@ -42,7 +42,7 @@ class News(Struct, array_like=True, gc=False):
         return Confirmation.of(self.header, self.etag, self.sent_at, self.sent_wall, self.vouched)
 
     def log_from(self, start: int) -> bytes:
-        """As far back as the file has it. The bytes are not checked."""
+        """The log from `start`, or from as far back as the file has it. The bytes are not checked."""
         start, end = max(start, self.origin), self.header.position.log_bytes
         return os.pread(self.file.number, end - start, _FRONT_BYTES + start - self.origin) if start < end else b""
 

@@ -25,7 +25,7 @@ _OFFERS_TRIED = 3  # a neighbour may replace its offer while the files are being
 
 
 class Planner:
-    """For one version of `head`. It reads each manifest once."""
+    """Plans catch-ups to one version of `head`. It reads each manifest once."""
 
     def __init__(
         self, client: BucketClient, local: LocalCopy, objects: SharedObjects, head: Head, cost_per_log_byte: float

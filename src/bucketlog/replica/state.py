@@ -13,7 +13,7 @@ from bucketlog.tuning import Tuning
 
 
 def after_round(frames: list[Frame], round: int) -> list[Frame]:
-    """Of consecutive frames."""
+    """Those of the frames that follow that round. They must be consecutive."""
     return frames[max(0, round + 1 - frames[0].round) :] if frames else frames
 
 

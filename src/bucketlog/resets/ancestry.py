@@ -38,7 +38,7 @@ class Ancestry:
         self._stretches.append(stretch_of(frames) if frames else Stretch.ending_at(held.round, [held.chain]))
 
     def add_forks(self, lineages: Sequence[Lineage]) -> None:
-        """Of lineages that the copy is known to descend from. A recovery's chain does not lead back to its fork."""
+        """Notes the forks of the copy's ancestors. A recovery's chain does not lead back to its fork."""
         for fork in (lineage.fork for lineage in lineages if lineage.fork):
             self._states.add(_contents_at(fork))
             self._stretches.insert(0, Stretch.ending_at(fork.round, [fork.chain]))

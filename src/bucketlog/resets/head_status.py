@@ -25,7 +25,7 @@ class HeadStatus(Struct, frozen=True):
 
     @property
     def is_missing(self) -> bool:
-        """Or it was, and a recovery has left its notice there."""
+        """Also true if a recovery has left its notice where `head` was missing."""
         return self.replaces == CREATE or self.body.startswith(RECOVERING_NOTICE)
 
     @property
@@ -88,7 +88,7 @@ def _decode(reply: Fetched) -> HeadStatus:
 
 
 async def has_spare_after(client: BucketClient, head: Head) -> bool:
-    """Or an end mark. Either is stored only once `head` has been replaced."""
+    """Whether a spare or an end mark follows it. Either is stored only once `head` has been replaced."""
     return head.index.waits_for_spares and await client.listed(names.spare_after(head.position)) is not None
 
 

@@ -27,12 +27,12 @@ class Opening(Struct, frozen=True, array_like=True):
 
 
 async def state_origin(client: BucketClient, lineage: bytes, made_from: Position) -> None:
-    """Before a recovery uploads its snapshot."""
+    """Stores the position that a lineage is made from, before a recovery uploads its snapshot."""
     await client.create(names.origin(lineage), wrap(Kind.CENSUS, made_from.store_id, lineage, pack(made_from)))
 
 
 async def state_opening(client: BucketClient, store_id: bytes, opening: Opening) -> None:
-    """Once `head` has named the lineage. The first to say so stands, and after a failure the next collection does."""
+    """Stores that `head` has named the lineage. The first such note stands. After a failure, collection stores it."""
     key = names.opened(lineage := opening.lineages[-1].id)
     if not isinstance(await client.look_up(key), Listed):  # its bytes may have rotted
         with suppress(Unavailable):
@@ -67,7 +67,7 @@ class Origins:
         return [opening.lineages for id in lineages if (opening := self._openings.get(id))]
 
     def last_opening_from(self, held: Position) -> Opening | None:
-        """Of the recoveries that went on, one from another, from just those records. Their commits changed none."""
+        """The last of the recoveries that went on, one from another, from those records. Their commits changed none."""
         found, at = None, held
         while following := [it for it in self._openings.values() if it and it.first and _goes_on_from(it, at)]:
             found = max(following, key=lambda it: it.lineages[-1].commit)

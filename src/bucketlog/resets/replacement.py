@@ -123,7 +123,7 @@ class Replacement:
         return bool(self._carried) and self._folded_round < index.history_round
 
     def fold_carried(self, checkout: Checkout, at: Position, stop: threading.Event) -> None:
-        """So that the round need not carry them. It must have taken in the log up to `at`."""
+        """Folds the carried changes in, to spare the round them. It must have taken in the log up to `at`."""
         table_set, expected = checkout.local.scratch(), self.digest(1)
         run = write_layer(table_set, _as_stream(self._carried), digest_bytes(self._moved))
         self._tables = Tables(self.parts, [*self._tables.runs, *run])

@@ -23,7 +23,7 @@ async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: boo
 
 
 async def require_another_server(client: BucketClient, to: BucketClient) -> None:
-    """Otherwise the recovery would close the very place that it is about to open."""
+    """Refuses a second name for this server, or the recovery would close the place that it is about to open."""
     own = client.bucket
     if to.bucket.url != own.url or to.bucket.endpoint == own.endpoint:
         return

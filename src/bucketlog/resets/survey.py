@@ -256,7 +256,7 @@ class RecoverySurvey:
         return f"{url} was rolled back, and is now at commit {found.head.position.commit}."
 
     async def require_none_reopened(self) -> None:
-        """Or the commits that the survey could not reach may be a live store's, which nobody should discard."""
+        """If a place takes writes again, commits that the survey missed may be live, and must not be discarded."""
         for place in self._surveyed:
             if not (place.is_live or place.unread):
                 async with aclosing(place.client()) as client:

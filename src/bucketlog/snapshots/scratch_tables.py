@@ -33,7 +33,7 @@ class ScratchTables:
         self.table_set = checkout.local.scratch()
 
     async def open(self, refs: Sequence[PartRef]) -> list[Table]:
-        """From the local copy where that has the same file, and otherwise from the bucket."""
+        """Opens the tables from the local copy where that has the same file, and otherwise from the bucket."""
         await in_lanes([ref for ref in refs if ref not in self._opened], self._fetch)
         return [self._opened[ref] for ref in refs]
 

@@ -31,7 +31,7 @@ async def copy_unsealed(client: BucketClient, head: Head, key: str) -> SegmentRe
 
 
 async def take_back_if_erased(client: BucketClient, key: str, frames: Sequence[Frame]) -> bool:
-    """For an object that was just stored, and that no index names. True if it may be gone."""
+    """Deletes a new object that no index names, if its history was erased. True if it may be gone."""
 
     async def read_history_round() -> int | Unknown:
         reply = await client.get_start(names.HEAD, HEADER_ROOM)

@@ -68,7 +68,7 @@ async def read_receipts(client: BucketClient, head: Head) -> dict[int, Receipt]:
 
 
 async def read_stretches(client: BucketClient, store_id: bytes) -> list[Stretch]:
-    """Of any history that the bucket has had."""
+    """The trail's stretches, of any history that the bucket has had."""
     return (await _read(client, store_id)).stretches
 
 

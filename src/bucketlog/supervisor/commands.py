@@ -91,7 +91,7 @@ class _Watchdog:
                 process.wait()
 
     def disown(self) -> None:
-        """In a forked child."""
+        """Closes the parent's sockets, in a forked child."""
         self._lock, self._running = threading.RLock(), None
         for each in list(_sockets):
             each.close()
@@ -161,7 +161,7 @@ class SupervisedCommand:
                 self.wake_keeper()
 
     def wake_keeper(self) -> None:
-        """In case someone has stopped it."""
+        """Sends SIGCONT, in case someone has stopped the keeper."""
         if self._keeper and not self.is_over:
             with suppress(OSError):
                 os.kill(self._keeper, signal.SIGCONT)
@@ -172,7 +172,7 @@ class SupervisedCommand:
         return self._exit is not None or self._failure is not None
 
     def exit(self) -> Exit | None:
-        """Once it is over. None if its keeper was killed. Raises `CannotStart` if none of it ran."""
+        """How the command ended. None if its keeper was killed. Raises `CannotStart` if none of it ran."""
         if self.group is None:
             raise CannotStart(f"Could not start {self._argv[0]!r}: the watchdog that ends it with its lease failed.")
         if self._failure:

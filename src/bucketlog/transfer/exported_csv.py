@@ -103,7 +103,7 @@ class ExportedRows(Struct, frozen=True, tag=True):
 def read_exported_header(
     start: Chunk, rest: Iterator[Chunk], prefix: str, most_bytes: int
 ) -> tuple[ExportedRows, Iterator[Chunk]]:
-    """As `read_header`, for a file whose start `is_exported`."""
+    """Like `read_header`, for a file whose start `is_exported`."""
     header = next(_HEADER.finditer(text := text_of(start.data, start.first_line)))
     names = [
         encode_decoded(unmark_text(_unquoted(it))) + b":" if it[0] == '"' else b""

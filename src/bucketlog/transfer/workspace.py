@@ -49,7 +49,7 @@ class Workspace:
                 name = env.random.randbytes(16).hex()
 
     def release(self) -> None:
-        """At once, since a traceback may keep this object alive until after the rerun."""
+        """Unlocks it now, since a traceback may keep this object alive until after the rerun."""
         self._lock = None
 
     def discard(self) -> None:

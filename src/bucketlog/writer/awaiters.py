@@ -52,7 +52,7 @@ def tell_gatherers(ids: Sequence[str]) -> None:
 
 
 def first_frame(task: asyncio.Future[Any]) -> FrameType | None:
-    """Of its coroutine, or of the one that it only gives a timeout."""
+    """The frame of the task's coroutine, or of the one to which it only gives a timeout."""
     frame = _frame_of(task)
     while frame and _is_frame_of_wait_for(frame):
         frame = getattr(frame.f_locals.get("fut"), "cr_frame", None)

@@ -65,7 +65,7 @@ def require_fences(fences: Sequence[Fence]) -> None:
 
 
 async def may_write_again(fences: Sequence[Fence], generations: Sequence[int], error: Exception) -> bool:
-    """After a write has failed with that error. It waits for as long as the work under a fence is only suspended."""
+    """Whether to resend a write that failed with that error. It waits while the work under a fence is suspended."""
     is_held_back = error in _held_back
     if any([await _goes_on(fence, old, is_held_back) for fence, old in zip(fences, generations, strict=True)]):
         return True

@@ -33,7 +33,7 @@ _NEAR_SHARE = 0.2  # of `shared_keys`. Above it, a near writer's turn delays oth
 
 
 class Route(enum.Enum):
-    """Of a commit to the log. One that proves too costly takes the next."""
+    """The way by which a commit reaches the log. One that proves too costly takes the next."""
 
     PLAIN = enum.auto()
     FOREJUDGED = enum.auto()  # and posted, unless it is very large

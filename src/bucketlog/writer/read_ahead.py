@@ -31,7 +31,7 @@ class ReadAhead:
         self._is_bulky |= any(len(entry[0]) > _MOST_KEPT_BYTES for entry in written.values() if entry)
 
     def serves(self, view: LocalView) -> bool:
-        """Not once the copy has other files: the old ones may be damaged, or hold what must be erased."""
+        """False once the copy has other files: the old ones may be damaged, or hold what must be erased."""
         is_small = not self._is_bulky and len(self.entries) <= _MOST_KEPT
         return is_small and view.position.chain == self.chain and view.tables is self._base.tables
 

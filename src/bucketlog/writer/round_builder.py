@@ -160,7 +160,7 @@ class RoundBuilder:
             self._read_ahead(entry)
 
     def get_ready(self, proposals: Sequence[Proposal], combining: CombinerInfo) -> None:
-        """For a round that this process may soon have to make."""
+        """Reads ahead for a round that this process may soon have to make."""
         self._records(self._local.view(), combining)
         for proposal in proposals[:_MOST_PROPOSALS]:
             self._read_ahead(proposal)

@@ -19,7 +19,7 @@ class Starvation:
         self.starved_s = 0.0
 
     async def watch(self) -> None:
-        """While its timer is prompt it has all the time that it wants. Otherwise it has what it used."""
+        """Counts the time starved. While its timer is prompt it has all the CPU that it wants, else what it used."""
         env = self._env
         with infrequent_gc(), ExitStack() as cleanup:
             cleanup.callback(setattr, self, "starved_s", 0.0)

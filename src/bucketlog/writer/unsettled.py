@@ -124,7 +124,7 @@ class _UnderWay:
 
 
 def _in_forked_child() -> None:
-    """Or it would keep its dead parent's locks."""
+    """Lets go of the parent's locks, which the child would otherwise keep after the parent's death."""
     for under_way in _locking:
         under_way.let_go()
 

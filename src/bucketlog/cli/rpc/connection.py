@@ -35,7 +35,7 @@ class Connection:
         self._reading.cancel()
 
     async def run(self) -> None:
-        """Until its input has ended, and its calls are answered. Waits and watches end with the input."""
+        """Serves until its input has ended and its calls are answered. Waits and watches end with the input."""
         try:
             await asyncio.wait([self._reading])
             await stop(*self._waits)

@@ -129,7 +129,7 @@ def notification(method: str, params: dict[str, Any]) -> bytes:
 
 
 async def bounded_list(items: AsyncIterable[object] | list[Any]) -> list[Raw]:
-    """For a read. It raises rather than give a part of them."""
+    """Encodes a read's results. It raises rather than give a part of them."""
     encoded, size = list[Raw](), 0
 
     async def add(item: object) -> None:

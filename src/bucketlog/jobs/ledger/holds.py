@@ -120,7 +120,7 @@ class HoldsEdit:
             self._release(id, replace(job, due_at=due_at))
 
     def remove(self, id: str, job: JobRecord) -> None:
-        """Of a job that has ended. Those that wait for it hear of that first."""
+        """Removes a job that has ended. Those that wait for it hear of that first."""
         self._allow_further_work()
         self._undo_ties(id)
         if any(map(self._peek, ties_of(self._view, id))):
@@ -129,7 +129,7 @@ class HoldsEdit:
         self._changes |= dict.fromkeys([keys.job_key(id), keys.running_key(id)])
 
     def drop_holds(self, id: str, job: JobRecord) -> None:
-        """Of a job that is being cancelled, or made due. A place in line is dropped when it comes first."""
+        """Frees a job that is being cancelled, or made due. A place in line is dropped when it comes first."""
         if job.due_at:
             self._delete(keys.delay_key(job.due_at, id))
         if job.after and self._peek(keys.unmet_key(id)):
@@ -154,7 +154,7 @@ class HoldsEdit:
             self._release(id, replace(job, due_at=None))
 
     def redate_delay(self, key: bytes, due_at: float, left_s: float) -> None:
-        """Of the job that waits under that key, for a runner or for its line, if it is still due then."""
+        """Sets a new delay for the job that waits under that key, if it is still due at `due_at`."""
         if self.is_full:
             return
         if (job := self.find(id := keys.waiting_id(key))) and job.due_at == due_at and self._delete(key):

@@ -78,7 +78,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def moved(
         self, move: Move, now: float, keep_days: float = DEFAULT_KEEP_DAYS, *, is_claimed: bool = False
     ) -> "JobRecord":
-        """After a move that its stage allows. A deleted job has no record, so this one stands for it."""
+        """The record after a move that its stage allows. A deleted job has no record, so this one stands for it."""
         stage = MOVES[self.stage(is_claimed)][move] or self.stage()
         reason = self.reason if stage is Stage.SKIPPED else None
         job = replace(self, reason=reason, is_written_off=stage is Stage.WRITTEN_OFF)
@@ -102,7 +102,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return replace(self, attempts=[*self.attempts, attempt], due_at=None, delayed_at=None)
 
     def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float, last: Move) -> "JobRecord":
-        """After an attempt that gave no verdict: pending again, unless it has used all of its `attempts`."""
+        """The record after an attempt with no verdict: pending again, unless it has used all of its `attempts`."""
         stored = self.with_attempt(attempt)
         is_last = stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts
         return stored.moved(last if is_last else Move.HAND_BACK, now, claim.keep_days, is_claimed=True)
@@ -113,7 +113,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
 
 class JobClaim(Struct, frozen=True, array_like=True, gc=False):
-    """It carries the definition's limits, so that anyone can settle the job if its runner vanishes."""
+    """A runner's claim on a job. It has the definition's limits, so anyone can settle the job of a lost runner."""
 
     runner: str
     capabilities: str
@@ -155,13 +155,13 @@ class JobEntry(Struct, frozen=True):
         return self.stored
 
     def moved(self, move: Move, now: float) -> JobRecord:
-        """After a person's move. Raises `Conflict` if its stage allows none such."""
+        """The record after a person's move. Raises `Conflict` if its stage allows none such."""
         job = self.settled(now)
         states.require(self.id, job.stage(self.is_held), move)
         return job.moved(move, now, is_claimed=self.is_held)
 
     def show(self, now: float) -> Job:
-        """As its own records tell of it. `Survey.explained` adds what only the rest of the ledger can."""
+        """The job as its own records show it. `Survey.explained` adds what only the rest of the ledger can."""
         job = self.settled(now)
         state, attempts = job.state, job.attempts
         if self.claim and self.is_held:
@@ -192,7 +192,7 @@ def load(state: records.State, id: str) -> JobEntry | None:
 
 
 def fetch_together(view: LocalView, ids: Iterable[str]) -> None:
-    """Before those jobs are read one by one, for each of which a checkout on demand would wait for the bucket."""
+    """Fetches those jobs at once, so that a checkout on demand does not wait for the bucket for each."""
     if not view.is_whole:
         view.get_many(sorted(set(map(keys.job_key, ids))))
 

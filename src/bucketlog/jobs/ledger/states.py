@@ -96,7 +96,7 @@ def allows(stage: Stage, move: Move) -> bool:
 
 
 def require(id: str, stage: Stage, move: Move) -> None:
-    """For a person's moves."""
+    """Raises `Conflict` unless a person may make that move at that stage."""
     if not allows(stage, move):
         refusal = _REFUSALS.get((stage, move), "is running. Wait for it, or cancel it first.")
         raise Conflict(f"The job {id!r} {refusal}")

@@ -118,7 +118,7 @@ class Secrets:
         return _masked(text.encode(errors="replace"), self._spellings)
 
     def masked_in_part(self, message: str) -> str:
-        """For a message that quotes what the job gave, and may have cut a secret short."""
+        """Masks fragments of secrets too, for a message that quotes the job and may have cut one short."""
         data, size = message.encode(errors="replace"), _LEAST_FRAGMENT_BYTES
         fragments = {each[at : at + size] for each in self._spellings for at in range(len(each) - size + 1)}
         return _masked(data, self._spellings | {fragment for fragment in fragments if fragment in data})

@@ -121,7 +121,7 @@ class Relay:
         self._has_exited = True
 
     async def finish(self) -> None:
-        """Once the job's processes are dead. Returns when the transcript has all that they printed."""
+        """Call it once the job's processes are dead. Returns when the transcript has all that they printed."""
         self.note_exit()
         os.close(self.writing)
         await asyncio.wait([self._ended], timeout=_LAST_OUTPUT_WAIT_S)

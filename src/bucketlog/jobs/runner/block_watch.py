@@ -57,7 +57,7 @@ class BlockWatch:
         self._is_pulsing = False
 
     def note(self, call: Call, heartbeat: str, left_s: float) -> None:
-        """Before the callable starts, since it may keep the GIL from its first line, and whenever it goes on."""
+        """Call it before the callable starts, which may keep the GIL from its first line, and whenever it resumes."""
         with self._lock, suppress(OSError, RuntimeError):  # no memory or thread is to be had just now
             self.note_end(call.id)
             self._calls[call.id] = call

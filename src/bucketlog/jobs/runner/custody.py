@@ -66,7 +66,7 @@ class OwnJob(Struct, frozen=True):
 
 
 class Custody:
-    """Its calls ride out outages, for as long as they are not cancelled."""
+    """One attempt's claim and lease. Its calls ride out outages, for as long as they are not cancelled."""
 
     lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started

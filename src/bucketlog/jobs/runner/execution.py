@@ -39,7 +39,7 @@ _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job
 
 
 class Ending(Struct):
-    """Filled in as the code runs, so that an attempt that is cut short keeps its output."""
+    """How a job's code ended. It is filled in as that runs, so an attempt that is cut short keeps its output."""
 
     transcript: Transcript
     is_own: bool = False  # the code ended before it was told to, however late the runner saw that

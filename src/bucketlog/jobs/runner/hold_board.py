@@ -69,7 +69,7 @@ class HoldBoard:
         self._suspects = dict.fromkeys(self.ties)
 
     def settle(self, read: Callable[[], LocalView], now: float) -> None:
-        """After a run of changes. `read` gives the records, which may be ahead of those."""
+        """Call it after a run of changes. `read` gives the records, which may be ahead of those."""
         if suspects := list(filter(self.ties.__contains__, self._suspects)):
             ledger.fetch_together(read(), (key.removeprefix(keys.JOB).decode() for key in suspects))
         for key in suspects:

@@ -33,7 +33,7 @@ class LateClaims:
 
     @property
     def count(self) -> int:
-        """Of those that are lost, even before they could be sent."""
+        """How many of the claims are lost, even before they could be sent."""
         return sum(lease.is_lost for lease in self._leases)
 
     async def keep_stirring(self) -> None:

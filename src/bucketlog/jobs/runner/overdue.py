@@ -18,7 +18,7 @@ _RETRY_S: Final = 0.25
 
 
 async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyncio.Event) -> None:
-    """As the runner would for a thread, which it cannot stop either. It returns once the job's code `has_ended`."""
+    """Ends the attempt as the runner would for a thread that it cannot stop. Returns once the code `has_ended`."""
     id, clock = call.id, checkout.clock
 
     def ending(view: LocalView) -> Request | None:

@@ -145,7 +145,7 @@ async def require_startable(checkout: Checkout, definition: JobDefinition) -> No
 
 
 def require_function(reference: str, workspace: Path) -> None:
-    """For `doctor`. A runner learns this, and more, from the child that imports it."""
+    """Checks for `doctor` that the function's module exists. A runner learns that from the child that imports it."""
     _require_module([sys.executable], reference.partition(":")[0], workspace)
 
 

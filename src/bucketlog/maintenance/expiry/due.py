@@ -14,7 +14,7 @@ def interval_s(keep_s: float) -> float:
 
 
 def longest_wait_s(keep_s: float) -> float:
-    """For which a process may leave a sweep to others."""
+    """The time for which a process may leave a sweep to others."""
     return keep_s / 50
 
 

@@ -60,7 +60,7 @@ class Lookup:
     def best(
         cls, indexes: Sequence[Index], view: LocalView, keys: KeyRange, filter: Filter, env: Environment
     ) -> "Lookup | None":
-        """By the index that covers the range and has the most fields narrowed. None if there is none."""
+        """A lookup in the index that covers the range and has the most fields narrowed. None if there is none."""
         covering = [it for it in indexes if (start := it.prefix.encode()) <= keys[0] and keys[1] <= prefix_end(start)]
         plans = [(*ranges_for(index.fields, filter.conditions), index) for index in covering]
         used, ranges, index = max(plans, key=itemgetter(0), default=(0, [], None))

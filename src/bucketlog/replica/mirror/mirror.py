@@ -86,7 +86,7 @@ class Mirror:
     # Reading
 
     async def poll(self) -> None:
-        """In place of a poll of `head`."""
+        """Polls the mirror in place of `head`."""
         polled_s = min(self._pace_s, self._env.now() - self._trust.heard_at)  # writers' looks come more often
         retry_by, timeout_s = self._env.now() + self._pace_s / 2, _SILENCE_S + self._store.distance_s
         if not await self._read(timeout_s) and self._env.now() < retry_by:  # or the next poll is nearly as soon

@@ -161,7 +161,7 @@ class Renewer:
                 self._start()
 
     def wake(self) -> None:
-        """In case someone has stopped it."""
+        """Sends SIGCONT, in case someone has stopped the renewer."""
         self._signal(signal.SIGCONT)
 
     def disown(self) -> None:

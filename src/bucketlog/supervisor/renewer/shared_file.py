@@ -106,7 +106,7 @@ class Report(Struct, frozen=True, array_like=True):
 
 
 class Pulse(Struct, frozen=True):
-    """It changes all the time while the runner has an alarm, unless something keeps the GIL."""
+    """The runner's sign of life. It keeps changing while the runner has an alarm, unless something keeps the GIL."""
 
     count: int
     blamed: int | None  # the alarm of the job that has blocked the runner's event loop for a TTL
@@ -174,7 +174,7 @@ class SharedFile:
 
 
 def command_for(module: str, *arguments: object) -> list[str]:
-    """To call that module's `main` in a new interpreter."""
+    """The command line that calls that module's `main` in a new interpreter."""
     path = ":".join(folder for folder in sys.path if folder and isinstance(folder, str))
     return [
         sys.executable,

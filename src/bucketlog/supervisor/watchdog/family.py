@@ -227,7 +227,7 @@ class Family:
             tripwire.remove()
 
     def send(self, number: int) -> None:
-        """Once to each. A nested holder gets it too, and decides for its own commands."""
+        """Sends the signal once to each process. A nested holder gets it too, and decides for its own commands."""
         members = self._members(with_nested=False)
         self._signal_group(number)
         for member in members:

@@ -49,7 +49,7 @@ class Exit(NamedTuple):
 
 
 class Times(NamedTuple):
-    """On the uptime clock."""
+    """When a keeper is to freeze, warn and kill its command, on the uptime clock."""
 
     freeze_at: float
     warn_at: float
