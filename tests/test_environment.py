@@ -9,7 +9,7 @@ from contextlib import nullcontext
 import pytest
 
 import bucketlog
-from bucketlog import environment, threads
+from bucketlog import environment, operating_system, threads
 from bucketlog.cli.commands.doctor import _examine_disk
 
 
@@ -30,7 +30,7 @@ def test_doctor_warns_of_a_folder_that_a_host_shares(tmp_path, monkeypatch, fold
     shared = f"{tmp_path}/my\\040é"
     mounts = f"/dev/a / ext4 rw 0 0\nhost {shared} virtiofs rw 0 0\n/dev/b {shared}/volume xfs rw 0 0\n"
     (tmp_path / "mounts").write_text(mounts, encoding="utf-8")
-    monkeypatch.setattr(environment, "_MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(operating_system, "_MOUNTS", tmp_path / "mounts")
     assert ["virtiofs" in finding.summary for finding in _examine_disk(tmp_path / folder)] == ([True] if kind else [])
 
 

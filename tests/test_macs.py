@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 from packaging.requirements import Requirement
 
-from bucketlog import environment
+from bucketlog import environment, operating_system
 from bucketlog.cli.commands.doctor import _examine_disk
 from bucketlog.local.folder import keep_private, make_folder
 from bucketlog.local.machine_cache import private_folder
@@ -25,7 +25,7 @@ nas:/export on /Volumes/export (nfs)
 
 @pytest.fixture
 def mac(monkeypatch):
-    monkeypatch.setattr(environment, "sys", SimpleNamespace(platform="darwin"))
+    monkeypatch.setattr(operating_system, "sys", SimpleNamespace(platform="darwin"))
 
 
 @pytest.mark.parametrize(
@@ -33,7 +33,7 @@ def mac(monkeypatch):
     [("/Volumes/Team on call (2)/a", ["smbfs"]), ("/Volumes/export/a", ["nfs"]), ("/Volumes/Team on call", [])],
 )
 def test_doctor_warns_of_a_network_share(mac, monkeypatch, folder, kinds):
-    monkeypatch.setattr(environment, "_MOUNT_COMMAND", ["printf", "%s", MOUNTS])
+    monkeypatch.setattr(operating_system, "_MOUNT_COMMAND", ["printf", "%s", MOUNTS])
     found = _examine_disk(Path(folder))
     assert [(it.severity, kind in it.summary) for it, kind in zip(found, kinds, strict=True)] == [
         ("warning", True)
@@ -41,7 +41,7 @@ def test_doctor_warns_of_a_network_share(mac, monkeypatch, folder, kinds):
 
 
 def test_a_disk_is_unknown_if_mounts_cannot_be_listed(mac, monkeypatch, tmp_path):
-    monkeypatch.setattr(environment, "_MOUNT_COMMAND", [sys.executable, "-c", "exit(1)"])
+    monkeypatch.setattr(operating_system, "_MOUNT_COMMAND", [sys.executable, "-c", "exit(1)"])
     assert [finding.severity for finding in _examine_disk(tmp_path)] == ["unknown"]
 
 

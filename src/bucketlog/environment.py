@@ -1,4 +1,4 @@
-"""The clocks, randomness and threads that the product uses, and what is particular to an operating system."""
+"""The clocks, randomness and threads that the product uses, and the name of the boot that its clock counts from."""
 
 import asyncio
 import itertools
@@ -6,16 +6,13 @@ import logging
 import math
 import os
 import random
-import re
-import resource
-import select
 import sys
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
-from typing import IO, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 from bucketlog.errors import InvalidInput
 from bucketlog.interpreter import short_switch_interval
@@ -37,15 +34,9 @@ else:
 
 BOOT_VARIABLE = "BUCKETLOG_BOOT"  # gives a command its holder's `boot_name`
 _SHARED_MEMORY = "/dev/shm"
-_MOUNTS = "/proc/self/mounts"
 _SCHEDULER_COUNTS = "/proc/thread-self/schedstat"
-_MOUNT_COMMAND = ["/sbin/mount"]
-_MOUNT_TIMEOUT_S = 10.0  # it can hang on a share that has gone
-_NOT_BACKED_UP = b"com.apple.metadata:com_apple_backup_excludeItem"  # the attribute that `tmutil addexclusion` sets
-_OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
 _LEAST_WAIT_S = 0.1  # for a job's clock, which may be standing just short of a deadline
 _LONGEST_LOOK_S = 1.0  # at a job's clock, which renewals move in steps
-_OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
 
 class Moment(NamedTuple):
@@ -217,22 +208,6 @@ class Timer:
             self._callback()
 
 
-def share_memory_among_threads() -> None:
-    """Stops glibc from keeping each thread's peak for that thread. Only for a process that is all ours."""
-    import ctypes
-
-    with suppress(AttributeError):
-        ctypes.CDLL(None).mallopt(-8, 1)  # M_ARENA_MAX
-
-
-def release_free_memory() -> None:
-    """glibc keeps what each thread has freed, which after large values or many compactions is more than is in use."""
-    import ctypes
-
-    with suppress(AttributeError):
-        ctypes.CDLL(None).malloc_trim(0)
-
-
 def uptime_s() -> float:
     """Seconds on a clock that counts suspend, is never set, and is shared by this machine's processes."""
     return time.clock_gettime(UPTIME_CLOCK)
@@ -282,90 +257,3 @@ def _invented_boot_name() -> str:
         if os.lstat(link).st_uid == os.geteuid():
             return os.readlink(link)
     return name
-
-
-def inherited_files() -> list[int]:
-    """The descriptors beyond the standard three that this process was given to pass on, as by `<(...)`."""
-    inherited = []
-    for descriptor in map(int, os.listdir("/dev/fd")):
-        with suppress(OSError):  # the listing's own
-            if descriptor > 2 and os.get_inheritable(descriptor):
-                inherited.append(descriptor)
-    return inherited
-
-
-def allow_open_files() -> None:
-    """A view holds every part of the copy open, and a Mac's shell starts with a limit of 256 files."""
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= soft < _OPEN_FILES:
-        with suppress(OSError, ValueError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard))
-
-
-def file_system_of(path: Path) -> str:
-    """Its type, such as ext4. Empty if the system does not list its mounts."""
-    kinds = {Path(os.fsdecode(place)): kind.decode() for place, kind in _mounts()}
-    return next((kinds[folder] for folder in (path.resolve(), *path.resolve().parents) if folder in kinds), "")
-
-
-def _mounts() -> Iterator[tuple[bytes, bytes]]:
-    """The place and type of each."""
-    import subprocess
-
-    with suppress(OSError, subprocess.SubprocessError):
-        if sys.platform == "darwin":
-            listing = subprocess.check_output(_MOUNT_COMMAND, timeout=_MOUNT_TIMEOUT_S)
-            yield from re.findall(rb" on (/.*) \(([^,()]+)[^()]*\)$", listing, re.MULTILINE)
-        else:
-            for _, place, kind, *_ in map(bytes.split, Path(_MOUNTS).read_bytes().splitlines()):
-                yield place.decode("unicode_escape").encode("latin-1"), kind
-
-
-def keep_from_time_machine(folder: Path) -> None:
-    """Its backups would outlive an erasure, and fill with files that the bucket can give again."""
-    if sys.platform == "darwin":
-        import ctypes
-        import plistlib
-
-        value = plistlib.dumps("com.apple.backupd", fmt=plistlib.FMT_BINARY)
-        ctypes.CDLL(None).setxattr(os.fsencode(folder), _NOT_BACKED_UP, value, ctypes.c_size_t(len(value)), 0, 0)
-
-
-def usable_cores() -> int:
-    """A container sees all of its host's cores, however small its quota."""
-    visible = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-    return min([visible, *(math.ceil(quota) for quota in _cpu_quotas())])
-
-
-def _cpu_quotas() -> Iterator[float]:
-    """In cores: those of this process's control group and the groups above it, in either version of the interface."""
-    with suppress(OSError), open(_OWN_GROUPS) as file:
-        for _, controllers, path in (line.rstrip().split(":", 2) for line in file):
-            names = ["cpu.cfs_quota_us", "cpu.cfs_period_us"] if controllers else ["cpu.max"]
-            for group in (own := Path(path.lstrip("/")), *own.parents):
-                with suppress(OSError, ValueError):  # no quota is a missing file, "max" or -1
-                    texts = (Path(_GROUPS, controllers, group, name).read_text() for name in names)
-                    quota, period = map(int, " ".join(texts).split())
-                    if quota > 0:
-                        yield quota / period
-
-
-def with_python_path(environ: Mapping[str, str]) -> dict[str, str]:
-    """The variables for a child interpreter that is to import the same modules as this one."""
-    return {**environ, "PYTHONPATH": os.pathsep.join(it for it in sys.path if it and isinstance(it, str))}
-
-
-def read_some(stream: IO[bytes], most_bytes: int) -> bytes:
-    """Empty only at the end, even of a pipe that another program has made non-blocking."""
-    while (data := stream.read(most_bytes)) is None:
-        select.select([stream], [], [])
-    return data
-
-
-def write_all(descriptor: int, data: bytes) -> None:
-    left = memoryview(data)
-    while left:
-        try:
-            left = left[os.write(descriptor, left) :]
-        except BlockingIOError:  # another program that shares the pipe made it non-blocking
-            select.select([], [descriptor], [])

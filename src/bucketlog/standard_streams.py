@@ -1,6 +1,8 @@
-"""Descriptors 0, 1 and 2, which a program may have been started without."""
+"""Descriptors 0, 1 and 2, which a program may have been started without, or another may have made non-blocking."""
 
 import os
+import select
+from typing import IO
 
 
 def fill_closed_streams() -> None:
@@ -16,3 +18,19 @@ def is_open_stream(descriptor: int) -> bool:
         return os.get_inheritable(descriptor)
     except OSError:
         return False
+
+
+def read_some(stream: IO[bytes], most_bytes: int) -> bytes:
+    """Empty only at the end, even of a pipe that another program has made non-blocking."""
+    while (data := stream.read(most_bytes)) is None:
+        select.select([stream], [], [])
+    return data
+
+
+def write_all(descriptor: int, data: bytes) -> None:
+    left = memoryview(data)
+    while left:
+        try:
+            left = left[os.write(descriptor, left) :]
+        except BlockingIOError:  # another program that shares the pipe made it non-blocking
+            select.select([], [descriptor], [])

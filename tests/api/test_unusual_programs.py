@@ -10,7 +10,7 @@ from upkeep_helpers import UNASKED, fill, head_of, until
 
 from bucketlog import aio
 from bucketlog.api.database import checkout_of
-from bucketlog.environment import with_python_path
+from bucketlog.operating_system import with_python_path
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from bucketlog import environment
+from bucketlog import operating_system
 from bucketlog.local.workers import worker_count
 
 VERSION_1 = "4:memory:/a\n3:cpu,cpuacct:/docker/a\n0::/\n"
@@ -25,8 +25,8 @@ def test_workers_follow_the_tightest_quota(tmp_path, monkeypatch, groups, files,
     for name, text in {"own": groups, **files}.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
-    monkeypatch.setattr(environment, "_OWN_GROUPS", tmp_path / "own")
-    monkeypatch.setattr(environment, "_GROUPS", tmp_path)
+    monkeypatch.setattr(operating_system, "_OWN_GROUPS", tmp_path / "own")
+    monkeypatch.setattr(operating_system, "_GROUPS", tmp_path)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4), raising=False)
     monkeypatch.setattr(os, "cpu_count", lambda: 4)
     assert worker_count() == workers

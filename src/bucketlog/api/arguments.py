@@ -7,9 +7,10 @@ from pathlib import Path
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.environment import Environment, allow_open_files
+from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
 from bucketlog.local.folder import FOLDER_NAME
+from bucketlog.operating_system import allow_open_files
 from bucketlog.protocol.documents import is_number
 from bucketlog.standard_streams import fill_closed_streams
 

@@ -29,8 +29,9 @@ from bucketlog.bucket.settings import (
     plain_profile_keys,
     plain_settings,
 )
-from bucketlog.environment import Environment, with_python_path
+from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
+from bucketlog.operating_system import with_python_path
 from bucketlog.tasks import stop
 
 AWAITING_KEYS = "AwaitingKeys"  # the code of a failure that is neither a denial nor evidence against one

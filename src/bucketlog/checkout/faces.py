@@ -21,7 +21,7 @@ from bucketlog.replica.bulletin import Interest
 from bucketlog.replica.replica import Replica
 from bucketlog.replica.restore import Plan, restore
 from bucketlog.replica.routes import Overlay
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import read_numbered_manifest
 
 
 class LocalData(Protocol):
@@ -76,7 +76,7 @@ class Rebuilder:
     async def pass_reset(self, head: Head) -> None:
         """`head` ends with one that follows the copy. Of a layered one, it needs and trusts only its own layer."""
         snapshot, plan = head.index.snapshots[-1], None
-        if layers := (await read_manifest(self._client, snapshot)).at_version(snapshot.reset_commit).layers:
+        if layers := (await read_numbered_manifest(self._client, snapshot)).layers:
             stage = await self._client.env.offload(partial(StagedCopy.of_live_copy, self._local))
             plan = Plan(stage, [Overlay(stage.position.round, layers[-1].tables, stage.position, is_reset=True)])
         await restore(self._client, self._local, head, confirmation=None, plan=plan)

@@ -9,8 +9,8 @@ from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
-from bucketlog.environment import with_python_path
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.operating_system import with_python_path
 
 
 def start_background_upkeep(checkout: Checkout) -> bool:

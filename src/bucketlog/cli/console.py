@@ -11,8 +11,9 @@ from functools import partial
 from typing import Any
 
 from bucketlog.cli import text
-from bucketlog.environment import read_some, uptime_s, write_all
+from bucketlog.environment import uptime_s
 from bucketlog.errors import DiskError, Error, InvalidInput
+from bucketlog.standard_streams import read_some, write_all
 
 STDIN, STDOUT, STDERR = 0, 1, 2
 _REDRAW_S = 0.1

@@ -11,7 +11,7 @@ from weakref import WeakSet
 
 from msgspec.structs import replace
 
-from bucketlog.environment import Environment, release_free_memory
+from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Unavailable
 from bucketlog.local.compaction import Compactor, tail_fullness
 from bucketlog.local.disk import damaged, entries
@@ -29,6 +29,7 @@ from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
 from bucketlog.local.tail import AnyLayer, Rounds, with_rounds
 from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
 from bucketlog.local.workers import Stopped
+from bucketlog.operating_system import release_free_memory
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position

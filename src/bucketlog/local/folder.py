@@ -9,10 +9,10 @@ from pathlib import Path
 
 import msgspec
 
-from bucketlog.environment import keep_from_time_machine
 from bucketlog.errors import DiskError, NotRestored
 from bucketlog.local.disk import Descriptor, disk_errors, entries, is_folder, replace_file, sync
 from bucketlog.local.group import hand_group_down
+from bucketlog.operating_system import keep_from_time_machine
 
 FOLDER_NAME = ".bucketlog"
 WORKSPACE_VARIABLE = "BUCKETLOG_WORKSPACE"  # tells a job its runner's checkout

@@ -11,10 +11,11 @@ from typing import Final
 
 from xxhash import xxh3_128_digest
 
-from bucketlog.environment import Environment, keep_from_time_machine
+from bucketlog.environment import Environment
 from bucketlog.errors import Error
 from bucketlog.local.disk import Descriptor, entries, link, try_lock
 from bucketlog.local.lazy import lazy
+from bucketlog.operating_system import keep_from_time_machine
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.manifest import PartRef
 

@@ -15,10 +15,10 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.environment import usable_cores, with_python_path
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.merge import Stream
+from bucketlog.operating_system import usable_cores, with_python_path
 from bucketlog.protocol.encoding import pack, unpack
 
 _MAX_WORKERS: Final = 8

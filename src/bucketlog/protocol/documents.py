@@ -133,9 +133,9 @@ def build_request(
     return request
 
 
-def parse_transaction(text: str | bytes, what: str = "The transaction") -> dict[str, Any]:
+def parse_transaction(text: str | bytes) -> dict[str, Any]:
     """A `txn` document, as keyword arguments for `commit`."""
-    return require_transaction(parse_json(text, what))
+    return require_transaction(parse_json(text, "The transaction"))
 
 
 def require_transaction(document: object) -> dict[str, Any]:

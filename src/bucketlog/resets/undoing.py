@@ -30,7 +30,7 @@ from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.layers import changes_between
 from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.stored_log.ranges import RangeReader
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest
 
 _KEYS_PER_FETCH: Final = 50_000
 
@@ -81,7 +81,7 @@ class Undoing:
     async def _tables_at(self, mark: Position) -> Tables:
         """A later snapshot's first layers may reach nearer to it than any earlier snapshot does."""
         checkout, snapshot = self._checkout, snapshot_for(self._head, mark.commit)
-        manifest = (await read_manifest(checkout.client, snapshot)).at_version(snapshot.reset_commit)
+        manifest = await read_numbered_manifest(checkout.client, snapshot)
         parts, layers, start = manifest.parts, manifest.layers, snapshot.position
         following = [each for each in self._head.index.snapshots if each.position.round > start.round][:1]
         for later in [await read_manifest(checkout.client, each) for each in following if not each.is_base]:

@@ -23,7 +23,7 @@ from bucketlog.snapshots.read_back import require_merge_of
 from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import read_numbered_manifest
 
 _MOST_COPIED_BYTES = 256 << 10
 
@@ -33,7 +33,7 @@ async def upload_layered(
 ) -> Uploaded:
     """The records at `head`, under a reset's `own` layer if there is one. After `Missing`, try a newer `head`."""
     at, index, newest, most = head.position, head.index, head.index.snapshots[-1], checkout.env.tuning.most_layers
-    old = (await read_manifest(checkout.client, newest)).at_version(newest.reset_commit)
+    old = await read_numbered_manifest(checkout.client, newest)
     first = first_to_merge(old.layers, most if own is None else 2 * most - 1)  # a reset leaves merging to upkeep
     kept, merged = Manifest(at, old.parts, old.layers[:first]), old.layers[first:]
     scratch = ScratchTables(checkout)

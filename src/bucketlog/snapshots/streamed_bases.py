@@ -16,13 +16,13 @@ from bucketlog.protocol.records import END
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.layers import changes_between
 from bucketlog.snapshots.scratch_tables import ScratchTables
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import read_numbered_manifest
 
 
 async def streamed_parts(checkout: Checkout, head: Head) -> AsyncGenerator[Sequence[Table], None]:
     """The records at `head`, in key order. After the last parts, it raises unless all add up to the log's digest."""
     newest, scratch, made = head.index.snapshots[-1], ScratchTables(checkout), list[PartRef]()
-    old = (await read_manifest(checkout.client, newest)).at_version(newest.reset_commit)
+    old = await read_numbered_manifest(checkout.client, newest)
     async with aclosing(changes_between(checkout, head, newest.position, head.position)) as rounds:
         runs = await scratch.sort(rounds)
     runs = [*await scratch.open(old.layer_tables), *runs]

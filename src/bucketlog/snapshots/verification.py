@@ -18,7 +18,7 @@ from bucketlog.snapshots.kept_records import require_kept_records
 from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.rounds import read_attachments, read_segment
-from bucketlog.stored_log.snapshots import read_manifest, read_part
+from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest, read_part
 from bucketlog.tasks import Progress, in_lanes, unreported
 
 _PASSES = 4
@@ -150,5 +150,5 @@ class _Inspection:
             raise Corrupt("with the rounds after it, its records do not add up to the log's digest")
 
     async def _live_records(self, snapshot: SnapshotRef) -> None:
-        manifest = (await read_manifest(self._client, snapshot)).at_version(snapshot.reset_commit)
+        manifest = await read_numbered_manifest(self._client, snapshot)
         await require_live_records(self._checkout, manifest)

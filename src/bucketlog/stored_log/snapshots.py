@@ -11,5 +11,10 @@ async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest
     return await client.read(snapshot.key, snapshot.decode_manifest)
 
 
+async def read_numbered_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
+    """A reset's tables are uploaded before its commit has a number. This gives them that number as their version."""
+    return (await read_manifest(client, snapshot)).at_version(snapshot.reset_commit)
+
+
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:
     return await client.read(ref.key, ref.verified)

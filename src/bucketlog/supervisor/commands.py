@@ -14,9 +14,10 @@ from pathlib import Path
 from typing import IO, Any
 from weakref import WeakSet
 
-from bucketlog.environment import UPTIME_CLOCK, inherited_files
+from bucketlog.environment import UPTIME_CLOCK
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.leases.notes import marker_of
+from bucketlog.operating_system import inherited_files
 from bucketlog.standard_streams import is_open_stream
 from bucketlog.supervisor.strays import mark_of
 from bucketlog.supervisor.watchdog.messages import (

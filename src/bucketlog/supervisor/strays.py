@@ -9,8 +9,8 @@ from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.environment import write_all
 from bucketlog.leases.notes import is_abandoned, marker_of, remove_note
+from bucketlog.standard_streams import write_all
 from bucketlog.supervisor.watchdog.sentinel import kill_marked
 
 

@@ -17,7 +17,7 @@ from typing import IO, Final, cast
 
 from msgspec import Struct
 
-from bucketlog.environment import Environment, write_all
+from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.merge import Stream, in_step, overlay
@@ -28,6 +28,7 @@ from bucketlog.local.workers import give_way, raise_if_stopped, start_worker, un
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes
+from bucketlog.standard_streams import write_all
 from bucketlog.transfer.csv_tables import CsvRows
 from bucketlog.transfer.exported_csv import ExportedRows
 from bucketlog.transfer.json_lines import JsonLines

@@ -16,8 +16,8 @@ from contextlib import suppress
 from functools import partial
 from typing import IO, Final
 
-from bucketlog.environment import read_some
 from bucketlog.local.workers import raise_if_stopped
+from bucketlog.standard_streams import read_some
 from bucketlog.threads import settle, start_daemon
 
 _STOP_CHECK_S: Final = 0.1

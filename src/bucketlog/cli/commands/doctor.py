@@ -15,11 +15,12 @@ from bucketlog.cli import text
 from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.config_file import CONFIG_NAME
-from bucketlog.environment import Environment, file_system_of
+from bucketlog.environment import Environment
 from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
 from bucketlog.jobs.definitions import read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
+from bucketlog.operating_system import file_system_of
 from bucketlog.places.residence import describe_copy
 from bucketlog.places.whereabouts import original_of
 from bucketlog.resets.head_status import examine

@@ -14,9 +14,9 @@ from bucketlog.checkout import Checkout
 from bucketlog.cli import logs
 from bucketlog.cli.options import CONFIG, TTL, Option, address, takes, whole_number
 from bucketlog.cli.session import LAST_READ, Session
-from bucketlog.environment import share_memory_among_threads
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
+from bucketlog.operating_system import share_memory_among_threads
 
 _LOOK_S = 1.0
 _OUTAGE_S = 5.0  # of failing polls; single failures are everyday

@@ -14,8 +14,8 @@ from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli.console import STDIN, STDOUT
 from bucketlog.cli.rpc.connection import Connection
 from bucketlog.cli.rpc.messages import MOST_BYTES
-from bucketlog.environment import read_some, write_all
 from bucketlog.errors import InvalidInput
+from bucketlog.standard_streams import read_some, write_all
 from bucketlog.tasks import call_on, stop
 
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]

@@ -11,11 +11,10 @@ from functools import partial
 from itertools import chain
 from typing import Final
 
-from bucketlog.environment import write_all
 from bucketlog.jobs.model import WorkControl
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.threads import in_thread
-from bucketlog.standard_streams import is_open_stream
+from bucketlog.standard_streams import is_open_stream, write_all
 from bucketlog.threads import has_real_threads
 
 _CHUNK_BYTES: Final = 1 << 16
