@@ -313,6 +313,7 @@ class Replica:
             self._confirm(sent, confirmation, found.frames)
             if found.head and held:  # a join notes it itself
                 self.residence.notice(found.head.index.home)
+                self._forget_owed_if_left_out(found.head)
         elif held:
             stamp = self._local.redate if self._bulletin and self._bulletin.is_following else self._local.confirm
             stamp(confirmation := Confirmation(held.position, etag, sent.at, sent.wall))
@@ -353,6 +354,11 @@ class Replica:
                     raise divergence.lost_write() from None
         if frames and owed.is_contradicted_by(frames[0].chain):
             raise divergence.lost_write()
+
+    def _forget_owed_if_left_out(self, head: Head) -> None:
+        """The copy has followed the recovery, so that round held no commit. A later repair could not tell."""
+        if divergence.was_left_out(self._local.owed.highest().round, head.index.lineages):
+            self._local.owed.add(head.index.history_round)
 
     def _status(self) -> CopyStatus | None:
         try:

@@ -34,7 +34,8 @@ def ancestors(
     else:  # what the index lacks, the names of objects show
         listed = sorted(salvage.first_rounds, key=salvage.first_rounds.__getitem__)
         since = min(salvage.first_rounds.get(id, held.round + 1) for id in passed)
-        after = noted[-1].fork.round + RECOVERY_GAP if noted and noted[-1].fork else 0
+        forks = [(each.fork.round, each.cause) for each in noted if each.fork]
+        after = max((round + RECOVERY_GAP * (cause == "recover") for round, cause in forks), default=0)
         older = [id for id in listed if id not in passed and after <= salvage.first_rounds[id] < since]
         known = known + [of_unknown_origin(id) for id in older if id not in [lineage.id for lineage in known]]
     return known + [lineage for id, lineage in passed.items() if id not in [each.id for each in known]]

@@ -30,7 +30,7 @@ from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.head_status import HeadStatus, examine, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.noted_lineages import noted_in, noting
+from bucketlog.resets.noted_lineages import last_noted_in, noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
@@ -144,7 +144,7 @@ class _Recovery:
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
         home = await new_home(client, self._endpoints())
-        recent, noted = checkout.local.recent_frames(), noted_in(view)
+        recent, noted = checkout.local.recent_frames(), last_noted_in(view)
         waits = waited = self._survey.next_writer.may_wait
         if self._survey.is_elsewhere:
             waits = waits_after_moving(self._origin.bucket, client.bucket, waits)

@@ -23,6 +23,7 @@ from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import (
     Changes,
 )
+from bucketlog.resets.noted_lineages import noting
 from bucketlog.resets.replacement import Replacement
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -119,6 +120,7 @@ class Reset(LargeWrite):
             lineage = self._env.random.randbytes(8)
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
+            records = records.with_writes(noting(index.lineages), commit)
         if records.dependents:
             records = records.with_writes(records.dependents.endings(view), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())

@@ -1,17 +1,16 @@
-"""Open bugs in which a recovery is refused, or strands a checkout, though no commit is lost."""
+"""A recovery strands no checkout that has lost no commit."""
 
 import asyncio
 
+import pytest
 from copies.places import recover_to
-from open_bugs import expect_no, open_bug
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, fill, lose_spares, records
 
 from bucketlog import Diverged
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-@open_bug("recover-03")
 @virtual
 async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_up():
     with World(tuning=ON_REQUEST) as world:
@@ -25,11 +24,9 @@ async def test_a_checkout_behind_a_lineage_that_nothing_names_any_more_catches_u
         world.bucket.objects.clear()
         await recover_to(a, None)
         expected = await records(a.db)
-        with expect_no(Diverged):
-            assert await records(asleep.db) == expected
+        assert await records(asleep.db) == expected
 
 
-@open_bug("rescue-04")
 @virtual
 async def test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_no_commit(monkeypatch):
     with World(tuning=ON_REQUEST) as world:
@@ -45,11 +42,9 @@ async def test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_n
         await b.db.close()
         monkeypatch.setattr(database, "furthest_position", lambda _: None)  # the tables of 0.2.0 name none
         (log := b.machine.path / ".bucketlog/state/log").write_bytes(bytes(log.stat().st_size))
-        with expect_no(Diverged, "lost a write"):
-            assert await records((await world.start("b", follow=False)).db) == expected
+        assert await records((await world.start("b", follow=False)).db) == expected
 
 
-@open_bug("recover-03")
 @virtual
 async def test_a_checkout_between_two_rewinds_that_a_recovery_leapt_over_catches_up():
     with World(tuning=ON_REQUEST) as world:
@@ -65,5 +60,25 @@ async def test_a_checkout_between_two_rewinds_that_a_recovery_leapt_over_catches
         await asyncio.sleep(5)
         world.bucket.delete("head")
         await recover_to(asleep, None)
-        with expect_no(Diverged):
-            assert await records(between.db) == await records(asleep.db)
+        assert await records(between.db) == await records(asleep.db)
+
+
+@pytest.mark.parametrize("lost_to", ["a rollback", "a recovery"])
+@virtual
+async def test_a_rewind_does_not_forgive_a_checkout_whose_write_was_lost_before_it(lost_to):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await fill(a.db, 3)
+        objects = dict(world.bucket.objects)
+        await b.db.put("saved", 1)
+        await lose_spares(world)
+        world.bucket.objects = objects
+        if lost_to == "a recovery":
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        await a.db.rewind(a.db.position.commit)
+        await fill(a.db, 50)
+        world.bucket.objects.clear()
+        await recover_to(a, None)
+        with pytest.raises(Diverged):
+            await b.db.sync()
