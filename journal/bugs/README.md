@@ -245,7 +245,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
 | [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
-| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
+| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | no fix can exist |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
@@ -307,7 +307,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reads-01](reads-01-late-reply-clears-the-divergence-mark.md) | a reply from before a rollback lets offline reads show lost records again | fixed |
 | [recover-01](recover-01-damaged-forwarding-address.md) | `recover` at a damaged forwarding address starts a second live store | fixed |
 | [recover-02](recover-02-upgraded-history-setting.md) | an upgraded store loses its history setting in a recovery | fixed |
-| [recover-03](recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | partly fixed |
+| [recover-03](recover-03-behind-a-collected-rewind.md) | after `recover`, a checkout behind a collected rewind exits 10 | fixed |
 | [recover-04](recover-04-busy-rolled-back-store.md) | `recover` never gets past a writer at a rolled-back store | fixed |
 | [recover-05](recover-05-rot-stops-backup.md) | on MinIO, one rotted object of a backup stops every later run | fixed |
 | [recover-06](recover-06-rot-blocks-recover.md) | on MinIO, one rotted object blocks `recover` | fixed |
@@ -410,7 +410,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-11](standin-11-cancel-during-gil-call.md) | cancelling a job that keeps the GIL lets the next under its limit start beside it | fixed |
 | [rescue-07](rescue-07-recover-undoes-a-delete.md) | a second `recover` undoes a delete that the first one's snapshot holds | fixed |
 | [rescue-03](rescue-03-recover-to-a-left-place-revives-erased.md) | `recover --to` a place that the store had left puts erased values into the live store | fixed |
-| [rescue-04](rescue-04-repair-refused-for-a-lost-snapshot-round.md) | a repair is refused for a lost write, though the lost round held no commit | open |
+| [rescue-04](rescue-04-repair-refused-for-a-lost-snapshot-round.md) | a repair is refused for a lost write, though the lost round held no commit | fixed |
 | [rescue-05](rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
 | [handed-01](handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
 | [handed-02](handed-02-system-in-a-spawned-worker.md) | `from os import system` is not fenced in a spawned worker | fixed |

@@ -1,6 +1,6 @@
 # rescue-04: a repair is refused for a lost write, though the lost round held no commit
 
-State: open
+State: fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -11,7 +11,10 @@ where 0.2.0 repairs the copy.
 Cause: A wiped copy is now checked against `owed`, which also notes rounds with no commit, and stays once the copy has
 passed it. The tables of 0.2.0 name no position that would show that it had.
 
-Why it is open: No fix was tried. `owed` does not say whether its round held a commit, and the bucket has lost that
-round, so this looks just like a lost write. Undoing the check would let reads pass a lost write, which is worse.
+Fix: A sound copy that has followed the recovery proves that the round held no commit. So a process that reads all of `head` beside
+such a copy moves `owed` past the rounds that the recovery left out.
 
-Test: `tests/known_issues/test_open_recovery_refusals.py`.
+Limit: No fix can exist if the copy is wiped before this release has seen it. All that is left is a round's number and hash, and the
+bucket has lost that round. A lost write leaves just the same, and reads must not pass one. The error says how to go on.
+
+Test: `test_a_wiped_copy_is_repaired_if_the_round_that_the_bucket_lost_held_no_commit`, in `tests/copies/test_needless_refusals.py`.
