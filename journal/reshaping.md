@@ -65,3 +65,32 @@ We meant to merge three lists, and did not. Chaos runs have no kinds of their ow
 The test store and the simulation share most names, but one says what goes over HTTP and the other what the S3 client
 makes of it, and each has kinds that the other cannot show. The simulation also draws from its list by position, so a
 shared order would change what every seed does.
+
+## Inside the packages, for 0.3.0
+
+The rules ordered the packages, and said nothing of what lay inside them. The import graph showed eight circles there, one of
+them through ten modules of `leases/`. Some words had also gained a second meaning, and the longest file had 781 lines.
+
+| Fault | Options | Chosen |
+|---|---|---|
+| Circles | List each package's layers, or forbid any circle among siblings | The second, which needs no list. Three imports are excepted in `pyproject.toml`: two annotations and a factory. |
+| A recovery's survey and its swap were one class | A pure plan from gathered evidence, or two classes | Two classes. The survey must apply rounds to learn what to read next, so it cannot gather first. |
+| 58 files use `checkout.client` or `checkout.bucket` | A method of `Checkout` for each use, or leave it | Left. They keep objects of their own, such as heartbeats and parts, or word errors. Forwarding would add lines and hide nothing. |
+| `leases/` and the watchdog both parse `/proc/PID/stat` | Share it, or leave it | Left. The watchdog runs without the package, to start quickly. |
+| `AsyncDatabase`, `Checkout` and `LiveAttempt` each have about 500 lines | Mixins, or leave them | Left. Two are facades, and the third is one state machine. |
+
+We expected to delete much, and were wrong. Searches for unused names and arguments, repeated bodies and repeated expressions
+found a few lines. Two allowances for running processes of 0.2.0 went, since those cannot write to format 3. Each split adds
+imports, so the product grew slightly.
+
+*What failed:* a rename by pattern gave two local variables of the writer's driver one name. The type checker passed it, and only
+reading the diff showed it.
+
+| Then | Now |
+|---|---|
+| short turns | `short_switch_interval`, in `interpreter.py` |
+| an errand | a `WaitingWrite`, or one of the `internal_writes` |
+| `Letter`, `Exposure`, `Made`, `Asker`, `Strain` | `OutgoingPost`, `SendGuard`, `SwapResult`, `AnswerFetcher`, `Starvation` |
+| `DEAF`, `GLANCE`, `JOSTLED` | `OFF`, `LIST_ONCE`, `CONTENDED` |
+| `in_lanes` | `run_each` |
+| `writer/lapses.py` | `writer/fencing.py` |

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 
-_LANES = 8
+_AT_ONCE = 8
 SHORTAGES = OSError, RuntimeError, MemoryError  # of descriptors, threads and memory: a background loop outlasts them
 
 Progress = Callable[[int, int], None]  # bytes so far, and in all
@@ -145,15 +145,15 @@ async def run_all(work: Iterable[Awaitable[object]]) -> None:
         await stop(*tasks)
 
 
-async def in_lanes(items: Iterable[T], work: Callable[[T], Awaitable[object]], lanes: int = _LANES) -> None:
-    """A few at a time, stopping at the first failure."""
+async def run_each(items: Iterable[T], work: Callable[[T], Awaitable[object]], at_once: int = _AT_ONCE) -> None:
+    """Runs `work` on each item, a few at a time, and stops at the first failure."""
     queue = iter(items)
 
-    async def lane() -> None:
+    async def worker() -> None:
         for item in queue:
             await work(item)
 
-    await run_all([lane() for _ in range(lanes)])
+    await run_all([worker() for _ in range(at_once)])
 
 
 def unreported(done_bytes: int, total_bytes: int) -> None:

@@ -7,7 +7,7 @@ import pytest
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Hint, Stored, Traffic, Unknown
 from bucketlog.protocol.names import SPOT_CHECK
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.environment import VirtualEnvironment
 from bucketlog_lab.simulation.loop import true_time
@@ -38,7 +38,7 @@ class ProxiedLink:
 async def test_they_waste_at_most_one_and_still_fill_the_link(parts, bytes_per_s):
     link, began = ProxiedLink(bytes_per_s), true_time()
     client = BucketClient(link, VirtualEnvironment(), 30)
-    await in_lanes(range(parts), lambda number: client.create(f"part{number}", PART))
+    await run_each(range(parts), lambda number: client.create(f"part{number}", PART))
     assert link.sent <= parts + 1
     assert true_time() - began < 1.1 * link.sent * len(PART) / bytes_per_s + 1
 

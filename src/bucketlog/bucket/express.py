@@ -100,7 +100,7 @@ class ExpressBucket(S3Bucket):
         async def ask(headers: Mapping[str, str]) -> SessionKeys | Unknown:
             return await self._send(signer, "GET", None, {"session": ""}, {**headers}, b"", timeout_s, _read_session)
 
-        # With no mode, AWS's reference now promises the most that the keys allow. It used to say read-write.
+        # With no mode, editions of AWS's reference differ: it gives read-write, or the most that the keys allow.
         if isinstance(keys := await ask({}), Unknown) and keys.code == "AccessDenied":
             keys = await ask(_READ_ONLY)
         if isinstance(keys, Unknown):

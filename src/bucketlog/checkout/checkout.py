@@ -448,8 +448,8 @@ class Checkout:
         finally:
             borrowing_writes.pop(write, None)
 
-    async def require_write_access(self, patience_s: float | None = None) -> None:
-        await self._access.require(patience_s)
+    async def require_write_access(self) -> None:
+        await self._access.require()
 
     async def _require_writable(self) -> None:
         await self.require_home()

@@ -45,12 +45,12 @@ from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied
 from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
-from bucketlog.tasks import Progress, in_lanes, run_all, unreported
+from bucketlog.tasks import Progress, run_all, run_each, unreported
 
 T = TypeVar("T")
 
 _VAIN_PASSES = 8
-_SMALL_LANES = 64
+_SMALL_AT_ONCE = 64
 _SMALL_BYTES = 1 << 20
 
 
@@ -140,7 +140,7 @@ class Copier:
             manifest = await self._copy(ref.key, ref.decode_manifest)
             parts.update({part.key: part for part in manifest.objects if part.key not in self._sound})
 
-        await in_lanes(snapshots, copy_manifest)
+        await run_each(snapshots, copy_manifest)
         segments = [ref for ref in index.segments if ref.key not in self._sound]
         self._total_bytes = self._done_bytes + sum(ref.size for refs in (parts.values(), segments) for ref in refs)
         # Segments are soonest replaced, so they go first.
@@ -370,5 +370,5 @@ def _require_history_kept(to: BucketClient, theirs: Head, ours: Head) -> None:
 
 async def _many_at_once(sizes: Mapping[T, int], copy: Callable[[T], Awaitable[None]]) -> None:
     """A small object costs round trips, and a large one memory."""
-    small = in_lanes([item for item, size in sizes.items() if size < _SMALL_BYTES], copy, _SMALL_LANES)
-    await run_all([small, in_lanes([item for item, size in sizes.items() if size >= _SMALL_BYTES], copy)])
+    small = run_each([item for item, size in sizes.items() if size < _SMALL_BYTES], copy, _SMALL_AT_ONCE)
+    await run_all([small, run_each([item for item, size in sizes.items() if size >= _SMALL_BYTES], copy)])

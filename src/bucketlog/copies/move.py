@@ -53,12 +53,12 @@ from bucketlog.resets.head_status import (
 )
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.end_marks import mark_end
-from bucketlog.tasks import Progress, in_lanes, run_all
+from bucketlog.tasks import Progress, run_all, run_each
 
 _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
 _RACING_TIMEOUTS = 4  # losing races is no outage, and the copying was costly
 _RACES_BEFORE_A_TURN = 3
-_HEARTBEAT_LANES = 192
+_HEARTBEATS_AT_ONCE = 192
 
 
 async def move(
@@ -373,7 +373,7 @@ class _Mover:
             found.append(await self._require_waiting(round))
 
         async def mark_all() -> None:
-            marks = partial(in_lanes, [(at, key) for key in heartbeats for at in markers], mark, _HEARTBEAT_LANES)
+            marks = partial(run_each, [(at, key) for key in heartbeats for at in markers], mark, _HEARTBEATS_AT_ONCE)
             if self._are_etags_early or not heartbeats:
                 return await run_all([look(), marks()])
             await self._list_heartbeats()

@@ -10,7 +10,7 @@ from bucketlog.history.outputs import END
 from bucketlog.jobs.ledger.listing import entries
 from bucketlog.jobs.output.output import prefix_of
 from bucketlog.local.view import LocalView
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 
 async def shared_outputs(checkout: Checkout) -> list[str]:
@@ -34,4 +34,4 @@ async def require_listed(client: BucketClient, shared: list[str], listed: Collec
         if isinstance(await client.get(key), Fetched):
             raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
 
-    await in_lanes([key for key in shared if key not in listed], look_for)
+    await run_each([key for key in shared if key not in listed], look_for)

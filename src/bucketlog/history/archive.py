@@ -25,7 +25,7 @@ from bucketlog.protocol.segments import SegmentRef, decode_outline
 from bucketlog.snapshots.scratch_tables import ScratchTables
 from bucketlog.stored_log.rounds import read_segment
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 T = TypeVar("T")
 
@@ -164,7 +164,7 @@ class Archive:
             raise reading.history_gone(head, head.index.snapshots[0].commit - 1)
         if (wanted.is_narrow or wanted.author) and ref not in self._segments:
             if ref.key not in self._outlines:  # the further a search has gone, the further it is likely to go
-                await in_lanes(ahead[: min(len(self._outlines) + 1, _OUTLINES_AHEAD)], self._read_outline)
+                await run_each(ahead[: min(len(self._outlines) + 1, _OUTLINES_AHEAD)], self._read_outline)
             if (outline := self._outlines.get(ref.key)) and not wanted.may_be_in_segment(outline):
                 return ref.first_round, ref.last_round, []
         frames = self._segments.pop(ref, None) or await read_segment(self.checkout.client, self.checkout.store_id, ref)

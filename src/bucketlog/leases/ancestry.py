@@ -75,11 +75,10 @@ def owner_of(id: str) -> int | None:
 
 
 def ancestors_of(pid: int) -> list[str]:
-    return [_id(it.pid, it.started) for it in _lineage(pid)][1:]
+    return [_id(it.pid, it.started) for it in _with_ancestors(pid)][1:]
 
 
-def _lineage(pid: int) -> Iterator[_Process]:
-    """It and its ancestors."""
+def _with_ancestors(pid: int) -> Iterator[_Process]:
     while process := _process(pid):
         yield process
         pid = process.parent
@@ -123,7 +122,7 @@ def _leases_above(pid: int, leases_folder: Path | None) -> list[ParentLease]:
         markers = list(leases_folder.glob(f"*{_COMMANDS_MARKER}*")) if leases_folder else []
     notes = [_read(it) for it in markers if it.name.startswith(_BLOCKS_MARKER)]
     inner: list[ParentLease] = []
-    for process in _lineage(pid):
+    for process in _with_ancestors(pid):
         inner = _given_to(process, notes) + inner
         if (text := _kept_by(process, markers) or _started_with(process)) is not None:
             return list(dict.fromkeys(decode_parents(text) + inner))

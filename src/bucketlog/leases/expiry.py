@@ -26,7 +26,7 @@ from bucketlog.leases.heartbeat import (
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.names import HEARTBEATS, round_of
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _EXCLUSIONS_TIMEOUT_S = 2.0  # every other grant's watching waits for these reads
 _READS_AT_ONCE = 64
@@ -187,7 +187,7 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
             for grant in sharers[heartbeat.key]:
                 observations.note(grant, found if isinstance(found, Renewed) else Renewed(found.etag, 0))
 
-    await in_lanes(unread, read_exclusions, min(len(unread), _READS_AT_ONCE))
+    await run_each(unread, read_exclusions, min(len(unread), _READS_AT_ONCE))
     dead = [key for key in listed if (last_round := round_of(key)) is not None and last_round <= view.position.round]
     return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [])
 

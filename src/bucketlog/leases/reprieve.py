@@ -43,10 +43,10 @@ class Reprieve:
         self._overdue: dict[str, tuple[Grant, float]] = {}  # by name, with when the first test for it began
         self._ticked_at = self._env.moment()
         self._testing_since = math.inf
-        self._lapses: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
+        self._outages: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
         self._returned_at = -math.inf
         if checkout.was_troubled() or election.was_failing:  # it may have started during an outage
-            self._note_lapse(math.inf)
+            self._note_outage(math.inf)
 
     async def notice_pauses(self) -> None:
         while True:
@@ -55,16 +55,16 @@ class Reprieve:
 
     @contextmanager
     def timing(self) -> Iterator[None]:
-        """Wraps requests that are retried. Time that they take with failures is a lapse."""
+        """Wraps requests that are retried. Time that they take with failures is an outage."""
         client = self._checkout.client
         began_at, failures = self._env.now(), client.failures
         try:
             yield
         except Error:
-            self._note_lapse(math.inf)
+            self._note_outage(math.inf)
             raise
         if client.failures > failures:
-            self._note_lapse(self._env.now() - began_at)
+            self._note_outage(self._env.now() - began_at)
 
     def overdue_in_s(self, grant: Grant) -> float:
         if not grant.may_be_regained:
@@ -81,7 +81,7 @@ class Reprieve:
             self._testing_since = now
             try:
                 with self.timing():
-                    await self._use_bucket(any(self._lapse_left_s(grant) > 0 for grant in overdue))
+                    await self._use_bucket(any(self._outage_left_s(grant) > 0 for grant in overdue))
             finally:
                 self._testing_since = math.inf
         self._overdue = {
@@ -94,7 +94,7 @@ class Reprieve:
         if not grant.may_be_regained:
             return 0.0
         self._tick()
-        now, left_s = self._env.now(), self._lapse_left_s(grant)
+        now, left_s = self._env.now(), self._outage_left_s(grant)
         if left_s > -_LONGEST_RETURN_S:
             left_s = max(left_s, self._returned_at + _AFTER_A_RETURN_S - now)
         if now - self._testing_since > _trouble_s(grant):
@@ -106,7 +106,7 @@ class Reprieve:
             return math.inf
         return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
 
-    async def _use_bucket(self, after_a_lapse: bool) -> None:
+    async def _use_bucket(self, after_an_outage: bool) -> None:
         checkout = self._checkout
 
         async def write() -> None:
@@ -114,7 +114,7 @@ class Reprieve:
             await self._until_reliable(self._election.can_write)
 
         await run_all([write(), self._until_reliable(checkout.poller.poll)])
-        if after_a_lapse:
+        if after_an_outage:
             # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
             await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
 
@@ -126,17 +126,17 @@ class Reprieve:
                 raise self._checkout.client.unavailable("test the bucket")
             await asyncio.sleep(self._env.random.uniform(0.5, 1) * _TEST_PAUSE_S)
 
-    def _lapse_left_s(self, grant: Grant) -> float:
-        ended_at = max((end for end, length_s in self._lapses if length_s > _trouble_s(grant)), default=-math.inf)
+    def _outage_left_s(self, grant: Grant) -> float:
+        ended_at = max((end for end, length_s in self._outages if length_s > _trouble_s(grant)), default=-math.inf)
         return ended_at + max(_SHORTEST_REPRIEVE_S, min(grant.ttl_s, DEFAULT_TTL_S)) - self._env.now()
 
     def _tick(self) -> None:
         paused_s, self._ticked_at = self._env.age_s(self._ticked_at) - _TICK_S, self._env.moment()
         if paused_s > _TICK_S:
-            self._note_lapse(paused_s)
+            self._note_outage(paused_s)
 
-    def _note_lapse(self, length_s: float) -> None:
-        self._lapses = [*(lapse for lapse in self._lapses if lapse[1] > length_s), (self._env.now(), length_s)]
+    def _note_outage(self, length_s: float) -> None:
+        self._outages = [*(outage for outage in self._outages if outage[1] > length_s), (self._env.now(), length_s)]
 
 
 def _trouble_s(grant: Grant) -> float:

@@ -7,7 +7,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.segments import SegmentRef, oldest_attachment
 from bucketlog.stored_log.rounds import read_segment
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 
 async def unused_test(client: BucketClient, head: Head) -> Callable[[str], bool]:
@@ -29,7 +29,7 @@ async def unused_test(client: BucketClient, head: Head) -> Callable[[str], bool]
         reaching = [
             ref for ref in index.segments if ref.oldest_attachment is not None and ref.oldest_attachment < exact_below
         ]
-        await in_lanes(reaching, add)
+        await run_each(reaching, add)
     except DamagedObject:  # collecting is how that is got rid of
         exact_below = 0
     return lambda key: key not in needed and not names.named_from(key, max(oldest, exact_below))

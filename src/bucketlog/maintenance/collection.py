@@ -48,7 +48,7 @@ from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog.stored_log.trail import Stretch, extend_trail
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
@@ -309,7 +309,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
     async def add_parts(snapshot: SnapshotRef) -> None:
         needed.update([part.key for part in (await read_manifest(client, snapshot)).objects])
 
-    await in_lanes(index.snapshots, add_parts)
+    await run_each(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)
     # What a recovery left behind may hold saved writes that it lacks, so people get the length of the history to look.
     recoveries = {lineage.commit for lineage in index.lineages if lineage.cause == "recover"}

@@ -17,7 +17,7 @@ from bucketlog.protocol.index import Index, MergeSegments
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.segments import SegmentRef, encode_outline, encode_segment
 from bucketlog.stored_log.rounds import read_segment
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 from bucketlog.tuning import Tuning
 
 _SIZE_PER_DEPTH = 4
@@ -68,9 +68,9 @@ async def merge_segments(checkout: Checkout, head: Head, fences: Sequence[Fence]
         for run in runs:
             edits.append(await upload_merged(checkout.client, head, run, is_crowded))
     except Missing:
-        await in_lanes(edits, discard)
+        await run_each(edits, discard)
         raise
-    await in_lanes(edits, propose)
+    await run_each(edits, propose)
 
 
 async def upload_merged(
@@ -83,7 +83,7 @@ async def upload_merged(
     async def download(ref: SegmentRef) -> None:
         read[ref.key] = await read_segment(client, store_id, ref)
 
-    await in_lanes(run, download)
+    await run_each(run, download)
     frames = [frame for ref in run for frame in read[ref.key]]
     frames = [frame for frame in frames if frame.round > head.index.history_round] or frames
     key = names.new_object("segments", head.position, env.random)

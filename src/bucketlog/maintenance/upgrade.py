@@ -33,14 +33,14 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _RACING_TIMEOUTS = 4  # losing races is no outage
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
 _LOOK_EVERY_S = 1.0
 _LONGEST_GAP_S = 5.0
-_HEARTBEAT_LANES = 64
+_HEARTBEATS_AT_ONCE = 64
 
 
 class Upgrader:
@@ -86,7 +86,7 @@ class Upgrader:
                     await self._wait_for_holders(left_s(), on_wait)
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
-            await in_lanes(grants, self._stop_renewals, _HEARTBEAT_LANES)
+            await run_each(grants, self._stop_renewals, _HEARTBEATS_AT_ONCE)
             index = (await self._checkout.head()).index  # an older release may have changed it during the wait
             await self._checkout.update(lambda view: setting.first_note(view, index), max_staleness_s=None)
         except Unavailable as error:

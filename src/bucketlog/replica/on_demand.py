@@ -13,7 +13,7 @@ from bucketlog.replica.restore import Pacer, switch
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.rounds import list_rounds, read_attachments
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.tasks import Progress, in_lanes, run_all, unreported
+from bucketlog.tasks import Progress, run_all, run_each, unreported
 
 _TABLES_AT_ONCE = 32
 
@@ -43,7 +43,7 @@ async def restore_on_demand(
             await ranges.fetch([table], stage.need)
             report(done_bytes := done_bytes + table.ref.size, total_bytes)
 
-        await in_lanes(tables, fetch, _TABLES_AT_ONCE)
+        await run_each(tables, fetch, _TABLES_AT_ONCE)
 
     async def fetch_rounds() -> None:
         if not rounds.frames:

@@ -19,7 +19,7 @@ from bucketlog.replica.restore import Plan, stage_of
 from bucketlog.replica.routes import Route, Routes
 from bucketlog.stored_log.rounds import list_rounds
 from bucketlog.stored_log.shared_objects import SharedObjects
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _OFFERS_TRIED = 3  # a neighbour may replace its offer while the files are being checked
 
@@ -89,14 +89,14 @@ class Planner:
             await offload(partial(stage.adopt, ref))
             self._client.note_progress(ref.checksum.hex())
 
-        await in_lanes(stage.wanted, adopt)
+        await run_each(stage.wanted, adopt)
         return None if stage.wanted else stage
 
     async def _route(self, starts: list[Position], most_cost: float, only_resets: bool = False) -> Route | None:
         index, first_round = self._head.index, min((start.round for start in starts), default=math.inf)
         later = [each for each in index.snapshots if each.position.round >= first_round and not each.is_base]
         useful = [each for each in later if each.reset_commit or not only_resets]
-        await in_lanes([each for each in useful if each not in self._manifests], self._read_manifest)
+        await run_each([each for each in useful if each not in self._manifests], self._read_manifest)
         manifests = {each: manifest for each in useful if (manifest := self._manifests[each])}
         route = Routes(index, manifests, self._cost_per_log_byte).cheapest(starts, only_resets=only_resets)
         return route if route and route.cost <= most_cost else None

@@ -19,7 +19,7 @@ from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import download_once
 from bucketlog.stored_log.snapshots import read_manifest, read_part
-from bucketlog.tasks import Progress, in_lanes, run_all, to_the_end, unreported
+from bucketlog.tasks import Progress, run_all, run_each, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
 _DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
@@ -94,7 +94,7 @@ async def make_whole(
 
     await offload(stage.require_room)
     download = _Download(client, stage, progress, limit_bytes_per_s)
-    await run_all([*download.lanes(), in_lanes(sorted(rounds.spared), fetch)])
+    await run_all([*download.lanes(), run_each(sorted(rounds.spared), fetch)])
     await offload(partial(stage.apply, rounds.frames, rounds.attachments))
     await switch(
         client, local, partial(stage.publish, None, [], repair=False), None, False, None, stage.release_downloads

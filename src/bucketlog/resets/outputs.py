@@ -8,10 +8,10 @@ from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.history.outputs import END, check_end, read_output, unwrap_chunk
 from bucketlog.protocol import names
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
-_LISTING_LANES = 256  # writes are paused during a move's last pass
-_LANES = 64
+_LISTINGS_AT_ONCE = 256  # writes are paused during a move's last pass
+_AT_ONCE = 64
 _MOST_UNREAD = 16  # more look like trouble at the server, and each takes a timeout
 
 
@@ -22,7 +22,7 @@ async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OU
         entries = await client.whole_listing(prefix)
         found.update({entry.key: entry for entry in entries if names.SHARED_OUTPUT.fullmatch(entry.key)})
 
-    await in_lanes(prefixes, add, _LISTING_LANES)
+    await run_each(prefixes, add, _LISTINGS_AT_ONCE)
     return found
 
 
@@ -36,7 +36,7 @@ async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list
                 if check_end(found.body) if entry.key.endswith(END) else unwrap_chunk(found.body):
                     sound.append(entry.key)
 
-    await in_lanes(entries, read, _LANES)
+    await run_each(entries, read, _AT_ONCE)
     return sound
 
 
@@ -79,5 +79,5 @@ async def send_outputs(
         await to.read(entry.key, compare)
         sent.append(entry)
 
-    await in_lanes(entries, send, _LANES)
+    await run_each(entries, send, _AT_ONCE)
     return sent

@@ -26,7 +26,7 @@ from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.stored_log.trail import Stretch, read_stretches
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _DATE_ROUNDING_S = 1.0
 
@@ -91,7 +91,7 @@ class Salvage:
             return named[key] > held.round or is_newer or may_be_rival
 
         notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
-        await in_lanes([*filter(may_have_news, named), *notes], self._note_object)
+        await run_each([*filter(may_have_news, named), *notes], self._note_object)
         for head in heads:
             await self._note_head(head)
         if may_skip:  # the rounds that lead up to an earlier recovery may be those that it discarded
@@ -122,7 +122,7 @@ class Salvage:
 
         with suppress(Unavailable):  # it only spares a refusal
             keys = [key for key in await self._stored_keys() if _is_segment(key) and (names.round_of(key) or 0) > round]
-            await in_lanes(keys, note)
+            await run_each(keys, note)
             stretches += await read_stretches(self._client, self._checkout.store_id)
         for stretch in sorted(stretches, key=lambda stretch: -stretch.last_round):
             self.ancestry.link(stretch)

@@ -16,7 +16,7 @@ from bucketlog.protocol.records import END, Changes, Writes
 from bucketlog.snapshots.read_back import require_sorting_of
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.snapshots import read_part
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _LEAST_BY_RANGES = 1 << 20  # they take two more round trips,
 _BYTES_PER_RANGE = 64 << 10  # and a request for each key
@@ -34,7 +34,7 @@ class ScratchTables:
 
     async def open(self, refs: Sequence[PartRef]) -> list[Table]:
         """Opens the tables from the local copy where that has the same file, and otherwise from the bucket."""
-        await in_lanes([ref for ref in refs if ref not in self._opened], self._fetch)
+        await run_each([ref for ref in refs if ref not in self._opened], self._fetch)
         return [self._opened[ref] for ref in refs]
 
     async def open_for(self, refs: Sequence[PartRef], sorted_keys: Sequence[bytes]) -> list[Table]:
@@ -47,7 +47,7 @@ class ScratchTables:
             table = self._remote.setdefault(ref, RemoteTable(self.table_set, ref))
             await RangeReader(self._checkout.client).fetch([table], Need(sorted_keys))
 
-        await in_lanes([ref for ref in refs if ref not in self._opened], fetch)
+        await run_each([ref for ref in refs if ref not in self._opened], fetch)
         return [self._opened.get(ref) or self._remote[ref] for ref in refs]
 
     async def _fetch(self, ref: PartRef) -> None:

@@ -16,7 +16,7 @@ from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
 from bucketlog.protocol.position import Position
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.tasks import Progress, in_lanes, unreported
+from bucketlog.tasks import Progress, run_each, unreported
 
 
 class Uploaded(Struct, frozen=True):
@@ -128,7 +128,7 @@ class Uploader:
             self._progress(self.bytes, total)
 
         self._progress(self.bytes, total)
-        await in_lanes(parts, send)
+        await run_each(parts, send)
 
 
 def _is_unnumbered(ref: PartRef) -> bool:

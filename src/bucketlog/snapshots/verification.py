@@ -19,7 +19,7 @@ from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest, read_part
-from bucketlog.tasks import Progress, in_lanes, unreported
+from bucketlog.tasks import Progress, run_each, unreported
 
 _PASSES = 4
 _PROBLEMS_SHOWN = 10
@@ -79,11 +79,11 @@ class _Inspection:
     async def problems_of(self, head: Head) -> list[str]:
         index, self._problems = head.index, []
         parts: dict[str, PartRef] = {}
-        await in_lanes(index.snapshots, lambda ref: self._noting(ref.key, partial(self._manifest, ref, parts)))
+        await run_each(index.snapshots, lambda ref: self._noting(ref.key, partial(self._manifest, ref, parts)))
         objects: list[PartRef | SegmentRef] = [*parts.values(), *index.segments]
         self._total_bytes = self._done_bytes + sum(ref.size for ref in objects if ref.key not in self.sizes)
-        await in_lanes(parts.values(), lambda ref: self._object(ref, partial(read_part, self._client, ref)))
-        await in_lanes(index.segments, lambda ref: self._object(ref, partial(self._segment, head, ref)))
+        await run_each(parts.values(), lambda ref: self._object(ref, partial(read_part, self._client, ref)))
+        await run_each(index.segments, lambda ref: self._object(ref, partial(self._segment, head, ref)))
         await self._noting("head", partial(self._frames, head, head.frames))
         if not self._problems:
             await self._noting("the log", partial(self._chain, head))

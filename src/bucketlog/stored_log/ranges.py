@@ -13,7 +13,7 @@ from bucketlog.errors import Corrupt, Error
 from bucketlog.local.holding import Miss, Need, Remote, outgrown
 from bucketlog.local.pieces import WHOLE, Span
 from bucketlog.local.table import BLOCK_BYTES
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _GAP_BLOCKS: Final = 8  # reading across this many costs less than another request
 _LONGEST_SPAN_BYTES: Final = 2 << 20
@@ -41,10 +41,10 @@ class RangeReader:
                 with suppress(Miss):  # of a piece that was there a moment ago
                     if not (spans := list(_joined(source.lacking(need)))):
                         return
-                    await in_lanes(spans, partial(self._fetch_span, source), min(len(spans), _REQUESTS))
+                    await run_each(spans, partial(self._fetch_span, source), min(len(spans), _REQUESTS))
             raise outgrown()
 
-        await in_lanes(sources, meet_need, _REQUESTS)
+        await run_each(sources, meet_need, _REQUESTS)
 
     async def fetch_missed(self, miss: Miss) -> None:
         """A scan reads ahead of what it gives, and may pass many deletions. So its need may have to grow."""

@@ -15,7 +15,7 @@ from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.segments import SegmentRef, decode_run, decode_segment
 from bucketlog.stored_log.shared_objects import SharedObjects
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 Reader = BucketClient | SharedObjects
 
@@ -24,7 +24,7 @@ _READ_AHEAD_SEGMENTS = 16
 _GENTLE_AHEAD_BYTES = 32 << 10
 _MOST_FOR_A_RANGE = 0.9  # of a segment. The whole is of more use to the machine's other checkouts
 _BATCH_ATTACHED_BYTES = 8 << 20
-_ATTACHMENT_LANES = 32  # most are small, so a far checkout waits on round trips and not on its link
+_ATTACHMENTS_AT_ONCE = 32  # most are small, so a far checkout waits on round trips and not on its link
 
 
 async def read_rounds(
@@ -98,7 +98,7 @@ async def read_attachments(
 
     spared = spared_attachments(keep, frames)
     if wanted := [key for key in payloads if key not in spared]:
-        await in_lanes(wanted, read, 1 if is_gentle else min(len(wanted), _ATTACHMENT_LANES))
+        await run_each(wanted, read, 1 if is_gentle else min(len(wanted), _ATTACHMENTS_AT_ONCE))
     return payloads
 
 

@@ -27,7 +27,7 @@ from bucketlog.jobs.model import RunnerInfo
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Entry
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 
 _ANSWERS: Final = "runners/"
 _ANSWER_KEY: Final = re.compile(rf"{_ANSWERS}([0-9]{{15}})/([\w=-]+|long\.[0-9a-f]{{32}})")  # others may share it
@@ -80,7 +80,7 @@ async def call(checkout: Checkout) -> list[RunnerInfo]:
     while True:
         await asyncio.sleep(_LOOK_S)
         listed = [found for entry in await client.listing(_ANSWERS) if (found := _ANSWER_KEY.fullmatch(entry.key))]
-        await in_lanes([found for found in listed if "." in found[2] and found[2] not in long_texts], read_long)
+        await run_each([found for found in listed if "." in found[2] and found[2] not in long_texts], read_long)
         outdated = []
         for found in listed:
             with suppress(ValueError):  # someone else's object, or one that is still to be read

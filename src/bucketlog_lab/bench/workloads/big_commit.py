@@ -16,7 +16,7 @@ from bucketlog import Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.proposals import new_id
-from bucketlog.tasks import in_lanes
+from bucketlog.tasks import run_each
 from bucketlog_lab.bench import closed_loop, commands, dataset
 from bucketlog_lab.bench.actor import Actor
 from bucketlog_lab.bench.harness import BenchHarness
@@ -54,7 +54,7 @@ async def prepare(actor: Actor) -> None:
 async def leave_posts(actor: Actor) -> None:
     client = checkout_of(actor.db).client
     ids = (new_id(0, 1, actor.random) for _ in range(actor.options["big_records"]))
-    await in_lanes(ids, lambda id: client.create(names.new_post(0, id, 1, actor.random), b"expired"), lanes=150)
+    await run_each(ids, lambda id: client.create(names.new_post(0, id, 1, actor.random), b"expired"), at_once=150)
     await asyncio.sleep(client.env.tuning.proposal_lifetime_s)
 
 
