@@ -67,7 +67,7 @@ class Missing(Unavailable):
 class DamagedObject(Corrupt):
     """Bytes that the server vouches for fail their own checksum. That is no reason to doubt the local copy."""
 
-    body = b""
+    key, body = "", b""
 
 
 def garbled(key: str, error: Corrupt) -> Unknown:
@@ -346,7 +346,7 @@ class BucketClient:
                     if not await self.is_stored(key, reply):
                         return garbled(key, error)
                     damage = DamagedObject(f"{key} is damaged in the bucket: {error}", advice="Run `bucketlog verify`.")
-                    damage.body = reply.body
+                    damage.key, damage.body = key, reply.body
                     raise damage from error
             if reply.may_be_missing and (misses := misses + 1) >= _MISSES_BEFORE_LISTING:
                 if (entry := await self.look_up(key)) is None:

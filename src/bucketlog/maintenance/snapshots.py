@@ -1,6 +1,8 @@
 """Publishes a snapshot, so that a join replays little: the log as a layer, or every record as a new base."""
 
+import math
 from collections.abc import Sequence
+from functools import partial
 
 from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout, Fence, internal_writes
@@ -14,6 +16,7 @@ from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
+from bucketlog.replica.lost_snapshots import LostSnapshots
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.layers import upload_layered
 from bucketlog.snapshots.reports import Snapshot
@@ -91,10 +94,9 @@ async def take_snapshot(
             if as_base and view.is_whole:
                 uploaded = await _upload_base(checkout, uploader, view, full)
             elif as_base:
-                at, lenders = head.position, [] if full else [head.index.base]
-                uploaded = await uploader.upload_in_steps(
-                    streamed_parts(checkout, head), at, at, head.index.floor, lenders
-                )
+                stream = partial(_upload_streamed_base, checkout, uploader, [] if full else [head.index.base])
+                lost = LostSnapshots(checkout.client, math.inf)
+                uploaded = await (lost.go_round(head, stream) if full else stream(head))  # a loan may be lost too
             else:
                 uploaded = await upload_layered(checkout, uploader, head)
         except (Missing, Corrupt) as error:
@@ -114,6 +116,13 @@ async def take_snapshot(
             if full:
                 await _make_a_round(checkout, fences)
     raise Conflict("Other upkeep, or damage to the local copy, kept spoiling the snapshot. Run `bucketlog verify`.")
+
+
+async def _upload_streamed_base(
+    checkout: Checkout, uploader: Uploader, lenders: Sequence[SnapshotRef], head: Head
+) -> Uploaded:
+    at = head.position
+    return await uploader.upload_in_steps(streamed_parts(checkout, head), at, at, head.index.floor, lenders)
 
 
 async def _upload_base(checkout: Checkout, uploader: Uploader, view: LocalView, full: bool) -> Uploaded | None:

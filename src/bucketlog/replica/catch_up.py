@@ -16,6 +16,7 @@ from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.replica.lost_snapshots import LostSnapshots
 from bucketlog.replica.routes import Routes
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.shared_objects import SharedObjects
@@ -42,6 +43,7 @@ class CatchUp:
         self._tailfuls = 0.0  # applied by this catch-up since it last compacted
         self._has_asked_again = False
         self.left_uncompacted = False  # it made runs, and did not merge them
+        self.lost_snapshots = LostSnapshots(client, client.env.tuning.streamed_bytes)  # a tail is held in memory
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
         self.before_switching: Callable[[], Awaitable[object]] | None = None  # to the files of a restore
@@ -122,8 +124,8 @@ class CatchUp:
     ) -> None:
         from bucketlog.replica.on_demand import restore_on_demand
 
-        run = partial(restore_on_demand, self._client, self._local, head, confirmation, keep)
-        await run(repair, self.progress, self.limit_bytes_per_s, self.before_switching)
+        options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, self.before_switching
+        await self.lost_snapshots.go_round(head, lambda it: restore_on_demand(self._client, self._local, it, *options))
 
     async def _restore_whole(
         self,

@@ -39,7 +39,7 @@ class Fetcher:
     ) -> None:
         self._client = client
         self._local = local
-        self._replica = replica
+        self._replica, self._lost = replica, replica.catch_up.lost_snapshots
         self._whole_head, self._index_of_head = whole_head, index_of_head
         self._moving = asyncio.Lock()
 
@@ -56,6 +56,9 @@ class Fetcher:
                 return await self._ranges.fetch_missed(miss)
             except (Missing, DamagedObject) as error:
                 await self.move_on()
+                if self._local.files.state().snapshot == miss.snapshot and self._client.bucket is bucket:
+                    await self._lost.note(await self._index_of_head(), error.key)
+                    await self.move_on()
                 state, view = self._local.files.state(), miss.view
                 has_moved = state.snapshot != miss.snapshot or state.keep is None
                 if has_moved and view and self._local.renew_tables_of(view):
@@ -66,14 +69,14 @@ class Fetcher:
                     raise Unavailable(error.problem, advice="Run `bucketlog verify --bucket`.") from error
 
     async def move_on(self) -> None:
-        """To the newest snapshot, unless the copy is there or is a full one."""
+        """To the newest snapshot that may serve, unless the copy is there or is a full one."""
         async with self._moving:
             await self._restore(lambda: self._local.keep_prefixes)
 
     async def shorten_tail(self) -> None:
         """Like `move_on`, but while the copy's own tail will do, it reads only the index of `head`."""
         async with self._moving:
-            head, state = await self._index_of_head(), self._local.files.state()
+            head, state = self._lost.left_out_of(await self._index_of_head()), self._local.files.state()
             is_there = state.snapshot == head.index.snapshots[-1].key
             if state.rests_on_erased or not (is_there or await self._move_by_tail(head)):
                 await self._restore(lambda: self._local.keep_prefixes)
@@ -120,7 +123,7 @@ class Fetcher:
     async def _restore(self, keep: Callable[[], Keep | None]) -> None:
         retry, began = Retry(self._client.env), self._local.files.state()
         while True:
-            head = await self._whole_head()
+            head = self._lost.left_out_of(await self._whole_head())
             state = self._local.files.state()
             is_newer = state.snapshot != began.snapshot or state.snapshot == head.index.snapshots[-1].key
             will_do = state.keep == keep() and not (state.manifest and state.rests_on_erased)
@@ -129,7 +132,7 @@ class Fetcher:
             try:
                 await self._replica.catch_up.rebuild(head, keep())
             except Missing:
-                if (await self._whole_head()).index == head.index:
+                if self._lost.left_out_of(await self._whole_head()).index == head.index:
                     raise
             if (now := self._local.files.state()).table_sets != state.table_sets and now.keep == keep():
                 return
