@@ -614,7 +614,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [linger-01](linger-01-open-uses-the-keys-of-an-earlier-login.md) | an open just after a join uses the keys of an earlier login | fixed |
 | [linger-02](linger-02-calls-hang-after-ctrl-c-in-a-join.md) | after Ctrl-C in a join, every later call hangs | fixed |
 | [fetch-20](fetch-20-memory-grows-until-the-next-snapshot.md) | a checkout on demand holds its large writes in memory until the next snapshot | open |
-| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | open |
+| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | fixed |
 | [fetch-22](fetch-22-join-downloads-the-backlog.md) | a join on demand downloads the whole queue of waiting jobs | open |
 | [mirror-20](mirror-20-throttled-inbox-floods-the-store.md) | a crowd exceeds the store's write limit if the mirror throttles only posts | open |
 | [expiry-20](expiry-20-short-keep-is-late.md) | with the shortest keeps, upkeep is late by more than a tenth | open |

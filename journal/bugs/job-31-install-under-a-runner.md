@@ -17,3 +17,6 @@ Test: `test_a_runner_whose_code_is_replaced_spends_no_attempt` in `tests/cli/tes
 `test_nothing_that_a_runner_uses_imports_more_of_bucketlog_later` in `tests/jobs/test_job_installation.py`. The tester's
 case was repeated between two builds with different code and versions, in both directions. The runner exited with 1, and
 its successor did all three jobs.
+
+It was repeated with format 3: between two builds in both directions, and from 0.2.2 and 0.2.3 with `upgrade` before the restart. No job was spoilt.
+A rollback to those releases cannot be tried, since they refuse to join a store of format 3.

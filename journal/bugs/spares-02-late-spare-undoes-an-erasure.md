@@ -17,3 +17,5 @@ Test: `test_a_spare_that_comes_after_an_erasure_is_taken_back`, in `tests/replic
 
 Limit: If the writer is killed between the two, or never hears that its PUT landed, the spare stays until the next
 collection.
+No request can prevent that, since a PUT can be conditional only on its own key. The same holds for a post or a part.
+`test_a_second_erasure_deletes_what_a_killed_process_had_sent` shows all three, and the manual says when to erase again.

@@ -1,28 +1,10 @@
 """Open bugs in what a checkout on demand fetches."""
 
-from on_demand.on_demand_stores import TUNING, on_demand, rows, varied_store
-from open_bugs import expect, expect_no, open_bug
+from on_demand.on_demand_stores import on_demand
+from open_bugs import expect, open_bug
 
-from bucketlog import Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink
-from bucketlog_lab.simulation.world import World
-
-
-@open_bug("fetch-21")
-@virtual
-async def test_a_read_on_demand_does_without_a_lost_layer():
-    with World(tuning=TUNING) as world:
-        await (full := await varied_store(world)).db.snapshot(full=True)
-        older = set(world.bucket.keys("lineages/"))
-        await full.db.commit(put=(written := rows("k/", range(20), 7)))
-        await full.db.snapshot()
-        [table] = [key for key in world.bucket.keys("lineages/") if "/parts/" in key and key not in older]
-        world.bucket.delete(table)
-        assert (await (await world.start("newcomer")).db.get("k/0010")).value == written["k/0010"]
-        runner = await on_demand(world, timeout=5)
-        with expect_no(Unavailable, table):
-            assert (await runner.db.get("k/0010")).value == written["k/0010"]
 
 
 @open_bug("fetch-22")
