@@ -16,12 +16,12 @@ from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.lost_snapshots import LostSnapshots
 from bucketlog.snapshots.folding import current, parts_of
 from bucketlog.snapshots.layers import upload_layered
 from bucketlog.snapshots.reports import Snapshot
 from bucketlog.snapshots.streamed_bases import streamed_parts
 from bucketlog.snapshots.uploads import Uploaded, Uploader
+from bucketlog.stored_log.lost_snapshots import LostSnapshots
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress
 

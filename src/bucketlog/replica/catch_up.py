@@ -16,8 +16,8 @@ from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.replica.lost_snapshots import LostSnapshots
 from bucketlog.replica.routes import Routes
+from bucketlog.stored_log.lost_snapshots import LostSnapshots
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import Progress
