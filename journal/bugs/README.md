@@ -589,6 +589,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [mirror-02](mirror-02-garbled-reply-passes-for-a-spare.md) | a garbled reply passes for a spare that is missing | fixed |
 | [mirror-03](mirror-03-advice-that-is-refused.md) | a failed `mirror set` advises a command that is refused | fixed |
 | [mirror-04](mirror-04-trust-lapses-again-and-again.md) | after an outage, a large fleet keeps leaving a healthy mirror | fixed |
+| [mirror-05](mirror-05-far-follower-never-returns.md) | a far follower of a busy log never returns to the mirror | fixed |
 | [post-01](post-01-paused-carrier-undoes-an-erasure.md) | a paused carrier uploads a neighbour's erased value | fixed |
 | [post-02](post-02-findings-outlast-an-erasure.md) | a large commit's findings keep an erased value | fixed |
 | [erasure-41](erasure-41-sync-beside-a-fold.md) | `sync` leaves an erased value while a neighbour folds | fixed |

@@ -8,7 +8,7 @@ from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, wat
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.bucket import EXPRESS
+from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
 
@@ -201,3 +201,25 @@ async def test_machines_spread_their_polls_over_the_copies():
         assert max([await visible_s(owner, readers) for _ in range(5)]) < PACE_S + 0.08
         polls = [world.bucket.count("GET", f"{EXPRESS}head-{number}") for number in range(3)]
         assert min(polls) > sum(polls) / 10
+
+
+@pytest.mark.parametrize("seed", range(2))
+@virtual
+async def test_a_far_follower_of_a_busy_log_returns_to_the_mirror(seed):
+    with World(seed, Tuning(mirror_poll_s=0.25), VirtualBucket(seed, profile="s3")) as world:
+        await founder(world, follow=False)
+
+        async def keep_writing(node):
+            while True:
+                await node.db.add(node.name, 1)
+
+        for node in await fleet(world, 5):
+            node.spawn(keep_writing(node))
+        world.bucket.distances_s["far"] = 0.25
+        await watcher(world, "far", checks=False)
+        outage = world.bucket.inject("internal", "GET", EXPRESS, client="far")
+        await asyncio.sleep(4)
+        world.bucket.heal(outage)
+        await asyncio.sleep(10)
+        of_head, of_mirror = await polls_per_s(world, 5, "far")
+        assert of_head == 0 and of_mirror > 3

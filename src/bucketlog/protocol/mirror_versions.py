@@ -18,7 +18,8 @@ from xxhash import xxh3_64_digest
 
 from bucketlog.protocol.encoding import pack, unpack
 
-KEPT_IDS: Final = 6  # a follower of a busy log finds only every third or fourth version
+KEPT_IDS: Final = 6
+_BUSY_KEPT_IDS: Final = 18  # a busy log has 14 versions a second, and a far follower's polls may be a second apart
 _CHECKSUM_BYTES: Final = 8
 _COVERED_BYTES: Final = 9  # at the end of `head`, where its own checksum covers its last round
 _SIZE_BYTES: Final = 2
@@ -52,6 +53,7 @@ class Offer(NamedTuple):
     etag: str
     time: float
     seen: Version | None  # in the mirror, before that `head` was asked for
+    is_busy: bool = False  # with several writers at once
 
 
 def label_for(offer: Offer, replaced: Version, id: int) -> Label | None:
@@ -59,7 +61,7 @@ def label_for(offer: Offer, replaced: Version, id: int) -> Label | None:
     old, seen = replaced.label, offer.seen
     if seen != replaced and not (old and old.round < offer.round):
         return None
-    ids = [id, *(old.ids if old else ())][:KEPT_IDS]
+    ids = [id, *(old.ids if old else ())][: _BUSY_KEPT_IDS if offer.is_busy else KEPT_IDS]
     vouches_from = ids.index(seen.label.id) + 1 if seen and seen.label and seen.label.id in ids else len(ids)
     return Label(ids, vouches_from, offer.round, offer.etag, int(offer.time))
 

@@ -252,10 +252,10 @@ class Mirror:
                     self._replica.note_mirror(self._heard(trust.dated(asked.moment), asked))
 
             if self._is_named_by(head):
-                body = head.encode()
+                fields = head.encode(), head.position.round, etag, asked.time
                 for copier, version in seen:
                     on_copied = note if copier is self._own else None
-                    copier.offer(Offer(body, head.position.round, etag, asked.time, version), on_copied)
+                    copier.offer(Offer(*fields, version, head.combining.is_shared), on_copied)
 
         return offer
 

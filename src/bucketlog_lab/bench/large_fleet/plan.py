@@ -79,10 +79,13 @@ class Plan:
         return Layout(self.lasting.sizes | {THROWAWAY: CHECKOUTS_A_MACHINE[THROWAWAY] * len(self.visits)})
 
     @property
+    def share_of_machines(self) -> float:
+        return (self.lasting.machine_count + self._machines(FULL_SIZE.sizes[THROWAWAY])) / FULL_SIZE.machine_count
+
+    @property
     def polls_per_s(self) -> float:
         """The budget that gives each machine of the model what it would have at full size."""
-        machines = self.lasting.machine_count + self._machines(FULL_SIZE.sizes[THROWAWAY])
-        return float(max(1, self.options["poll_budget"] * machines / FULL_SIZE.machine_count))
+        return float(max(1, self.options["poll_budget"] * self.share_of_machines))
 
     @property
     def full_size_polls_per_s(self) -> float:

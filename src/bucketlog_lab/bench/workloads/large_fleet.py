@@ -49,10 +49,13 @@ def measure(harness: BenchHarness) -> None:
     if harness.args.no_sharing or harness.args.real_links or harness.args.link_share != 1:
         raise FleetError("The model sets its own machines and links. Leave out the option for them.")
     harness.options["link_share"] = harness.args.share
+    plan = Plan(harness.options)
     if harness.args.mirror:  # the model sets a budget, so its mirror would otherwise get less than by default
         usual = Tuning()
-        harness.options["tuning"] = {"mirror_budget_factor": usual.most_mirror_polls_per_s / usual.most_polls_per_s}
-    plan = Plan(harness.options)
+        harness.options["tuning"] = {
+            "mirror_budget_factor": usual.most_mirror_polls_per_s / usual.most_polls_per_s,
+            "mirror_checks_per_s": usual.mirror_checks_per_s * plan.share_of_machines,
+        }
 
     def set_budget(polls_per_s: float | None) -> None:
         if harness.hosts.leads:
