@@ -1,6 +1,7 @@
 """A follower whose link is full fetches each byte of the log about once. Time here is virtual."""
 
 import asyncio
+import itertools
 
 import pytest
 from lease_stage import take
@@ -17,8 +18,12 @@ AS_IN_A_CROWD = Tuning(inline_recent_s=1.5, seal_bytes=256 << 10)
 NO_UPKEEP = Tuning(upkeep_check_s=1e6, inline_recent_s=0, seal_bytes=200_000)
 
 
+def header(world):
+    return HeadBytes(world.bucket.read("head")).header
+
+
 def position(world):
-    return HeadBytes(world.bucket.read("head")).header.position
+    return header(world).position
 
 
 async def write(db, bytes_per_s, seconds):
@@ -123,3 +128,43 @@ async def test_a_holder_whose_replies_are_only_slow_keeps_up_with_large_writes()
             await writer.run(writer.db.put("k", checkout_of(writer.db).env.random.randbytes(50_000).hex()))
             await asyncio.sleep(0.4)
         assert checkout_of(far.db).position.time > position(world).time - 30
+
+
+async def overtaken_follower(world):
+    """The origin has moved since its last poll, and its old offset lies among the rounds that it lacks."""
+    writer, follower = await world.start("writer", follow=False), await world.start("follower", follow=False)
+    await writer.run(write(writer.db, 50_000, 8))
+    origin = header(world).origins[0]
+    while header(world).origins[0] == origin:
+        await follower.db.sync()
+        held = position(world)
+        await writer.db.put("k", world.bucket.random.randbytes(5000).hex())
+        await asyncio.sleep(0.1)
+    while len(world.bucket.read("head")) < held.log_bytes - origin + 100_000:
+        await writer.db.put("k", world.bucket.random.randbytes(25_000).hex())
+    return follower, position(world).log_bytes - held.log_bytes
+
+
+@pytest.mark.parametrize("fault", [None, "corrupt_body", "short_body", "internal"])
+@virtual
+async def test_a_reply_that_begins_too_late_is_completed_unless_that_fails(fault):
+    with World(tuning=Tuning(upkeep_check_s=1e6, hefty_bytes=1 << 20)) as world:
+        follower, lacking_bytes = await overtaken_follower(world)
+        link, asked = world.bucket.downlinks.setdefault("follower", Downlink(1e9)), itertools.count(1)
+        struck = fault and world.bucket.inject(fault, "GET", "head", client="follower", when=lambda _: next(asked) == 2)
+        assert (await follower.db.sync()).commit == position(world).commit
+        checkout_of(follower.db).local.check(thorough=True)
+        assert struck.fired if fault else link.carried_bytes < 1.02 * lacking_bytes
+
+
+@virtual
+async def test_a_look_for_upkeep_leaves_out_the_zeros_before_the_rounds():
+    with World(tuning=Tuning(upkeep_check_s=1e6, hefty_bytes=1 << 20, attachment_bytes=1 << 20)) as world:
+        writer, follower = await world.start("writer", follow=False), await world.start("follower", follow=False)
+        while header(world).frames_at < 50_000:
+            await writer.db.put("k", world.bucket.random.randbytes(100_000).hex())
+            await asyncio.sleep(1)
+        await follower.db.sync()
+        link = world.bucket.downlinks["follower"] = Downlink(1e9)
+        found = await follower.run(checkout_of(follower.db).head(only_index=True))
+        assert found.index == HeadBytes(world.bucket.read("head")).whole().index and link.carried_bytes < 10_000

@@ -11,6 +11,7 @@ from bucketlog.bucket.interface import Fetched
 from bucketlog.errors import Corrupt, Error, HistoryGone
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.frames import Decision, Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.position import Position
@@ -24,6 +25,7 @@ from bucketlog.replica.replica import Replica
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 
 _INDEX_GROWTH_BYTES = 512
+_INDEX_MARGIN_BYTES = 8 << 10
 _PAUSE_S = 0.5  # the longest between a read's tries, until the polls show an outage or an overload
 
 
@@ -42,6 +44,7 @@ class Log:
         self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
         self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
         self.poller.mirror = self.mirror.current
+        self._index_bytes = 0  # when it was last read by itself
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 
@@ -66,9 +69,13 @@ class Log:
     async def index_of_head(self) -> Head:
         """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
         if (header := self.replica.known.header) and header.origins:
-            _, reply = await self.replica.requests.get(None, 0, header.frames_at + _INDEX_GROWTH_BYTES)
-            with suppress(Error):
-                return HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
+            most = header.frames_at + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
+            for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}):
+                _, reply = await self.replica.requests.get(None, 0, length)
+                with suppress(Error):
+                    head = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
+                    self._index_bytes = len(pack(head.index))
+                    return head
         return await self.whole_head()
 
     def is_confirmed(self, at: Position) -> bool:

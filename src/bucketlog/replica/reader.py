@@ -16,6 +16,7 @@ from bucketlog.replica.state import Known
 
 OUT_OF_RANGE = 416
 _LATE_S = 0.8
+_LEAST_COMPLETED_BYTES = 16 << 10  # a smaller reply is asked for again, which brings newer rounds too
 _DATED_REPLIES = 4  # since replies may pass one another
 
 
@@ -79,7 +80,17 @@ class HeadRequests:
             if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
                 return Answer(sent, reply.etag, found)
             offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self.is_behind(known)
+            if offset and isinstance(reply, Fetched) and (found := await self._completed(read, reply, offset)):
+                return Answer(sent, reply.etag, found)
         return None
+
+    async def _completed(self, read: HeadRead, late: Fetched, offset: int) -> Finding | None:
+        """A large reply that began past `offset`, with the bytes before it. The chain shows whether they fit."""
+        gap = late.object_size - len(late.body) - offset
+        if gap <= 0 or len(late.body) < _LEAST_COMPLETED_BYTES:
+            return None
+        _, front = await self.get(None, offset, gap)
+        return read.classify_tail(front.body + late.body, late.object_size) if isinstance(front, Fetched) else None
 
     async def swap(self, head: Head, replaces: str, may_send: MaySend) -> tuple[Sent, Stored | Unknown]:
         sent, put = self._next(), partial(self._client.bucket.put, names.HEAD, head.encode(), replaces=replaces)
