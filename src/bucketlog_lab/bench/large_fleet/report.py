@@ -21,6 +21,7 @@ from bucketlog_lab.store import Stats
 from bucketlog_lab.store.stats import Row
 
 AFTER_A_PEAK_S = 10.0  # commits called in this time count with it
+BEFORE_A_PEAK_S = 5.0  # earlier commits share no poll with it
 BEFORE_LEAVING_S = 5.0  # a throw-away runner is not timed on later commits, since leaving makes it catch up
 BILLED_AS = dict.fromkeys(("GET", "HEAD", "SESSION"), "reads") | dict.fromkeys(("PUT", "POST", "DELETE"), "writes")
 BILLED_AS["LIST"] = "listings"
@@ -59,7 +60,12 @@ class FleetReport(Report):
             in_peak = 0 <= write.called - start - plan.peak_at < peak_s + AFTER_A_PEAK_S
             kinds[write.label or ("peak" if in_peak else "usual")].append(write)
         floors = floor.visible_p99_s(self.setting, plan) if self.setting else {}
-        for kind, label, prefix in ("usual", "call to visible", ""), ("peak", "the same, at the peak", "peak_"):
+        kinds["early"] = [write for write in kinds["usual"] if write.called - start < plan.peak_at - BEFORE_A_PEAK_S]
+        for kind, label, prefix in (
+            ("usual", "call to visible", ""),
+            ("early", "only before the peak", "early_"),
+            ("peak", "the same, at the peak", "peak_"),
+        ):
             timed = kinds[kind][:: 1 + len(kinds[kind]) * len(self.results.traces) // MOST_WAITS]
             waits = {site: [s for t in traces for s in self._waits(t, timed)] for site, traces in self._traces.items()}
             for site, seconds in {"": [s for own in waits.values() for s in own], **waits}.items():
