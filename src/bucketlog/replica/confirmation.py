@@ -95,7 +95,7 @@ class Confirmer:
             await _answered(spare_unsealed(self._client, head))
 
     async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None, is_writing: bool) -> None:
-        """For a reply that is about to be applied. A writer reads the anchor now too, which saves it a round trip."""
+        """For a reply that is about to be applied. A writer that will need the anchor reads it now, to save a trip."""
         client, head = self._client, found.head
         frames = head.frames if head and found.step is Step.RESTORE else found.frames
         if not (frames and (frame := frames[-1]).waits_for_spare and may_swap_twice(client.bucket)):
@@ -111,8 +111,10 @@ class Confirmer:
             return
         may_store = not original_of(client.bucket, home, self._folder)
         makers_until = client.env.now() + _READERS_PATIENCE_S
+        may_swap = head is not None or not found.header.combining.combiner
+        needs_anchor = is_writing and (may_swap or self._replica.tag in frame.id_bytes())
         async with AsyncExitStack() as checks:
-            anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES)) if is_writing else None
+            anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES)) if needs_anchor else None
             checks.push_async_callback(stop, anchor)
             await self._require_spare(frame, lineage_before, etag, checks, makers_until, may_store=may_store)
             if anchor and isinstance(await anchor, Fetched) and frame.chain == self._spared:

@@ -64,7 +64,7 @@ class Posting:
             write.left_in_round, write.may_be_at_mirror = None, info.hears_mirror
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
-        first_look_s = timing.first_look_s(info, facts.known.waits_for_spares, facts.pacing)
+        first_look_s = timing.first_look_s(info, facts.pacing)
         if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
             first_look_s = max(first_look_s, self._in_vain_s) + _LOOKS_SHARE * facts.advance_gap_s
         self._in_vain_s *= 0.75

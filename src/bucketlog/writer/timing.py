@@ -76,10 +76,12 @@ def most_posted(crowd: int) -> int:
     return max(_LEAST_POSTED, _BACKLOG // max(4, crowd))
 
 
-def first_look_s(info: CombinerInfo, waits: bool, pacing: Pacing = STORES_PACING) -> float:
-    """After a post leaves. A look crosses the same link, so this does not depend on the writer's distance."""
+def first_look_s(info: CombinerInfo, pacing: Pacing = STORES_PACING) -> float:
+    """After a post leaves. A look crosses the same link, so this does not depend on the writer's distance.
+
+    It allows no time for a spare, since the servers whose stores wait for one are often much quicker than S3.
+    """
     heard_s = ROUND_S / 4 if info.crowd and is_calm(info.crowd) else pacing.heard_s  # a new combiner has counted nobody
-    heard_s += spare_s(waits) / 2  # the round under way ends later
     return heard_s + ROUND_S + 2 * max(0, info.distance_ms / 1000 - 0.01) + info.crowd / pacing.looks_per_s / 2
 
 
