@@ -7,6 +7,7 @@ from on_demand.on_demand_stores import TUNING, is_fetch, on_demand, rows, scanne
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
+from bucketlog.writer import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -88,3 +89,46 @@ async def test_a_combiner_whose_fetches_stall_gives_way(fault):
         assert combiner.db.is_combining
         world.bucket.inject(fault, "GET", client=combiner.name, seconds=60, when=is_fetch)
         assert (await writer.run(writer.db.put("k/0010", 1, if_version=1))).commit
+
+
+async def busy_crowd(world, monkeypatch):
+    """Gives its runners, with the combiner last. They go on writing a record that all of them hold."""
+
+    async def write(db):
+        while True:
+            await db.add("count")
+
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 3)
+    await (await varied_store(world)).db.close()
+    runners = [await on_demand(world, f"runner{number}", timeout=4) for number in range(8)]
+    for node in runners:
+        node.spawn(write(node.db))
+    await asyncio.sleep(2)
+    return sorted(runners, key=lambda node: node.db.is_combining)
+
+
+@pytest.mark.parametrize("fault", ["drip_body", "hang", "internal"])
+@virtual
+async def test_a_crowds_combiner_whose_fetches_stall_gives_way(fault, monkeypatch):
+    with World(tuning=TUNING) as world:
+        *_, writer, combiner = await busy_crowd(world, monkeypatch)
+        await writer.run(writer.db.put("k/3010", 1))
+        world.bucket.inject(fault, "GET", client=combiner.name, seconds=60, when=is_fetch)
+        assert (await writer.run(writer.db.put("k/0010", 1, if_version=1))).commit
+        assert not combiner.db.is_combining
+
+
+@virtual
+async def test_a_crowd_is_not_handed_on_and_on_when_everyones_fetches_stall(monkeypatch):
+    with World(tuning=TUNING) as world:
+        runners, combiners = await busy_crowd(world, monkeypatch), set()
+        await runners[0].run(runners[0].db.put("k/3010", 1))
+        writer = await on_demand(world, "patient")
+        stall = world.bucket.inject("internal", "GET", when=is_fetch)
+        writing = writer.spawn(writer.db.put("k/0010", 1))
+        for _ in range(55):
+            combiners |= {node for node in (*runners, writer) if node.db.is_combining}
+            await asyncio.sleep(0.1)
+        assert len(combiners) == 2
+        world.bucket.heal(stall)
+        assert (await writing).commit

@@ -256,8 +256,8 @@ class Writer:
         # On a full host, quicker looks would only take the combiner's CPU.
         is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
         pacing = MIRRORS_PACING if is_quick else STORES_PACING
-        since = self.rounds.builder.old_records.fetching_since
-        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *load, is_whole, pacing, since)
+        fetches = (old_records := self.rounds.builder.old_records).fetching_since, old_records.fetched_at
+        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:

@@ -186,9 +186,11 @@ class Machine:
 
     def _give_way_if_unfit(self, facts: Facts, now: float) -> None:
         """It neglects writes that it cannot hear or judge, but only while it swaps: in an outage nobody is kept out."""
-        # Everyone's fetches may be as slow, so it seldom gives way for them, and never hands a crowd to a colder cache.
-        is_stalled = now - facts.fetching_since > _STALLED_FETCH_S + _FETCH_TRIPS * facts.latency_s
-        may_hand_on = facts.heard.others and is_calm(facts.known.combining.crowd) and not self._is_unfit(now)
+        stalled_at = now - _STALLED_FETCH_S - _FETCH_TRIPS * facts.latency_s
+        is_stalled = facts.fetching_since < stalled_at
+        if not is_calm(facts.known.combining.crowd):  # or a run of cold caches might each give way before it was warm
+            is_stalled &= self._entered_at < facts.fetched_at < stalled_at
+        may_hand_on = facts.heard.others and not self._is_unfit(now)  # seldom: everyone's fetches may be as slow
         is_neglecting = facts.heard.is_deaf or (is_stalled and may_hand_on)
         self._neglecting_since = min(self._neglecting_since, now) if is_neglecting else math.inf
         if self._swapped_at - self._neglecting_since > _LONGEST_DEAF_RUN_S:

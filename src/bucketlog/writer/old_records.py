@@ -28,6 +28,7 @@ class OldRecords:
         self._fetcher = fetcher
         self._most_reads = budget.write.reads + 1
         self._fetching: dict[object, float] = {}  # since when, oldest first
+        self.fetched_at = -math.inf
         self._children = Children()
         self.fetched = Signal()
         self.fetched.relays.append(progressed)
@@ -61,6 +62,7 @@ class OldRecords:
     async def _fetch(self, miss: Miss, which: object) -> None:
         try:
             await self._fetcher.fetch(miss)
+            self.fetched_at = self._env.now()
         except Error as error:
             (logger.warning if isinstance(error, DiskError) else logger.debug)("cannot judge a write yet: %s", error)
             await asyncio.sleep(_RETRY_S)

@@ -68,6 +68,7 @@ class Facts(NamedTuple):
     is_whole: bool = True  # its copy has every record
     pacing: Pacing = STORES_PACING
     fetching_since: float = math.inf  # old records, without which it cannot judge some write
+    fetched_at: float = -math.inf  # when such a fetch last succeeded
 
     @property
     def serving_distance_s(self) -> float:
