@@ -39,6 +39,7 @@ from bucketlog.writer.timing import (
     ROUND_S,
     STORES_PACING,
     is_calm,
+    post_gap_s,
     shards_for,
     shares_posts,
 )
@@ -93,6 +94,7 @@ class Writer:
         self._moved_at = client.moved_at
         self._seals_names = False
         self._stored_post_at = -math.inf
+        self._fell_back_at = -math.inf  # from the mirror's inbox to the store's
         self._children.start(self._settle_in())
         self._own_posts: deque[str] = deque(maxlen=_REMEMBERED_POSTS)
 
@@ -328,11 +330,17 @@ class Writer:
         return (mirror := self._log.mirror.current()) is not None and mirror.serves
 
     def _inbox_for(self, writes: Sequence[Write], info: CombinerInfo) -> Inbox:
-        """A write that has hung at the mirror, or has waited there in vain, goes to the store's own."""
+        """A write that has hung at the mirror, or has waited there in vain, goes to the store's own.
+
+        Such posts are timed by the mirror's pace, so they go there only as often as the store's pace allows.
+        """
         if info.hears_mirror and (mirror := self._poller.serving_mirror()):
-            inbox = Inbox.of_mirror(mirror.client, self._client)
-            if all(self._env.now() - write.first_sent_at < 0.9 * inbox.timeout_s for write in writes):
+            inbox, now = Inbox.of_mirror(mirror.client, self._client), self._env.now()
+            gap_s = post_gap_s(info.crowd, pacing=STORES_PACING)
+            patience_s = max(0.9 * inbox.timeout_s, self.machine.rank * gap_s)  # or a crowd would all turn at once
+            if now < self._fell_back_at + gap_s or all(now - write.first_sent_at < patience_s for write in writes):
                 return inbox
+            self._fell_back_at = now
         return self._inbox
 
     def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:

@@ -89,6 +89,11 @@ class Machine:
     def has_lost(self) -> bool:
         return self._losses > 0
 
+    @property
+    def rank(self) -> float:
+        """Its place in a crowd, from 0 to 1."""
+        return self._posting.rank
+
     def is_staying(self, now: float) -> bool:
         """Whether it is fit to stand by for the role."""
         return self.following_since <= now and self.leave_at == math.inf and not self._is_unfit(now)

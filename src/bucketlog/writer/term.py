@@ -15,6 +15,7 @@ _STANDING_TRIPS: Final = 7  # from one of a writer's posts until its next is hea
 _STARVED_S: Final = 0.5
 _DEPUTY_S: Final = 15.0
 _UNCOUNTED_STALL: Final = 0.3  # beyond it, writers who have not been heard from may still be there
+_FALLING_BACK_S: Final = 0.5  # a crowd whose posts fail at the mirror is silent for so long, and must not then ring
 _EXTRA_KEPT: Final = 0.93  # from one round to the next
 
 
@@ -23,6 +24,7 @@ class Term:
         self._standing_s = standing_s
         self._began_at = self._swapped_at = now
         self._inherited_crowd = inherited.crowd
+        self._crowded_until = -math.inf
         self._extra_ms = 0 if inherited.guest else inherited.extra_ms
         self._awaited_since = math.inf  # for its next round
         self._named = b"", -math.inf  # its deputy, and when
@@ -34,7 +36,9 @@ class Term:
     def next(self, facts: Facts, leave_at: float, now: float) -> Swap | Wait:
         heard, old = facts.heard, facts.known.combining
         crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
-        if heard.stall > _UNCOUNTED_STALL:
+        if old.hears_mirror and not is_calm(crowd):
+            self._crowded_until = now + _FALLING_BACK_S
+        if heard.stall > _UNCOUNTED_STALL or (is_calm(crowd) and now < self._crowded_until):
             crowd = max(crowd, old.crowd)
         standing_s = max(self._standing_s, _STANDING_TRIPS * facts.latency_s)
         retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + standing_s)

@@ -1,10 +1,11 @@
-"""Open bugs of a store with a mirror."""
+"""A crowd whose posts fail at the mirror must not flood the store's bucket."""
 
 import asyncio
+from itertools import pairwise
 
+import pytest
 from mirror.mirror_world import fleet, founder
-from mirror.test_mirror_inbox import longest_wait_s
-from open_bugs import expect, open_bug
+from mirror.test_mirror_inbox import combiner_and_writers, longest_wait_s, small_crowds, world_of_s3
 
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning
@@ -24,7 +25,6 @@ def scale_down(monkeypatch):
     monkeypatch.setattr(timing, "_CARRYING_CROWD", 11)
 
 
-@open_bug("mirror-20")
 @virtual
 async def test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_write_limit(monkeypatch):
     scale_down(monkeypatch)
@@ -44,4 +44,19 @@ async def test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_writ
         puts = [sent for sent in world.bucket.requests[first:] if sent.method == "PUT"]
         times = [sent.time for sent in puts if sent.key.startswith(names.INBOX)]
         peak = max(sum(start <= time < start + 1 for time in times) for start in times)
-        expect(peak <= bucket._S3_PER_SECOND["write"], f"the store was sent {peak} posts in a second")
+        assert peak <= bucket._S3_PER_SECOND["write"], f"the store was sent {peak} posts in a second"
+
+
+@pytest.mark.parametrize("fault", ["slow_down", "outage", "hang"])
+@virtual
+async def test_a_writer_in_a_crowd_falls_back_no_more_often_than_the_stores_pace(fault, monkeypatch):
+    monkeypatch.setattr(driver, "STORES_PACING", timing.STORES_PACING._replace(posts_per_s=5))
+    with world_of_s3() as world, small_crowds():
+        await founder(world, follow=False)
+        _, (writer, *others) = await combiner_and_writers(world, 10)
+        world.bucket.inject(fault, "PUT", bucket.EXPRESS + names.INBOX, client=writer.name)
+        first = len(world.bucket.requests)
+        await asyncio.gather(longest_wait_s([writer], 3), longest_wait_s(others, 40))
+        puts = [sent for sent in world.bucket.requests[first:] if (sent.client, sent.method) == (writer.name, "PUT")]
+        times = [sent.time for sent in puts if sent.key.startswith(names.INBOX)]
+        assert min(later - earlier for earlier, later in pairwise(times)) > 1.5
