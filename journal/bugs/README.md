@@ -617,7 +617,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fetch-20](fetch-20-memory-grows-until-the-next-snapshot.md) | a checkout on demand holds its large writes in memory until the next snapshot | open |
 | [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | fixed |
 | [fetch-22](fetch-22-join-downloads-the-backlog.md) | a join on demand downloads the whole queue of waiting jobs | open |
-| [mirror-20](mirror-20-throttled-inbox-floods-the-store.md) | a crowd exceeds the store's write limit if the mirror throttles only posts | open |
+| [mirror-20](mirror-20-throttled-inbox-floods-the-store.md) | a crowd exceeds the store's write limit if the mirror throttles only posts | fixed |
 | [expiry-20](expiry-20-short-keep-is-late.md) | with the shortest keeps, upkeep is late by more than a tenth | open |
 | [laptops-01](laptops-01-every-laptop-sweeps.md) | every laptop sweeps a short keep | fixed |
 | [laptops-02](laptops-02-timeouts-fetch-a-whole-table.md) | timeouts make a read fetch a whole table | fixed |

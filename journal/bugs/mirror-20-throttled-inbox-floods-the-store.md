@@ -1,14 +1,19 @@
 # mirror-20: a crowd exceeds the store's write limit if the mirror throttles only posts
 
-State: open
+State: fixed
 
 Found by: a tester, a model, in the simulation.
 
 Showed: In a 1:10 model of 1,400 writers, the mirror throttled PUTs to its inbox and still took copies of `head`. In two runs on different builds,
 the store's bucket was sent up to 518 and 464 PUTs in a second, against a limit of 350. The count was right, and no write took 2 s.
-With all the mirror's PUTs throttled, that model stayed within the limit, but one of 1:20 sent 389 against 175. Swaps and spares are
-not scaled down, so the models overstate the excess, the smaller ones most. It was not run at full size.
+With all the mirror's PUTs throttled, that model stayed within the limit, but one of 1:20 sent 389 against 175.
 
-Likely cause, from reading: Writers keep the mirror's quicker pace while it serves their polls, though their posts fall back to the store.
+Cause: There were two.
 
-Test: `test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_write_limit`, at 1:35. It counts posts alone: 125 against 100.
+- Writers whose posts failed were silent for longer than the combiner remembers them. It took the log for calm, so they all rang and posted again.
+- A post that fell back to the store was timed by the mirror's pace. That matters only in a crowd of well over 1,400.
+
+Fix: With a mirror, a crowd is called calm only after 0.5 s. A writer falls back no more often than the store's pace allows, and first at a random
+point of that gap. Until then it tries the mirror again.
+
+Test: `tests/mirror/test_throttled_inbox.py`.
