@@ -55,6 +55,18 @@ async def test_a_join_fetches_no_deletions_and_has_every_system_record():
 
 
 @virtual
+async def test_a_join_asks_no_layer_even_if_each_has_only_one_system_record():
+    with World(tuning=replace(TUNING, fetch_ahead_bytes=32 << 10)) as world:
+        full = await varied_store(world)
+        for turn in range(3):
+            await write(full, [f"a/{turn}"], b"1")
+            await add_layer(full)
+        runner = await on_demand(world)
+        assert not fetches(world, runner)
+        assert await system_records(runner) == await system_records(full)
+
+
+@virtual
 async def test_they_outlast_a_collection_and_a_move():
     with World(tuning=replace(TUNING, collect_grace_s=0)) as world:
         full = await churned_store(world, lasting="b/")

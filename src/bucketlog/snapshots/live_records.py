@@ -1,6 +1,7 @@
 """Lists the open leases, waiting jobs and settings apart, for checkouts on demand, which always hold them.
 
-A layer keeps a deletion for every lease and job that has come and gone, and each such checkout would fetch them all.
+A layer keeps a deletion for every lease and job that has come and gone, and each such checkout would fetch them all,
+with a request to each layer.
 """
 
 import threading
@@ -32,9 +33,8 @@ from bucketlog.stored_log.ranges import RangeReader
 async def live_tables(
     checkout: Checkout, scratch: ScratchTables, old: Manifest, log: Sequence[Table], own: Sequence[Table]
 ) -> list[Table] | None:
-    """Of `old` under the sorted `log`. None while the layers have few system records, or if a reset's `own` has any."""
-    system_bytes = sum(ref.size for ref in old.layer_tables if ref.first >= SYSTEM)
-    if system_bytes < 4 * checkout.env.tuning.fetch_ahead_bytes or any(table.ref.last >= SYSTEM for table in own):
+    """Of `old` under the sorted `log`. None while its layers have no system records, or if a reset's `own` has any."""
+    if all(ref.last < SYSTEM for ref in old.layer_tables) or any(table.ref.last >= SYSTEM for table in own):
         return None
     sources = partial(_streams, [*await _opened(checkout, scratch, old), *log])
 
