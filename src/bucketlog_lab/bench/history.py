@@ -6,7 +6,7 @@ Each hour's commits go through the API from many tasks at once, so rounds hold m
 import asyncio
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -58,9 +58,9 @@ class History:
         self._member = harness.fleet.spawn(_serve, task, self.environ)
         harness.fleet.hear([self._member], SET_UP_TIMEOUT_S)
 
-    def write_commits(self, commits: int) -> int:
+    def write_commits(self, commits: int, tasks: int = TASKS) -> int:
         """Of three records, with keys drawn Zipf. Returns the bytes changed: the records' size once compressed."""
-        return int(self._ask("write_commits", commits))
+        return int(self._ask("write_commits", commits, tasks))
 
     def write_bulk(self, records: int) -> int:
         """Spread evenly among the seeded keys. Returns the bytes changed."""
@@ -91,20 +91,38 @@ async def _serve(link: Link, task: tuple[str, str, str, bool]) -> None:
                 answer = await getattr(writer, step)(db, *arguments)
 
 
-class _Writer:
+class Commits:
+    """The same for each user of one run's name."""
+
     def __init__(self, run: str, large: bool) -> None:
         self._run, self._large, self._random = run, large, random.Random(run)
+
+    def typical(self, count: int) -> list[Changes]:
+        return [self._beside([zipf_rank(self._random) for _ in range(RECORDS_A_COMMIT)]) for _ in range(count)]
+
+    def bulk(self, records: int) -> list[Changes]:
+        numbers = range(records)
+        return [self._beside(numbers[n : n + BULK_RECORDS_A_COMMIT]) for n in numbers[::BULK_RECORDS_A_COMMIT]]
+
+    def _beside(self, seeded_numbers: Iterable[int]) -> Changes:
+        keys = (f"{seeded_record(number)[0]}.{self._run}" for number in seeded_numbers)
+        return {key: written_value(self._random, self._run, self._large) for key in keys}
+
+
+def bytes_changed(commits: list[Changes]) -> int:
+    return len(zstandard.compress(msgspec.json.encode(commits)))
+
+
+class _Writer:
+    def __init__(self, run: str, large: bool) -> None:
+        self._commits, self._random = Commits(run, large), random.Random(run)
         self._newest: dict[str, tuple[int, Any]] = {}
 
-    async def write_commits(self, db: aio.Database, commits: int) -> int:
-        ranks = [[zipf_rank(self._random) for _ in range(RECORDS_A_COMMIT)] for _ in range(commits)]
-        return await self._write(db, ranks, TASKS)
+    async def write_commits(self, db: aio.Database, commits: int, tasks: int) -> int:
+        return await self._write(db, self._commits.typical(commits), tasks)
 
     async def write_bulk(self, db: aio.Database, records: int) -> int:
-        numbers = list(range(records))
-        return await self._write(
-            db, [numbers[n : n + BULK_RECORDS_A_COMMIT] for n in numbers[::BULK_RECORDS_A_COMMIT]], 1
-        )
+        return await self._write(db, self._commits.bulk(records), 1)
 
     async def keep_up(self, db: aio.Database) -> Upkeep:
         chores, status = await db.keep_up(), await db.status()
@@ -119,9 +137,7 @@ class _Writer:
         keys = self._random.sample(list(self._newest), min(SAMPLED_RECORDS, len(self._newest)))
         return Written((await db.sync()).commit, checksum, {key: self._newest[key][1] for key in keys})
 
-    async def _write(self, db: aio.Database, numbers: list[list[int]], tasks: int) -> int:
-        """A commit for each list, with a key beside the seeded record of each number."""
-
+    async def _write(self, db: aio.Database, commits: list[Changes], tasks: int) -> int:
         async def lane(waiting: Iterator[Changes]) -> None:
             for records in waiting:
                 commit = (await db.commit(put=records)).commit
@@ -129,10 +145,6 @@ class _Writer:
                     if self._newest.get(key, (0,))[0] < commit:
                         self._newest[key] = commit, value
 
-        commits = [
-            {f"{seeded_record(n)[0]}.{self._run}": written_value(self._random, self._run, self._large) for n in each}
-            for each in numbers
-        ]
         waiting = iter(commits)
         await asyncio.gather(*(lane(waiting) for _ in range(tasks)))
-        return len(zstandard.compress(msgspec.json.encode(commits)))
+        return bytes_changed(commits)

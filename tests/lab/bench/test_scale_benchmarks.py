@@ -12,6 +12,7 @@ RUNS = [
     "snapshot --changes 600 --writers 2 --gap-s 0.02 --seconds 1",
     "rewind --changes 600",
     "scattered-import --changes 600",
+    "uploads --hours 1 --commits 20 --single-commits 5 --alone",
     "behind --hours 2 --commits 20",
     "idle-follower --seconds 1 --only-awake",
     "ledger --jobs 3000",

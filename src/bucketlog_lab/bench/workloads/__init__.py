@@ -43,6 +43,7 @@ WORKLOADS = {
     "scattered-import": "what a follower downloads after an import that touches every part",
     "behind": "checkouts that are an hour, a day and 14 days behind catch up",
     "aging": "a store and a machine of 20 checkouts go through 30 days of writes, snapshots and collections",
+    "uploads": "all that a writer uploads for each byte that it changes, beside SlateDB",
     "idle-follower": "the memory and CPU of one `bucketlog follow`",
     "idle-runners": "the CPU of 20 idle `bucketlog work` commands on a machine, beside that of one",
 }

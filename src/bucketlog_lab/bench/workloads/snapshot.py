@@ -26,6 +26,7 @@ from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S, client_of, count
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--changes", type=count, default=1_000_000, help="since the last snapshot (%(default)s)")
     parser.add_argument("--one-area", action="store_true", help="change a sixteenth of the key space, not all of it")
+    parser.add_argument("--full", action="store_true", help="fold the changes into a new base, and upload all of it")
     parser.add_argument("--writers", type=count, default=8, help="processes (%(default)s)")
     parser.add_argument("--gap-s", type=float, default=1.0, help="a writer's mean rest (%(default)s)")
     parser.add_argument("--seconds", type=count, default=30, help="of writing before the snapshot (%(default)s)")
@@ -52,9 +53,8 @@ def measure(harness: BenchHarness) -> None:
     harness.fleet.hear(members, SET_UP_TIMEOUT_S)
     time.sleep(args.seconds)
     began = time.monotonic()
-    notes["snapshot"] = run_measured(
-        [harness.command, "-C", harness.checkout(0), "snapshot", "--json"], harness.environ("harness")
-    )
+    line = [harness.command, "-C", harness.checkout(0), "snapshot", "--json", *["--full"] * args.full]
+    notes["snapshot"] = run_measured(line, harness.environ("harness"))
     ended = time.monotonic()
     harness.fleet.tell(members)
     notes["before"], notes["during"] = [], []
