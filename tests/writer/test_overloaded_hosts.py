@@ -12,17 +12,18 @@ from bucketlog.writer.posting import Posting
 from bucketlog.writer.vocabulary import Facts, Look, Send, WaitingWrite
 
 
-def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False):
+def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False, carried=0, **load):
     """When it posts and looks, and when it would claim the role, while `head` stands still or misses it."""
     header = replace(first_head(genesis(bytes(16), bytes(8), 0)).header(), combining=CombinerInfo(b"other", 0, crowd))
     began, write, posts, looks, claims_at = now, WaitingWrite(), [], [], math.inf
     while now < began + seconds:
-        facts = Facts(Known(header, advanced_at=began, confirmed_at=now), [write])
+        facts = Facts(Known(header, advanced_at=began, confirmed_at=now), [write], **load)
         posting.note_wake(now)
         *actions, wait = posting.send(facts, now) + posting.watch(facts, now)
         if any(isinstance(action, Send) for action in actions):
             posts.append(now - began)
             write.sent_at = now
+            posting.note_gathered(carried)
             header = replace(header, position=replace(header.position, round=header.position.round + is_missed))
         looks += [now - began for action in actions if isinstance(action, Look)]
         if posting.is_let_down(facts, now):
@@ -50,3 +51,12 @@ def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_ag
     for began in range(20, 120, 10):
         wait_in_vain(posting, 200, began, 0.1)
     assert wait_in_vain(posting, 200, 200, 0.8)[1][0] < 1.01 * usual_s
+
+
+def test_a_carrier_looks_more_often_unless_its_host_or_the_bucket_is_overloaded():
+    def looks(**terms):
+        return len(wait_in_vain(Posting(Random(0)), 1400, 0, 0.8, **terms)[1])
+
+    assert 2 * looks() < looks(carried=15) <= 4 * looks()
+    for load in {"advance_gap_s": 0.3}, {"slowdown": 1.5}:
+        assert looks(carried=15, **load) == looks(**load)

@@ -62,6 +62,17 @@ async def test_a_machines_writers_share_their_posts_and_the_pace_allows_for_that
         assert len(objects) < 300 / 2 and await total(world) == 300
 
 
+@virtual
+async def test_a_carrier_knows_for_how_many_neighbours_it_looks(monkeypatch):
+    counts = []
+    monkeypatch.setattr(timing, "carriers_haste", lambda carried: counts.append(carried) or 1.0)
+    with s3_world() as world:
+        nodes = await one_machines_crowd(world)
+        objects = note_objects(world)
+        await asyncio.gather(*(node.spawn(write(node.db, 30)) for node in nodes))
+        assert max(counts) > 0 and set(counts) <= {0, *(len(posts) - 1 for posts in objects)}
+
+
 @pytest.mark.parametrize("fault", ["pause", "crash", "hang"])
 @virtual
 async def test_a_carrier_that_fails_costs_its_neighbours_about_a_second(fault, monkeypatch):

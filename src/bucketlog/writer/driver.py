@@ -364,7 +364,8 @@ class Writer:
 
         async def send() -> None:
             if outbox:
-                await outgoing.gather_from(outbox, GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s)
+                gathering_s = GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s
+                self.machine.posts_gathered(await outgoing.gather_from(outbox, gathering_s))
             ending = await outgoing.send()
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at

@@ -145,6 +145,9 @@ class Machine:
     def post_left(self, writes: Sequence[WaitingWrite], round: int, now: float) -> None:
         self._posting.note_left(writes, round, now)
 
+    def posts_gathered(self, count: int) -> None:
+        self._posting.note_gathered(count)
+
     def hurry(self) -> None:
         """Little time is left to land a cancellation."""
         self._rest_until = -math.inf

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import CREATE, WHATEVER, Hint, Stored, Unknown
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import pack
+from bucketlog.protocol.encoding import Kind, intact_envelopes, pack
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn
 from bucketlog.replica.state import Known
@@ -94,8 +94,8 @@ class OutgoingPost:
         """False if it must still be sent."""
         return outbox.leave(self._puts[-1][1])
 
-    async def gather_from(self, outbox: Outbox, seconds: float) -> None:
-        """Take along the posts that neighbours leave in that time. The outbox must be open."""
+    async def gather_from(self, outbox: Outbox, seconds: float) -> int:
+        """Take along the posts that neighbours leave in that time, and count them. The outbox must be open."""
         try:
             await asyncio.sleep(seconds)
         finally:
@@ -103,6 +103,7 @@ class OutgoingPost:
         if carried:
             self._puts[-1] = self.key, self._puts[-1][1] + carried, CREATE  # a sealed name would hide them
             self._send_by = self._made_at + _LONGEST_CARRY_S
+        return len(intact_envelopes(Kind.POST, carried))
 
     async def send(self) -> RequestResult:
         if self.is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring

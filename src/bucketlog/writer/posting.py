@@ -36,6 +36,7 @@ class Posting:
         self._unanswered = -1, math.inf  # the round of the last post, and since when it has waited in that round
         self._unanswered_posts = 0
         self._was_all_sent = False  # in the last post, so that no earlier write waits for a look
+        self._carried = 0  # neighbours' posts in its last, whose writers rely on its looks
         self._term = b"", -math.inf  # the combiner last seen, and since when
 
     def rest(self) -> None:
@@ -58,7 +59,7 @@ class Posting:
             return []
         if self._unanswered[0] != facts.known.round:
             self._unanswered, self._unanswered_posts = (facts.known.round, min(now, self._waited_from(facts))), 0
-        self._unanswered_posts += 1
+        self._unanswered_posts, self._carried = self._unanswered_posts + 1, 0
         for write in due:
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
             write.left_in_round, write.may_be_at_mirror = None, info.hears_mirror
@@ -78,6 +79,9 @@ class Posting:
             write.sent_at, write.left_in_round = now, round
         self._look_at += _CARRIERS_LOOKS_S * self._was_all_sent
 
+    def note_gathered(self, count: int) -> None:
+        self._carried = count
+
     def watch(self, facts: Facts, now: float) -> list[Action]:
         """A look if one is due, as one is at the moment when the combiner may be overdue. Then a wait."""
         crowd, actions = facts.known.combining.crowd, list[Action]()
@@ -93,13 +97,13 @@ class Posting:
             actions.append(Look(_DEPUTYS_GAP_S / 2, is_of_head=silent_s > ROUND_S))
             self._watched_at = now
         if now >= self._look_at or self._checked_at < overdue_at <= now:
-            max_age_s = timing.shared_look_s(crowd, facts.pacing) if now >= self._look_at else now - overdue_at
+            haste = 1.0 if facts.advance_gap_s or facts.slowdown > 1 else timing.carriers_haste(self._carried)
+            max_age_s = timing.shared_look_s(crowd, facts.pacing) / haste if now >= self._look_at else now - overdue_at
             is_late = timing.is_calm(crowd) and silent_s > _UNCOPIED_S and facts.distance_s < timing.FAR_S
             actions.append(Look(max_age_s, is_of_head=is_late))
             self._checked_at = self._checked_at if now >= self._look_at else now
-            gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s, facts.pacing) * max(
-                1, facts.slowdown / 2.5
-            )
+            gap_s = timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s, facts.pacing)
+            gap_s *= max(1, facts.slowdown / 2.5) / haste
             gap_s += 0 if timing.is_calm(crowd) else _LOOKS_SHARE * facts.advance_gap_s / 2
             self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._overload_s(facts)) * self._random.uniform(0.85, 1.15)
         if self._look_at == math.inf and any(write.sends for write in facts.writes):

@@ -90,6 +90,11 @@ def look_gap_s(crowd: int, waited_s: float, distance_s: float, pacing: Pacing) -
     return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 4)), crowd / pacing.looks_per_s)
 
 
+def carriers_haste(carried: int) -> float:
+    """How many times as often it looks. For a given number of reads, the square root gives the least mean wait."""
+    return math.sqrt(1 + carried)
+
+
 def shared_look_s(crowd: int, pacing: Pacing) -> float:
     """How old a neighbour's poll may be, to serve in place of a look."""
     return ROUND_S / 5 if is_calm(crowd) else pacing.shared_look_s
