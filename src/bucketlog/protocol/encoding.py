@@ -98,11 +98,15 @@ def intact_envelopes(kind: Kind, data: bytes) -> list[Envelope]:
 
 def unwrap(kind: Kind, store_id: bytes, data: bytes) -> bytes:
     """The payload of an object that must be one envelope of this store."""
-    envelope = unwrap_first(kind, data)
+    payload = payload_of(kind, store_id, unwrap_first(kind, data))
+    if len(data) != ENVELOPE_BYTES + len(payload):
+        raise Corrupt(f"the {kind.name.lower()} has trailing bytes")
+    return payload
+
+
+def payload_of(kind: Kind, store_id: bytes, envelope: Envelope) -> bytes:
     if envelope.store_id != store_id:
         raise Corrupt(f"the {kind.name.lower()} belongs to another store")
-    if len(data) != ENVELOPE_BYTES + len(envelope.payload):
-        raise Corrupt(f"the {kind.name.lower()} has trailing bytes")
     return envelope.payload
 
 

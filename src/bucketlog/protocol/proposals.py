@@ -6,7 +6,16 @@ from typing import Annotated, Final
 from msgspec import Meta, Struct, field
 
 from bucketlog.errors import Corrupt, InvalidInput
-from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, Kind, pack, unpack, unwrap, unwrap_first, wrap
+from bucketlog.protocol.encoding import (
+    ENVELOPE_BYTES,
+    FORMAT_VERSION,
+    Kind,
+    pack,
+    payload_of,
+    unpack,
+    unwrap_first,
+    wrap,
+)
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
@@ -128,18 +137,21 @@ class Post(Struct, array_like=True, gc=False):
 
 
 def decode_post(store_id: bytes, data: bytes) -> Post:
-    if unwrap_first(Kind.POST, data).version != FORMAT_VERSION:  # its writer has been told that it cannot go on
-        raise Corrupt("the post is of an older format")
-    return unpack_post(unwrap(Kind.POST, store_id, data))
+    post, *carried = decode_posts(store_id, data)
+    if carried:
+        raise Corrupt("the post has trailing bytes")
+    return post
 
 
 def decode_posts(store_id: bytes, data: bytes) -> list[Post]:
     """An inbox object has its sender's post, and then any that it carries for others."""
     posts = list[Post]()
     while data or not posts:
-        end = ENVELOPE_BYTES + len(unwrap_first(Kind.POST, data).payload)
-        posts.append(decode_post(store_id, data[:end]))
-        data = data[end:]
+        envelope = unwrap_first(Kind.POST, data)
+        if envelope.version != FORMAT_VERSION:  # its writer has been told that it cannot go on
+            raise Corrupt("the post is of an older format")
+        posts.append(unpack_post(payload := payload_of(Kind.POST, store_id, envelope)))
+        data = data[ENVELOPE_BYTES + len(payload) :]
     return posts
 
 
