@@ -1,12 +1,14 @@
 """What the client can tell of a transfer that is slow, and of bytes that fail their checksum."""
 
 import asyncio
+import socket
 import time
 from functools import partial
 
 import pytest
 from bucket.scripted_server import refusal, reply
 
+from bucketlog.bucket import http
 from bucketlog.bucket.interface import CREATE, Fetched, Stored
 from bucketlog.bucket.slowness import Headway
 
@@ -76,3 +78,22 @@ async def test_a_bulky_upload_that_timed_out_gets_longer_if_the_server_answers(
         await bucket.get("head", timeout_s=30)
     assert isinstance(await put(), Stored) == gets_through
     assert bucket.traffic.moved_bytes or not gets_through  # so its write's own time does not run out
+
+
+@pytest.mark.parametrize(
+    ("answer", "quick_s", "is_whole"),
+    [(reply(etag='"e"'), 1e6, True), (reply(etag='"e"'), 1e-6, False), (refusal(503, "SlowDown"), 1e6, False)],
+    ids=["quick", "slow", "refused"],
+)
+async def test_an_upload_is_queued_whole_only_after_a_quick_one(scripted, monkeypatch, answer, quick_s, is_whole):
+    def noting_limit(connection, *arguments):
+        limits.append(connection._socket.getsockopt(socket.IPPROTO_TCP, http._TCP_NOTSENT_LOWAT))
+        return exchange(connection, *arguments)
+
+    limits, exchange, size = [], http.Connection.exchange, 1 << 20
+    monkeypatch.setattr(http.Connection, "exchange", noting_limit)
+    monkeypatch.setattr(http, "_QUICK_UPLOAD_S", quick_s)
+    bucket, _ = scripted(answer)
+    for body in bytes(size), bytes(size), BODY:
+        await bucket.put("head", body, replaces=CREATE, timeout_s=30)
+    assert [limit >= size for limit in limits] == [False, is_whole, False]

@@ -25,6 +25,7 @@ _SCRATCH_BYTES = 320 << 10  # more than TLS reads at once: what it still holds w
 _PRESIZE_MAX_BYTES = 1 << 30
 _WRITE_BYTES = 32 << 10  # an upload goes in slices, so that its progress can be seen
 _BULKY_BYTES, _BULKY_GROWTH = 128 << 10, 4  # more than an everyday `head`
+_QUICK_UPLOAD_S = 0.5  # one that should take less is queued whole, since each slice waits for a turn of the loop
 # The kernels' own numbers: a Python that was built against old headers, as conda-forge's is, has no name for them.
 _TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 
@@ -82,6 +83,7 @@ class Connection(asyncio.BufferedProtocol):
         self.ip = ip
         self.requests = 0
         self.server_errors = 0  # in a row
+        self._queue_bytes = 0
         self.idle_since = math.inf  # until the next reply begins
         self.hung_up_after_s = 0.0  # how long it had been idle when the server closed it
 
@@ -89,6 +91,13 @@ class Connection(asyncio.BufferedProtocol):
     def is_open(self) -> bool:
         # uvloop closes a broken socket a moment before it says so, and then raises on a write.
         return not self._closed and not self._transport.is_closing() and self._socket.fileno() >= 0
+
+    def limit_send_queue(self, byte_count: int) -> None:
+        """Megabytes in the kernel would make a slow upload look finished, and the wait for its reply like silence."""
+        if byte_count != self._queue_bytes and self.is_open:
+            self._queue_bytes = byte_count
+            with suppress(OSError):  # a sandbox's kernel may lack it, which only makes a slow upload time out sooner
+                self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, byte_count)
 
     async def exchange(self, head: bytes, body: bytes, timeout_s: float, unseen_s: float = 0) -> Reply | Unknown:
         """For `unseen_s`, silence is taken to mean that the body is still moving beyond a proxy."""
@@ -187,10 +196,8 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._socket = transport.get_extra_info("socket")
-        # Megabytes queued in buffers would make a slow upload look finished, and the wait for its reply like silence.
         self._transport.set_write_buffer_limits(_WRITE_BYTES)
-        with suppress(OSError):  # a sandbox's kernel may lack it, which only makes a slow upload time out sooner
-            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _WRITE_BYTES)
+        self.limit_send_queue(_WRITE_BYTES)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         """The rest of a large body goes from the socket straight to its place, past the parser."""
@@ -279,6 +286,7 @@ class Pool:
         self._quickest_s = math.inf
         self._answered_at, self._steady_answers, self._in_use = -math.inf, 0, 0
         self._last_bulky = 0.0, -math.inf  # how long that upload took, and when it timed out if it did
+        self._upload_bytes_per_s = 0.0  # of that upload, if it was accepted
 
     async def request(
         self, head: bytes, body: bytes, timeout_s: float, may_send: MaySend | None = None
@@ -299,6 +307,8 @@ class Pool:
         connection.requests += 1
         is_bulky = len(body) > _BULKY_BYTES
         began_at, unseen_s = self._now(), self._unseen_s(len(body)) if is_bulky else 0.0
+        is_quick = is_bulky and len(body) < self._upload_bytes_per_s * _QUICK_UPLOAD_S
+        connection.limit_send_queue(_WRITE_BYTES + len(body) * is_quick)
         try:
             reply = await connection.exchange(self._dialer.addressed(head), body, timeout_s, unseen_s)
         finally:
@@ -309,7 +319,8 @@ class Pool:
                 self._parting.add(connection)
         is_timeout = isinstance(reply, Unknown) and reply.is_timeout
         if is_bulky:
-            self._last_bulky = self._now() - began_at, self._now() if is_timeout else -math.inf
+            self._last_bulky = (took_s := self._now() - began_at), self._now() if is_timeout else -math.inf
+            self._upload_bytes_per_s = len(body) / max(took_s, 0.01) if reply.status == 200 else 0.0
         elif is_timeout:
             self._last_bulky = 0.0, -math.inf
         if isinstance(reply, Unknown):
