@@ -237,3 +237,20 @@ async def test_a_writer_whose_neighbour_polls_for_it_posts_to_the_mirror_after_a
             await asyncio.sleep(1.8)
             await longest_wait_s([writer], 1)
         assert world.bucket.count("PUT", names.INBOX) == before
+
+
+@virtual
+async def test_a_post_that_arrives_after_its_delete_is_deleted_again():
+    with World() as world:
+        _, mirror = await founder(world, follow=False)
+        _, writers = await combiner_and_writers(world)
+        posts = {}
+        mirror.on_write = posts.__setitem__
+        await longest_wait_s(writers)
+        mirror.on_write = None
+        await asyncio.sleep(0.5)
+        late = {key for key in posts if key.startswith(names.inbox_shard(0))}
+        for key in sorted(late):
+            mirror.write(key, posts[key])
+        await longest_wait_s(writers, 60)
+        assert late and late.isdisjoint(mirror.keys(names.INBOX))

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Literal
 
 from bucketlog.bucket.client import BucketClient, Retry
-from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, Page, Unknown
 from bucketlog.errors import Error
 from bucketlog.protocol import names
 from bucketlog.protocol.head import CombinerInfo
@@ -52,6 +52,7 @@ class _Shard:
         self._listings = number - 1  # a small crowd's one shard is listed deeply first, and the rest in turn
         self.flying = 0
         self.listed_at = -math.inf
+        self.rechecked_at = now  # for posts that should be gone
 
     def next_start(self, now: float, is_calm: bool) -> str:
         """A calm log's listings all look far back: they are short, and the next may be seconds away."""
@@ -258,6 +259,9 @@ class Listener:
             for key in [entry.key for entry in page.entries if entry.key[: names.POST_STEM] not in self._known]:
                 self._note_listed(key, names.is_post_before(key, self.first_round))
             self._start_fetching()
+            if not self._inbox.can_skip and began_at >= shard.rechecked_at + timing.LOOKBACK_S:
+                shard.rechecked_at = began_at
+                self._note_undeleted(page, shard.starts[0][1])
             if self._inbox_mode is not InboxMode.SERVE:  # it may have many rivals, so the rest waits until it has won
                 is_full = sum(entry.key > after for entry in page.entries) >= _LIST_ONCE_KEYS
                 # Combiners that each end after one round fill a page with decided posts, which are no crowd.
@@ -272,6 +276,12 @@ class Listener:
         shard.flying, self._unanswered_since = shard.flying - 1, self._env.now()
         self._listing_s += (self._unanswered_since - began_at - self._listing_s) / (4 if self._listing_s else 1)
         self._note_read("listing", began_at, not isinstance(page, Unknown))
+
+    def _note_undeleted(self, page: Page, before_round: int) -> None:
+        """A post that was read from its ring may arrive after its delete, and a new combiner inherits some too."""
+        for entry in page.entries:
+            if names.is_post_before(entry.key, before_round) and self._is_finished(entry.key):
+                self._cleaner.note(entry.key)
 
     def _is_new(self, key: str) -> bool:
         if (key := key[: names.POST_STEM]) in self._known:
