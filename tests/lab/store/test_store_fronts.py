@@ -10,7 +10,7 @@ import pytest
 from minio_server import s3_client
 from signed_http import ask
 
-from bucketlog_lab.store import Fault, StoreControl
+from bucketlog_lab.store import Fault, SiteLink, StoreControl, StoreError
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.s3.parsing import address
 from bucketlog_lab.store.server.backends import RemoteObjects
@@ -53,6 +53,8 @@ def test_a_front_shares_the_objects_faults_and_counts_and_stops_with_the_store(m
         writer.put_object(Bucket=EXPRESS_BUCKET, Key="copy", Body=body)
         assert reader.get_object(Bucket=EXPRESS_BUCKET, Key="copy")["Body"].read() == body
 
+    with pytest.raises(StoreError, match="use real links"):
+        store.set_links({"far": SiteLink(0.2, 1e6)})
     store.set_faults([Fault("slow_down")])
     assert ask(front, "GET", key).code == "SlowDown"
     stores_process.terminate()

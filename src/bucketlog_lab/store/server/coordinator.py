@@ -103,7 +103,10 @@ class Coordinator:
         match name:
             case "configure":
                 changed = msgspec.json.decode(body, type=dict[str, Any])
-                self._settings = msgspec.convert(msgspec.structs.asdict(self._settings) | changed, Settings)
+                settings = msgspec.convert(msgspec.structs.asdict(self._settings) | changed, Settings)
+                if self._fronts_workers and not all(link.is_real for link in settings.links.values()):
+                    raise ValueError("each front would imitate a whole link; use real links, or stop the fronts")
+                self._settings = settings
                 await self._send_orders()
             case "change_faults":
                 await self._change_faults(msgspec.json.decode(body, type=FaultChange))
