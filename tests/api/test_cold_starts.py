@@ -42,16 +42,6 @@ def test_ctrl_c_cannot_strike_a_join_while_it_vies_with_its_loop_for_the_import_
     assert subprocess.check_output([sys.executable, "-c", IMPORTS_OF_A_JOIN, url, folder]) == b""
 
 
-IMPORTS_OF_THE_NEXT_OPEN = """import sys, bucketlog
-bucketlog.join(*sys.argv[1:], on_demand=True)
-print({"bucketlog.api.opening", "bucketlog.writer.commit"} - set(sys.modules))"""
-
-
-def test_a_join_loads_the_api_and_the_writer_for_the_next_open(url, folder):
-    line = [sys.executable, "-c", IMPORTS_OF_THE_NEXT_OPEN, url, folder]
-    assert subprocess.check_output(line, stderr=subprocess.STDOUT) == b"set()\n"
-
-
 def test_the_next_open_goes_on_with_the_joins_connections(url, folder, monkeypatch):
     join(url, folder, monkeypatch)
     monkeypatch.delattr(Dialer, "__init__")

@@ -24,10 +24,6 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# Imported during a join's first requests, and during its later ones.
-_MODULES_TO_JOIN = "api.thread", "api.results", "checkout.join", "replica.on_demand"
-_MODULES_TO_OPEN = "aio", "writer.sequencer"
-
 
 class _Joining(NamedTuple):
     search: Search
@@ -106,15 +102,10 @@ def _awaitable(plan: Callable[P, _Joining]) -> Callable[P, Coroutine[Any, Any, "
     return join
 
 
-def _import_aside(*modules: str) -> Thread:
+def _import_aside(module: str) -> None:
     """Ctrl-C can leave the main thread holding Python's import lock, and every other thread's imports then hang."""
-
-    def load() -> None:
-        for module in modules:
-            import_module(f"bucketlog.{module}")
-
-    (importing := Thread(target=load, name="bucketlog-import")).start()
-    return importing
+    (importing := Thread(target=import_module, args=[module], name="bucketlog-import")).start()
+    importing.join()
 
 
 def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
@@ -123,18 +114,14 @@ def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
         joining, running = plan(*args, **kwargs), RunningLoop()
         try:
             call_on(running.loop, joining.search.begin)
-            _import_aside(*_MODULES_TO_JOIN).join()
+            _import_aside("bucketlog.api.opening")  # the caller's next need, and the requests leave time for it
             from bucketlog.api.thread import LoopThread
         except BaseException:
             call_on(running.loop, running.loop.stop)
             raise
         with ExitStack() as cleanup:
             cleanup.callback((thread := LoopThread(running)).close)
-            importing = _import_aside(*_MODULES_TO_OPEN)
-            try:
-                position = thread.run(joining.run(running if joining.may_linger else None))
-            finally:
-                importing.join()
+            position = thread.run(joining.run(running if joining.may_linger else None))
             if joining.may_linger:
                 cleanup.pop_all()
             return position
