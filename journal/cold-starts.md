@@ -41,6 +41,47 @@ at a load of 40, and 0.43 s at 120. One near write in five took 1.7 s in two ear
 600 runners are bound by the bucket's reads, at about 26 each. Four cores cannot start that many, so `tools/cold_herd.py` runs them in the simulation, whose bucket allows a second's burst and has no traits to read.
 They are quick, but others' polls are throttled meanwhile. Fewer layers, or filters in the index pages, would cut the reads. Neither was tried.
 
+## A second trace
+
+This store has 4 million large records under five layers, made by `bucketlog-lab bench cold-start --records 4000000 --large-records`. A script that joins, opens and reads
+was timed at 70ed7343, on three AMD EPYC cores of a host with a load of 40 to 80. The times are medians of 61, in ms, at the `s3` profile.
+
+| Step | Time | What bounds it |
+|---|---|---|
+| Python, and the imports before the first request | 113 | `import asyncio, msgspec` alone took 90. |
+| The join | 185 | A listing, and then the slower of two probes: about 135 by the profile. Its 16 fsyncs take 7. |
+| `open` | 11 | It imports the writer. |
+| The read | 140 | Three GETs in a row, in the slowest of six tables. One table would take about 85. |
+| Closing, and Python's exit | 83 | The exit is mostly collections. It took 29 with only those two libraries. |
+| In all | 521 | The bounds add up to about 340, with no code of ours and no layer. |
+
+**One step could go.** Each layer holds the upkeep lease's record, so after the manifest a join asked each for 280 bytes. A manifest listed its
+[live records](../docs/format.md#live-records) apart only once the layers had 128 KiB of them. It now does as soon as they have any, which makes each layer's maker
+write them once more. The two ways of joining ran in turn on one store:
+
+| Median, and worst, in seconds | Runs | From each layer | From the manifest | Target |
+|---|---|---|---|---|
+| Join and read | 61 | 0.546, 0.661 | 0.521, 0.648 | 0.35 |
+| At 200 ms | 7 | 1.93, 1.97 | 1.75, 1.81 | 1.7 |
+| Join and write | 21 | 0.741, 0.923 | 0.746, 0.896 | 0.5 |
+| At 200 ms | 5 | 2.46, 2.63 | 2.27, 2.42 | 2.5 |
+| `join`, then `put` | 15 | 0.819, 0.999 | 0.854, 0.941 | 0.8 |
+| A read's requests | | 33 | 28 | |
+
+So it saves a round trip and a request for each layer. **Beside the bucket it shows no clear gain,** since the probes take as long. The rows of `join` and a write in Python
+also had the first change below. A write adds a swap and a spare to the read, which makes its bounds about 470.
+Two commands pay for Python and the imports twice, at 150 each, and for no exit.
+
+| Tried, or passed over | Result |
+|---|---|
+| [Import the API and the writer during the probes](imports-beside-the-probes.patch) | `open` fell from 12 ms to 3, but the join grew by 4, in 82 runs at fixed latencies. I had believed a gain of 17 from 21 runs, and took it out again. |
+| No garbage collection during the imports | They fell from 188 ms to 159, and the time from there to the exit grew from 77 to 112. The work is only put off. |
+| `gc.freeze()` | The exit fell from 77 ms to 13. It is still no library's to call, for the reason above. |
+| Fewer modules | A read calls nothing in 86 of ours. Each costs about 0.5 ms with its share of the exit, and they have dozens of importers. Not built. |
+| Store the usual traits too, so that no listing must confirm their absence | By arithmetic 35 ms for the command, and less in Python, whose imports fill that time. But a copy takes its origin's encryption only while it has no traits. Not built. |
+| Fetch a page together with its blocks | One GET fewer in a row, for 64 times the bytes at each key of a large store. Not built. |
+| Roots in the manifest | One GET fewer in a row, but about 5 MB for each join at 400 million records. Not built. |
+
 ## What a runner leaves to others
 
 | Work | Rule | Passed over |

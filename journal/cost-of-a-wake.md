@@ -5,7 +5,7 @@
 A poll cost 2 ms of CPU, and a watching checkout nearly as much for each batch of news. That was 0.8% of a laptop's core,
 and would be 2.6% at a mirror's pace. With 2,000 checkouts on one host it filled the cores.
 
-All figures but the last section's are from four cores of a busy virtual machine, on Python 3.11. Old and new code ran at
+Unless a section says otherwise, figures are from four cores of a busy virtual machine, on Python 3.11. Old and new code ran at
 the same time on one test store, for 20 s, once.
 
 ## The floor
@@ -53,6 +53,28 @@ The targets were 0.3% at the everyday load and 1% at a mirror's pace, and **neit
 | Mapping the news into memory | A cache file that is cut short would kill the process. |
 | Showing rounds from memory, and storing them later | Another process of the checkout could then read an earlier commit. |
 | A native module | There is no hot spot. |
+
+## The command's own timer
+
+Counting CPU by callback showed that `bucketlog follow` woke four times a second, more often than it polled, to see whether another command had read
+the checkout. It now looks once a second, in a wake that the poller has anyway. So an idle one notices such a read up to 1.5 s later, and not 0.25.
+The read itself asks the bucket, as before.
+
+Both builds (278508de, with and without the change) followed 2 commits a second at the same time, three times for 30 s, or 45 s when idle. Beside them ran a floor: an asyncio
+timer that sends a prepared GET at the same pace, and ignores the reply. The host had a load of 120, and they had three AMD EPYC cores.
+
+| % of a core | Before | After | Floor | Target |
+|---|---|---|---|---|
+| Awake | 0.62, 0.62, 0.58 | 0.51, 1.02, 0.47 | 0.11 | 0.3 |
+| With a mirror, whose latency is assumed | 1.12, 1.14, 1.08 | 1.00, 1.01, 1.56 | 0.27 | 1 |
+| Idle, as after a minute with no read | 0.19, 0.17, 0.19 | 0.07, 0.07, 0.07 | | |
+
+The two high figures are probably a chore that fell to that follower. Six more runs of the new build gave 0.47 to 0.51, and 0.92 to 1.02 with a mirror.
+The figures follow the host: at a load of 30 the change took 0.80 to 0.65, over a floor of 0.18, and 1.44 to 1.32 with a mirror.
+
+**So 0.3% is missed, and 1% is reached only at best.** What is left is two wakes a poll, as in the floor. The poll's task has about 55% of the CPU, the event loop a fifth, and the alarm and the socket's
+read 15%. No function of ours has 3% by itself. Planning after news and the check for compaction are the only steps that could be left out, and make 6%.
+Halving the rest would take a second path for polls, with each of their checks written again.
 
 ## At full size
 

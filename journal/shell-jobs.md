@@ -62,3 +62,22 @@ The targets were 0.9 s near, 3.3 s at 200 ms, and 1.0 s near with a program. **A
 - Against a store with no latency, a get takes 28 ms and a put 33. Python takes 12 of them, pip's `import re` 6.5 and our
   imports 1. The host's profile of the other 8 to 13 ms is flat. Its largest piece that could be cached is the parser, at an
   eighth, or about 15 ms a job, so that was left.
+
+## Each command against its floor
+
+The benchmark's floor has each put swap `head` itself. Beside other writers it [must post](two-machines.md): a ring, the combiner's read of the bell, its swap
+and a look, with half a gap before each read. That is about 195 ms at the profile's medians, or 60 if the runner happens to be the combiner.
+
+These are means of 35 commands in ms, from one run each of `bench shell --only job --repeats 7` at 70ed7343, with a clock read between the commands.
+They ran on three AMD EPYC cores of a host with a load of 50 to 75.
+
+| | `get` | `put` | The job's median |
+|---|---|---|---|
+| Near, beside other writers | 68 | 199 | 1.31 s |
+| Near, with `--quiet-store` | 69 | 118 | 0.91 s |
+| The same, at `--profile none` | 47 | 62 | 0.55 s |
+| At 200 ms, beside other writers | 294 | 399 | 3.46 s |
+
+By that arithmetic, a job whose puts are all posted takes 1.1 s near and 3.1 s at 200 ms **with no CPU at all**. So 0.9 s is out of this protocol's reach beside
+another machine's combiner. Reaching 3.3 s would leave 20 ms for each command, which Python and pip's script nearly use up.
+A second profile of the host was as flat as the first, and nothing was changed.
