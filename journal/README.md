@@ -39,9 +39,9 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
 | [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |
-| [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | |
+| [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | Writers [no longer look later](posted-writes-on-minio.md). |
 | [Held recoveries](held-recoveries.md) | How a recovery keeps a write that is saved while its swap is held up | |
-| [Showing only saved rounds](showing-only-saved-rounds.md) | Why readers wait for spares too, except on Amazon S3, and what that costs | |
+| [Showing only saved rounds](showing-only-saved-rounds.md) | Why readers wait for spares too, except on Amazon S3, and what that costs | Writers [read the anchor less often](posted-writes-on-minio.md). |
 | **Storage** | | |
 | [The S3 client](s3-client.md) | Why it is our own | Keys in a credentials file no longer make `get` miss its target: see [start-up](start-up.md). Connections are now [kept longer](far-connections.md), and [more servers work](other-servers.md). |
 | [A far client's connections](far-connections.md) | How long they are kept, and when one is left | |
@@ -116,3 +116,5 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
 | [Format 3 on one host](format-3-on-one-host.md) | What the work on the main job gained and lost at full size | The everyday tail is [short again](the-everyday-tail.md), and crowds are [quicker](fewer-advances.md). |
 | [The everyday tail on one host](the-everyday-tail.md) | Where a peak's time goes on a full host, and what shortened it | |
+| [Posted writes on MinIO](posted-writes-on-minio.md) | Why they had slowed, and what the check of spares still costs | |
+| [Uploads from a busy loop](uploads-from-a-busy-loop.md) | Why a large `head` left slowly on a real link | |

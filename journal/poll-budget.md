@@ -54,3 +54,9 @@ every wait: the same workload on 200 checkouts had a p99 of 0.83 s.
 
 We had hoped for $600 with 300 awake. Transfer, listings and writes alone come to $490, and most of that transfer is 510
 idle laptops keeping up with the log.
+
+## A lone follower's requests
+
+`bench idle-follower --only-awake` gave 2.2 requests a second at 0.2.3, and 3.5 later. The benchmark had changed, in bc1a6604: its writer used to share the
+follower's machine, and its news spared a third of the polls. With the writer on its own machine, three runs of 15 s in turn gave 3.27, 3.26
+and 3.34 for 0.2.3, and 3.48, 3.48 and 3.28 for 0.3.0. That is about one poll every 0.3 s, and a difference of two requests a run.

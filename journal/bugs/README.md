@@ -626,3 +626,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [bill-01](bill-01-warm-up-in-the-bill.md) | a benchmark's bill can include its warm-up | fixed |
 | [expiry-03](expiry-03-a-brief-delay-passes-unseen.md) | a write that was held up for under 2 s expires early | fixed |
 | [operands-01](operands-01-option-between-keys.md) | an option between two keys is a usage error | fixed |
+| [inbox-01](inbox-01-posts-pile-up-in-the-mirror.md) | decided posts pile up in the mirror's inbox | fixed |

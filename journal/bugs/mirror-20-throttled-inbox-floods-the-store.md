@@ -17,3 +17,19 @@ Fix: With a mirror, a crowd is called calm only after 0.5 s. A writer falls back
 point of that gap. Until then it tries the mirror again.
 
 Test: `tests/mirror/test_throttled_inbox.py`.
+
+## What was tried
+
+These are the most posts that reached the store in one simulated second.
+
+| | 1:35 of 1,400 writers; limit 100 | 1:28 of 5,600; limit 125 | Its longest write |
+|---|---|---|---|
+| Before | 125 | 322 | 5.1 s |
+| A writer that falls back twice [avoids the mirror](../avoiding-the-mirror.patch) for 10 to 20 s | 126 | 294 | 4.4 s |
+| Falling back at the store's pace | | 159 | 2.7 s |
+| Calling a crowd calm later, in three seeds | 77, 64, 87 | | |
+| A store with no mirror | 80 | 246 | 9.1 s |
+
+Swaps and spares are not scaled down, so the models overstate the load. At full size, 1,400 simulated writers stayed within the limit of 3,500
+even before the fix: 2,062 with posts throttled, and 2,489 with all the mirror's PUTs throttled. The model of 5,600 still exceeds its
+limit, though by less than with no mirror. So large a crowd was not run at full size.
