@@ -33,6 +33,14 @@ async def test_a_bucket_that_denies_everything_is_not_waited_for(fault):
             await fails(Unavailable, 5, call)
 
 
+@pytest.mark.parametrize(("fault", "advice"), [("denied", "AWS credentials"), ("no_bucket", "bucket's name")])
+@virtual
+async def test_the_advice_tells_a_missing_bucket_from_bad_credentials(fault, advice):
+    with World() as world:
+        world.bucket.inject(fault)
+        assert advice in (await fails(Unavailable, 5, world.machine("a").new_node().init())).advice
+
+
 @virtual
 async def test_a_checkout_that_joined_read_only_sends_no_write_until_it_may():
     with World() as world:

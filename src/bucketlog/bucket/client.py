@@ -232,8 +232,12 @@ class BucketClient:
 
     def unavailable(self, what: str) -> Unavailable:
         code = self.last_failure.code if self.last_failure is not None else ""
-        is_about_keys = self.was_denied or code in ("NoCredentials", *BAD_KEY_CODES)
-        advice = "Check the AWS credentials and their permissions" if is_about_keys else "Try again"
+        if code in ("NoSuchBucket", "InvalidBucketName"):
+            advice = "Check the bucket's name and the endpoint"
+        elif self.was_denied or code in ("NoCredentials", *BAD_KEY_CODES):
+            advice = "Check the AWS credentials and their permissions"
+        else:
+            advice = "Try again"
         return Unavailable(f"Could not {what}{self.reason()}", advice=f"{advice}, or run `bucketlog doctor`.")
 
     def nothing_written(self, what: str = "reach the log") -> Unavailable:

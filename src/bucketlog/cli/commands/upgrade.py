@@ -35,8 +35,8 @@ async def upgrade(session: Session) -> None:
         reminder = [f"Schedules such as {names} do not run until `bucketlog apply` stores them."] * bool(names)
         if plan.waits_needlessly:
             reminder.append(
-                "Its writes wait for their spares, as a new store's here would not. Once it is upgraded, "
-                "`bucketlog wait-for-spares off` halves a lone write's time."
+                "Each write waits for a spare copy in the bucket, which a new store on this server would not do. "
+                "After the upgrade, `bucketlog wait-for-spares off` halves a lone write's time."
             )
         if args.dry_run:
             return console.result(plan, *lines, *reminder)
