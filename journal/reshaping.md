@@ -94,3 +94,25 @@ reading the diff showed it.
 | `DEAF`, `GLANCE`, `JOSTLED` | `OFF`, `LIST_ONCE`, `CONTENDED` |
 | `in_lanes` | `run_each` |
 | `writer/lapses.py` | `writer/fencing.py` |
+
+## A newcomer's trial of 0.3.0
+
+A tester, a model that had not seen the product, built the wheel and used it against the test store, with only the README, `--help` and the messages.
+
+| Task | First try |
+|---|---|
+| One checkout commits, and another shows it | Worked as printed. With a bucket name of its own, `init` failed: the README did not name the test store's bucket, and the error [blamed the credentials](bugs/advice-01-missing-bucket.md). |
+| A throw-away job, a question with an index, and a mirror | Worked. Nothing in `scan`'s output shows whether it used the index, and that is still so. |
+| Expiry | Worked, on a guess at `follow`, which the README had not introduced |
+
+From the files' names and Contributing, it then placed eight changes. Four guesses named the right file: a filter operator, slower polls, a JSON-RPC method and a lease's renewal.
+Three had the right folder: an option of `job list`, whose file it also guessed; when a layer is due; and a new S3 error code, for which it guessed the wrong file. Its listing was cut short, and lacked those three folders.
+One was wrong: it put a CSV column in `transfer/`, but `questions/tabular.py` chooses the columns. Contributing now names the last three files.
+
+The changelog's upgrade steps worked on a store of 0.2.3, whose export was the same afterwards. The way back did not: 0.2.3's `recover --to` from the backup reads the upgraded original, and exits with 1, even with `--force`.
+It worked once the original's objects were deleted, so the changelog now gives those steps.
+
+We had doubted that two listed fixes were bugs of 0.2.3. Both were, in that release's own simulation:
+
+- spares-10: at a distance of 0.6 s, beside near commands, the slowest of 12 writes took 10.0, 14.4 and 10.0 s at seeds 0 to 2. It now takes 3.8, 4.5 and 4.5 s.
+- spares-12: on a bucket like Amazon S3, the write was called saved and was then missing. On one like MinIO it was never called saved, so the changelog now names Amazon S3.
