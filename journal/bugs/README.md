@@ -627,3 +627,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [expiry-03](expiry-03-a-brief-delay-passes-unseen.md) | a write that was held up for under 2 s expires early | fixed |
 | [operands-01](operands-01-option-between-keys.md) | an option between two keys is a usage error | fixed |
 | [inbox-01](inbox-01-posts-pile-up-in-the-mirror.md) | decided posts pile up in the mirror's inbox | fixed |
+| [advice-01](advice-01-missing-bucket.md) | a bucket that does not exist is blamed on the credentials | fixed |
