@@ -2,13 +2,18 @@
 
 import struct
 from hashlib import sha256
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.msgpack import decode
 from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_digest, xxh3_128_intdigest
-from zstandard import decompress
+from zstandard import DICT_TYPE_RAWCONTENT, ZstdCompressionDict, ZstdDecompressor, decompress
 
 FRONT, INDEX, SEGMENT, ATTACHMENT, MANIFEST = 1, 2, 3, 4, 5
+
+PAGE = Path(__file__).parents[2].joinpath("docs/format.md").read_text(encoding="utf-8")
+WORDS = "".join(map(str.strip, PAGE.split("stands for the byte `FF`:\n\n")[1].split("\n\n")[0].splitlines()))
+expand = ZstdDecompressor(ZstdCompressionDict(WORDS.encode().replace(b"|", b"\xff"), DICT_TYPE_RAWCONTENT)).decompress
 
 
 class Frame(NamedTuple):
@@ -40,7 +45,7 @@ def frames(data):
         assert sha256(data[16:size]).digest()[:16] == chain
         verdicts_at = 101 + (9 * n + 1 + 8 * data[101 + 9 * n] if flags & 32 else 16 * n)
         body = data[verdicts_at + n : size - (2 * changes if flags & 4 else 0)]
-        yield Frame(chain, previous, round, commit, data[verdicts_at : verdicts_at + n], decode(decompress(body)))
+        yield Frame(chain, previous, round, commit, data[verdicts_at : verdicts_at + n], decode(expand(body)))
         data = data[size:]
 
 

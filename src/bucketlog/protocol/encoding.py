@@ -141,6 +141,17 @@ def unpack_item(array: msgspec.Raw, count: int, index: int) -> bytes | int | Non
     return unpack(struct.pack(">BIBI", _ARRAY_32, 1 + count - index, _ARRAY_32, index) + items, _Picked).item
 
 
+# A round seldom has two records of one kind, so it would spell these out each time. They are part of the format.
+_ROUND_DICTIONARY: Final = (
+    b'{"token":"","last_round":,"ttl_s":30.0,"holder":"","pid":,"granted_at":,"heartbeat_round":,"first_token":""}'
+    b'{"name":"","submitted_at":,"args":,"state":"done","attempts":[{"runner":"","generation":,"started_at":'
+    b',"ended_at":,"outcome":"done","exit_status":null,"output":"","error":"","is_output_shared":false'
+    b',"queue":"default","priority":0}],"keep_until":,3,7.0,0,"default",0]'
+    b'start job : done\xffjobs/wait/\xffjobs/idle/\xffjobs/run/\xffleases/job/\xffjobs/id/'
+)
+_MOST_DICTIONARY_BYTES: Final = 8 << 10  # a larger round repeats them itself
+
+
 class _Contexts(threading.local):
     """zstd contexts are costly to make and cannot be shared between threads."""
 
@@ -149,6 +160,9 @@ class _Contexts(threading.local):
         dense = zstandard.ZstdCompressionParameters.from_level(7, source_size=128 << 10, min_match=6)
         self.dense_compressor = zstandard.ZstdCompressor(compression_params=dense)
         self.decompressor = zstandard.ZstdDecompressor()
+        words = zstandard.ZstdCompressionDict(_ROUND_DICTIONARY, zstandard.DICT_TYPE_RAWCONTENT)
+        self.dictionary_compressor = zstandard.ZstdCompressor(level=7, dict_data=words)
+        self.round_decompressor = zstandard.ZstdDecompressor(words)
 
 
 _contexts = _Contexts()
@@ -160,9 +174,11 @@ def compress(data: bytes) -> bytes:
     return _contexts.compressor.compress(data)
 
 
-def compress_columns(*columns: bytes) -> bytes:
+def compress_columns(*columns: bytes, has_system_records: bool = False) -> bytes:
     """Like `compress` of them all, a sixth smaller and three times slower. Each gets a block, with its own codes."""
-    if (size := sum(map(len, columns))) not in _DENSE_BYTES:
+    if (size := sum(map(len, columns))) <= _MOST_DICTIONARY_BYTES and has_system_records:
+        return _contexts.dictionary_compressor.compress(b"".join(columns))
+    if size not in _DENSE_BYTES:
         return compress(b"".join(columns))
     stream = _contexts.dense_compressor.compressobj(size)
     blocks = [stream.compress(column) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for column in columns]
@@ -179,9 +195,9 @@ def expanded_size(data: bytes) -> int:
     return size
 
 
-def expand(data: bytes) -> bytes:
+def expand(data: bytes, *, is_round: bool = False) -> bytes:
     expanded_size(data)
     try:
-        return _contexts.decompressor.decompress(data)
+        return (_contexts.round_decompressor if is_round else _contexts.decompressor).decompress(data)
     except zstandard.ZstdError as error:
         raise Corrupt(f"damaged compressed data: {error}") from error

@@ -345,7 +345,7 @@ class Frame(Struct, frozen=True, gc=False):
 
 @lru_cache(maxsize=1)  # a reader first asks whether it is worth decoding
 def _expanded_body(frame: Frame) -> bytes:
-    return expand(frame._compressed_body())
+    return expand(frame._compressed_body(), is_round=True)
 
 
 @lru_cache(maxsize=1)  # one process may have a thousand refusals in the round
@@ -395,12 +395,14 @@ class Draft(Struct):
         previous_delay_s: float = 0.0,
     ) -> Frame:
         carried = self.carried or Changes()
-        body = compress_columns(b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried))
+        has_system = max(self.changes.keys, default=b"") >= SYSTEM
+        columns = b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried)
+        body = compress_columns(*columns, has_system_records=has_system)
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
         flags |= _CARRIES_ALL * self.carries_all
         filter = b""
         if not flags:
-            flags = _NO_SYSTEM_KEYS * (max(self.changes.keys, default=b"") < SYSTEM)
+            flags = _NO_SYSTEM_KEYS * (not has_system)
             if len(self.changes.keys) <= _MOST_MARKS:
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
             else:
