@@ -9,7 +9,7 @@ from on_demand.on_demand_stores import TUNING, fetches, join_again, on_demand, r
 from on_demand.test_on_demand_changes import CHANGES
 from upkeep_helpers import head_of, recover, until
 
-from bucketlog import Unavailable
+from bucketlog import Corrupt, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.local import kept_runs
 from bucketlog.maintenance.snapshots import take_snapshot
@@ -201,3 +201,20 @@ async def test_it_can_become_a_full_checkout_without_head(world):
     await (helper := laptop.machine.new_node()).run(helper.join(fetch_only=True))
     await recover(laptop)
     assert await scanned((await world.start("newcomer")).db) == expected
+
+
+async def fetch_all(db):
+    await (await db.view()).fetch(prefix="")
+
+
+@pytest.mark.parametrize("read", [scanned, fetch_all])
+@virtual
+async def test_damage_that_is_met_while_fetching_ahead_is_repaired(world, read):
+    full = await varied_store(world)
+    laptop = await on_demand(world, "laptop", ["k/3"], follow=False)
+    await follow(full, laptop, range(3))
+    for path in laptop.machine.path.glob(".bucketlog/shelves/*/" + "?" * 32):
+        path.write_bytes(b"damaged")
+    with pytest.raises(Corrupt, match="read again"):
+        await read(laptop.db)
+    await require_same(full, laptop)

@@ -93,14 +93,23 @@ class View:
             scan = self._scan_of(search(), type)
         if may_fetch:
             next(self._batches(*keys, reverse, 1), None)  # here, where the read can be tried again
-            scan._fetch = partial(self._view.fetch, *keys, reverse, None if where else limit)
+            scan._fetch = partial(self._fetch_range, *keys, reverse, None if where else limit)
         return scan
 
     async def fetch(self, *keys: str, prefix: str | None = None) -> None:
         """For an async view of a checkout on demand: fetch those records, so that reading them needs no wait."""
-        await self._view.fetching(partial(self._view.get_many, sorted(map(encode_key, keys))))
+        try:
+            await self._view.fetching(partial(self._view.get_many, sorted(map(encode_key, keys))))
+        except Corrupt as error:
+            raise self._damaged(error) from error
         if prefix is not None:
-            await self._view.fetch(*key_range(prefix), False, None)
+            await self._fetch_range(*key_range(prefix), False, None)
+
+    async def _fetch_range(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> None:
+        try:
+            await self._view.fetch(start, end, reverse, limit)
+        except Corrupt as error:
+            raise self._damaged(error) from error
 
     def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
         """The next level of names under the prefix: each key, or its start up to and including the next slash."""
