@@ -9,10 +9,7 @@ and their attempts to mend it, cost each 12 kB a second beside a log of 20. No r
 
 Cause: In a busy log, only a version that names one which the last poll found can restore trust. A version named six, which is 0.4 s of such a log.
 A trial's polls are a round trip and a pace apart, and that was 0.5 s or more.
-No trial began at all if polls of `head` took 0.4 s more than a round trip. That passed for a full link, though they were large only because they were rare.
 
 Fix: While several writers are at work, a version names 18. That adds 108 bytes to each reply then, and nothing in a quiet log.
-A link now counts as full only if polls also take half the pace.
 
-Tests: `test_a_far_follower_of_a_busy_log_returns_to_the_mirror`,
-`test_polls_that_are_large_only_because_they_are_rare_do_not_keep_a_follower_from_the_mirror`.
+Test: `test_a_far_follower_of_a_busy_log_returns_to_the_mirror`.

@@ -147,7 +147,7 @@ _ROUND_DICTIONARY: Final = (
     b'{"name":"","submitted_at":,"args":,"state":"done","attempts":[{"runner":"","generation":,"started_at":'
     b',"ended_at":,"outcome":"done","exit_status":null,"output":"","error":"","is_output_shared":false'
     b',"queue":"default","priority":0}],"keep_until":,3,7.0,0,"default",0]'
-    b'start job : done\xffjobs/wait/\xffjobs/idle/\xffjobs/run/\xffleases/job/\xffjobs/id/'
+    b"start job : done\xffjobs/wait/\xffjobs/idle/\xffjobs/run/\xffleases/job/\xffjobs/id/"
 )
 _MOST_DICTIONARY_BYTES: Final = 8 << 10  # a larger round repeats them itself
 

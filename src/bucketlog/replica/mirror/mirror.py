@@ -96,8 +96,7 @@ class Mirror:
 
     def try_again(self, wake: Callable[[], None]) -> None:
         """After a poll of `head` that the mirror could have spared. It calls `wake` once the mirror may serve."""
-        roomy_s = max(_SILENCE_S + self._store.distance_s, self._replica.known.pace_s(self._env.tuning) / 2)
-        is_link_full = self._replica.requests.is_heavy and self._store.latency_s > roomy_s
+        is_link_full = self._replica.requests.is_heavy and self._store.latency_s > _SILENCE_S + self._store.distance_s
         if self._env.now() >= self._trial_at and not (self.serves or is_link_full):
             self._children.ensure(self._trial).add_done_callback(lambda _: wake())
 
