@@ -55,6 +55,9 @@ A carrier keeps the old pace while its host is short of cores or its polls are f
 
 The last row's second run made 8.0 rounds a second against 9.3, and shows no gain in the rate.
 
+A full host was 140 real writers on three cores, each counted as ten, in `sustained --all-near --seconds 10`. In turn, it made 182, 213, 245, 258, 202 and 282 a second before,
+and 108, 250, 229, 275, 277 and 229 after. In the first three runs, of 182, 108 and 213, the cores were full but the members got a fifth less CPU. We suspect other programs, and did not confirm it.
+
 ## What gained too little
 
 | Idea | By itself | Verdict |
