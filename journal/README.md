@@ -21,7 +21,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [What a wake costs](cost-of-a-wake.md) | How a poll and a neighbour's news were made cheaper | |
 | [Fewer advances](fewer-advances.md) | Where a fleet's CPU goes, how a full host paces itself, and why large rounds have a filter | |
 | [Failing polls](failing-polls.md) | How a follower tells overload from scattered failures | |
-| [Full links](full-links.md) | How a lagging follower fetches each byte once, and how a round is encoded | |
+| [Full links](full-links.md) | How a lagging follower fetches each byte once, and how a round is encoded | A late reply is [now completed](kept-runs.md). |
 | [Lineages](lineages.md) | How histories and leases are told apart | |
 | [The baseline](baseline.md) | What direct swaps can do | Its figures for combining predate the [bell](../docs/architecture.md#the-write-path). |
 | [Combining](combining.md) | How a crowd of writers shares rounds | A writer no longer has to win a race to get a combiner, or wait for an opening every fourth round. It [rings the bell](summoning.md), and a combiner stands by. |
@@ -53,7 +53,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Layers in a checkout](layers-in-a-checkout.md) | How reads, catch-ups, rewinds and imports use layers | |
 | [One copy on a machine](one-copy-on-a-machine.md) | How checkouts share what they sort and fold | |
 | **Upkeep** | | |
-| [Records on demand](records-on-demand.md) | What such a copy holds, and why a miss cannot pass for an absence | |
+| [Records on demand](records-on-demand.md) | What such a copy holds, and why a miss cannot pass for an absence | Kept changes are [now sorted locally](kept-runs.md). |
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. Most snapshots are now [layers](layered-snapshots.md). |
 | [Upkeep after a command](upkeep-after-a-command.md) | How a store that only short commands use gets its snapshots | |
 | [Layered snapshots](layered-snapshots.md) | Why history begins only at a base, how layers are merged, and what else format 3 changes | |
@@ -111,7 +111,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The reference fleet](reference-fleet.md) | Which sites and machines the benchmarks imitate | |
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Benchmarks for scale](benchmarks-for-scale.md) | How a store is aged and 10,000 checkouts are modelled, and what binds them | |
-| [The large fleet](large-fleet.md) | What fills laptops' links, and which targets are missed | |
+| [The large fleet](large-fleet.md) | What fills laptops' links, and which targets are missed | Its figures, by [kept runs](kept-runs.md). |
+| [Kept runs](kept-runs.md) | How a laptop moves to a newer snapshot without downloading it, and what else was cut from its link | |
 | [Many machines](many-machines.md) | What limits each workload | |
 | [Format 3 on separate machines](format-3-on-separate-machines.md) | The reference fleet, 10,000 checkouts and faults at the peak | |
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
