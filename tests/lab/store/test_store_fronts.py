@@ -10,12 +10,14 @@ import pytest
 from minio_server import s3_client
 from signed_http import ask
 
-from bucketlog_lab.store import Fault, SiteLink, StoreControl, StoreError
+from bucketlog_lab.store import Fault, SiteLink, StoreControl
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.s3.parsing import address
 from bucketlog_lab.store.server.backends import RemoteObjects
+from bucketlog_lab.store.server.coordinator import Coordinator
 from bucketlog_lab.store.server.ports import bound_socket
-from bucketlog_lab.store.settings import EXPRESS_BUCKET
+from bucketlog_lab.store.server.tallies import Tallies
+from bucketlog_lab.store.settings import EXPRESS_BUCKET, Settings
 
 
 @contextmanager
@@ -53,8 +55,6 @@ def test_a_front_shares_the_objects_faults_and_counts_and_stops_with_the_store(m
         writer.put_object(Bucket=EXPRESS_BUCKET, Key="copy", Body=body)
         assert reader.get_object(Bucket=EXPRESS_BUCKET, Key="copy")["Body"].read() == body
 
-    with pytest.raises(StoreError, match="use real links"):
-        store.set_links({"far": SiteLink(0.2, 1e6)})
     store.set_faults([Fault("slow_down")])
     assert ask(front, "GET", key).code == "SlowDown"
     stores_process.terminate()
@@ -82,6 +82,13 @@ async def test_reads_share_only_a_call_that_leaves_after_they_came():
     calls[1].set_result((200, "", b"new"))
     assert [(await read).body for read in later] == [b"new", b"new"]
     assert len(calls) == 2
+
+
+async def test_fronts_together_imitate_no_more_than_the_whole_link(tmp_path):
+    coordinator, answers = Coordinator(tmp_path, Tallies(1), Settings(links={"far": SiteLink(0.2, 1e6)})), []
+    for front in "a", "a", "b", "b":
+        coordinator._on_call("join", front, answers.append)
+    assert answers[-1][1].settings.links == {"far": SiteLink(0.2, 5e5)}
 
 
 def test_a_directory_bucket_may_be_named_in_the_host():

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from bucketlog_lab.store.disk.bodies import remove_bodies
 from bucketlog_lab.store.disk.layout import BUCKETS, Change, Entry, bodies_folder
@@ -39,6 +40,7 @@ class Coordinator:
         self._slot_numbers = itertools.cycle(FAULT_SLOTS)
         self._workers: dict[int, Channel] = {}
         self._fronts_workers: set[Channel] = set()
+        self._fronts: set[str] = set()
         self._objects_port = 0
         self._group: list[tuple[Change, Respond]] = []
         self._controls: set[asyncio.Task[None]] = set()
@@ -78,6 +80,7 @@ class Coordinator:
                 loop.call_soon(self._commit_group)
             self._group.append((msgspec.convert(argument, Change), respond))
         elif name == "join":
+            self._fronts.add(argument)
             respond((self._objects_port, self._orders()))
         else:
             task = loop.create_task(self._answer_control(argument[0], argument[1], respond))
@@ -103,10 +106,7 @@ class Coordinator:
         match name:
             case "configure":
                 changed = msgspec.json.decode(body, type=dict[str, Any])
-                settings = msgspec.convert(msgspec.structs.asdict(self._settings) | changed, Settings)
-                if self._fronts_workers and not all(link.is_real for link in settings.links.values()):
-                    raise ValueError("each front would imitate a whole link; use real links, or stop the fronts")
-                self._settings = settings
+                self._settings = msgspec.convert(msgspec.structs.asdict(self._settings) | changed, Settings)
                 await self._send_orders()
             case "change_faults":
                 await self._change_faults(msgspec.json.decode(body, type=FaultChange))
@@ -139,7 +139,10 @@ class Coordinator:
         await self._send_orders()
 
     def _orders(self) -> Orders:
-        return Orders(self._settings, list(self._faults.items()))
+        """Each front imitates an equal part of every link."""
+        parts = max(1, len(self._fronts))
+        links = {site: replace(it, bytes_per_s=it.bytes_per_s / parts) for site, it in self._settings.links.items()}
+        return Orders(replace(self._settings, links=links), list(self._faults.items()))
 
     async def _send_orders(self) -> None:
         await self._ask_workers("orders", self._orders())

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import secrets
 import signal
 import socket
 import traceback
@@ -57,13 +58,15 @@ def serve_front(on: Listening, store_host: str, fronts_port: int) -> None:
     """Serve until SIGINT or SIGTERM, or until the store stops."""
     allow_many_files()
     port, tallies = free_port(on.host, on.port), Tallies(on.workers)
+    name = secrets.token_hex()
     endings = signal.SIGINT, signal.SIGTERM, signal.SIGCHLD
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
     with ExitStack() as children:
         for index in range(on.workers):
             link = socket.create_connection((store_host, fronts_port))
             with link, listening_socket(on.host, port) as listener:
-                children.enter_context(_forked(Worker(Injector(tallies, index)).run_in_front(link, listener), []))
+                life = Worker(Injector(tallies, index)).run_in_front(name, link, listener)
+                children.enter_context(_forked(life, []))
         on.announce(endpoint_of(on.host, port))
         if signal.sigwait(endings) == signal.SIGCHLD:
             raise OSError("a worker died or lost the store, so the front has stopped")

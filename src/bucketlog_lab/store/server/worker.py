@@ -49,9 +49,9 @@ class Worker:
             await asyncio.get_running_loop().create_server(partial(Channel, own.serve_front, lambda: None), sock=fronts)
         await self._serve(listener)
 
-    async def run_in_front(self, link: socket.socket, listener: socket.socket) -> None:
+    async def run_in_front(self, front: str, link: socket.socket, listener: socket.socket) -> None:
         await self._coordinator.connect(link)
-        objects_port, orders = msgspec.convert(await self._coordinator.call("join"), tuple[int, Orders])
+        objects_port, orders = msgspec.convert(await self._coordinator.call("join", front), tuple[int, Orders])
         if not self._ordered.is_set():
             self._injector.obey(orders)
         store = Channel(self._obey, on_close=partial(os._exit, 0))
