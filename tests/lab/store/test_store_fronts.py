@@ -85,6 +85,7 @@ async def test_reads_share_only_a_call_that_leaves_after_they_came():
 
 
 async def test_fronts_together_imitate_no_more_than_the_whole_link(tmp_path):
+    (tmp_path / "bodies").mkdir()
     coordinator, answers = Coordinator(tmp_path, Tallies(1), Settings(links={"far": SiteLink(0.2, 1e6)})), []
     for front in "a", "a", "b", "b":
         coordinator._on_call("join", front, answers.append)
