@@ -185,3 +185,63 @@ step is inferred: counters under random hang-ups and delayed system calls never 
 
 So a swap that times out or is cancelled now keeps its connection until it is answered, for up to a minute. A process that
 closes its database, ends or is killed just then still hangs up. We have not seen the fault again, but nor could we make it happen at will.
+
+## Format 3
+
+A model that wrote none of the code checked 0.3.0 with a recorder that is not in the repository. Its checker imports nothing of the product. It
+reads the order from `log`, holds each commit's changes to what its client sent, and holds every answer to those records.
+
+About 20 processes on three imitated machines use the command, both Python APIs and `serve`, with Zipf keys, on 28,000 records. One machine is 200 ms
+away, half the checkouts are on demand, and the TTL is usually 6 s. Processes and whole machines are killed, paused, cut off, cloned, given wrong dates, and
+restarted on old or empty disks. Caches are deleted and damaged in use. The store and the mirror fail, and are killed, paused, wiped and rolled back.
+
+**No saved write was lost, and no answer was wrong,** in 30 runs on the test store and MinIO, from 3a171247 to 278508de. They recorded 252,777 calls and 165,430
+commits. Eleven runs, with 56,792 calls, were of that last commit. All ran on five cores of one busy host.
+
+| Promise | Times judged |
+|---|---|
+| A saved write is in the log once; a refused one never is | 141,198; 20,186 |
+| On demand there is no false absence, short scan or precondition that wrongly holds | 108,327 calls, with 8,224 saved preconditions |
+| A kept prefix needs no fetch, across snapshots and collections | 1,183 |
+| A question is exact at its commit | 3,474 with indexes, 389 without, 4,379 on demand and 855 of the past |
+| A record never expires early | 73,110. The earliest was seen gone about 1.1 s past its `keep`, counted from the call that wrote it. |
+| `serve` keeps the order of one key's calls; keeps `left_s`; ends a silent or vanished client's lease | 883; 2,793; 453 |
+| A fenced write lands within its grant | 4,947 |
+| A job starts once a lease, and again only for a fault of its own runner | 3,525; 48 |
+| A feed has no gap or repeat | 238,058 changes |
+| After `upgrade` under load, 0.2.3 writes nothing | 793, in four upgrades |
+| A folder with another store's records is refused | 13 |
+| A store that returns on an old or empty disk misleads nobody, and `recover` keeps what its checkout held | One run of each |
+
+The faults included 236 kills, 127 pauses, 93 cuts, 55 changed disks, 41 harmed caches, 136 faults of the store and 32 of the mirror.
+
+Three things had not been aimed at on real processes. Five runs had a lasting crowd of 180 or 360 writers, which is enough to space a host's advances. In those, checkouts on
+demand were seen to take new tables 67 times while `head` counted 150 writers. And a proxy before MinIO closed, silenced or slowed single connections by their age, idleness and use.
+
+### The checker can fail
+
+It noticed 18 forged records, and 11 bugs planted in the product: a false absence, a short scan, an ignored precondition, an index that skips the newest
+changes, early expiry, an inflated `left_s`, a silent client's lease kept, reordered calls, a stale read, an early takeover, and a failed swap called saved.
+
+Two plants first missed their rules. Keeping a silent client's lease hid the inflated `left_s`, so they now run apart. The failed swap needed a lost race, and now forces one.
+
+Every rule that broke without a plant was the recorder's mistake. It did not know that a cancelled job may be cancelled again, that `NotFetched` has a subclass, that an empty scan names its commit on
+standard error, or one client's timeout. It stopped copying the log before expiry had ended. And it took the promised stop of an old or diverged runner for a crash.
+
+### Times that were missed
+
+The checker only notes these, since the host was overloaded.
+
+- 803 of 106,565 writes took longer than "every writer gets through" allows, nearly all in crowds.
+- When 360 writers started together, on the same five cores as the store, the log almost stood still for 35 s, and about 280 writes ended unknown or refused. With 300 writers, a longer rest before the start, and
+  a core for the store alone, it did not. Each was run once, so a starved store is the likely cause, and not a proved one.
+- In those crowds, three silent clients' leases of 20 s took 42 to 72 s to end.
+
+### What this record cannot check
+
+- Power cuts, reboots, sleeps that stop a clock, drifting clocks, full disks and real networks. A paused machine here is a set of stopped processes.
+- AWS, S3 Express, TLS, credentials, permissions and the masking of secrets.
+- Cost, the poll budget, how late expiry is, and an expiry or takeover that is early by less than a write takes.
+- Fleets of thousands, and millions of records. `chaos throttle` and `chaos herd` passed at their small sizes only.
+- Arrow, Parquet and CSV, exact decimals, the limits on input, time zones, `doctor`, metrics, and life after a `recover`.
+- Whether an index served a question. Its files were there, and its planted bug showed.
