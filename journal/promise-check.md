@@ -242,6 +242,6 @@ The checker only notes these, since the host was overloaded.
 - Power cuts, reboots, sleeps that stop a clock, drifting clocks, full disks and real networks. A paused machine here is a set of stopped processes.
 - AWS, S3 Express, TLS, credentials, permissions and the masking of secrets.
 - Cost, the poll budget, how late expiry is, and an expiry or takeover that is early by less than a write takes.
-- Fleets of thousands, and millions of records. `chaos throttle` and `chaos herd` passed at their small sizes only.
+- Fleets of thousands, and millions of records. `chaos pause --full` passed, but `chaos throttle` and `chaos herd` were run, and passed, at their small sizes only.
 - Arrow, Parquet and CSV, exact decimals, the limits on input, time zones, `doctor`, metrics, and life after a `recover`.
 - Whether an index served a question. Its files were there, and its planted bug showed.
