@@ -11,7 +11,8 @@ Fifteen puts from five checkouts, behind 40 Mbit/s, left 54 MiB of log with no s
 | Have the next command resume the upload | Not built. One part can take over 5 s, so it needs multipart uploads. A new runner has no notes, so their state would have to be in the bucket, and each command would fold the same old position again. |
 | **Leave a process to finish, as `git gc --auto` does** | Chosen. With it the same fifteen puts got their snapshot, in one run on three cores of a shared host. |
 
-The command still tries for 5 s first, so a process is left only where it used to give up. At most one is started by a checkout in an hour.
+The command still tries for 5 s first, so a process is left only where it used to give up. At most one is started by a checkout in an hour,
+and [a machine runs one at a time](bugs/upkeep-01-background-processes-pile-up.md).
 
 - **It waits in line for the upkeep lease.** Otherwise the next command could take the lease while it was starting, and so on for ever.
 - **In a large store it first waits as a follower would,** if it is far or on demand. Otherwise a laptop's `put` could hold the lease through

@@ -2,14 +2,17 @@
 
 import os
 import re
+import signal
 import sys
 from random import Random
 
 import pytest
-from shell import PATIENCE_S
+from shell import PATIENCE_S, until
 from waiting import readable
 
 import bucketlog
+from bucketlog.api.database import checkout_of
+from bucketlog.cli.background_upkeep import start_background_upkeep
 from bucketlog_lab.store import Fault
 
 
@@ -33,6 +36,22 @@ def test_short_commands_alone_get_a_snapshot_made_on_a_slow_link(overdue):
         assert "overdue" not in overdue("put", "k", "2").err
         assert readable([process], PATIENCE_S)
     assert overdue.json("status")["bucket"]["snapshot_commit"] > 18
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it waits for a process that is not its child")
+def test_a_machine_has_one_process_and_that_ends_with_its_checkout(overdue, shells, store, url):
+    lineage = bucketlog.join(url, (other := shells("other")).folder).lineage
+    store.set_faults([Fault("hold", "PUT", f"{url}/lineages/{lineage}/parts/")])
+    [pid] = map(int, re.findall(r"process (\d+) goes on", overdue("put", "k", "1").err))
+    with open(os.pidfd_open(pid)) as process, bucketlog.open(other.folder, 0, follow=False) as db:
+        until(lambda: pid in [lease.pid for lease in db.leases()])
+        try:
+            signal.pidfd_send_signal(process.fileno(), signal.SIGSTOP)  # so it lasts, however slow this test is
+            assert not start_background_upkeep(checkout_of(db._inner))
+            overdue.folder.rename(overdue.folder.with_name("thrown-away"))
+        finally:
+            signal.pidfd_send_signal(process.fileno(), signal.SIGCONT)
+        assert readable([process], PATIENCE_S)
 
 
 def test_a_command_under_a_lease_leaves_no_process(overdue):
