@@ -53,7 +53,8 @@ A write that left unmarked is posted again as soon as its writer finds itself be
 - A saved write is no longer in the copy when its call returns. The checkout notes the round, and reads wait for it. Of the
   product's own callers only a runner that joins the line relied on that. The benchmark's check of refusals did too.
 - The header is not chained to the copy, so it is used only if it has the copy's lineage. After a rewind, the writer waits
-  for the log. So do a process that has never caught up, a commit of 64 KiB or more, and `outcome`.
+  for the log. So do a process that has never caught up, a commit of 64 KiB or more, and `outcome`. A rollback keeps the lineage, so a post
+  [now names its copy's round](bugs/lag-01-write-ahead-of-a-lost-history.md).
 - With no combiner there is nobody to answer. The log is then quiet, and the write waits until its copy has caught up.
 
 ## What it gave

@@ -16,16 +16,17 @@ class Ruling(Struct, array_like=True):
     deleted: int = 0
 
 
-class Answer(Struct, array_like=True):
+class Answer(Struct, array_like=True, omit_defaults=True):
     """It is made only from a round that is in the log, so it is as good as that round. Its absence proves nothing."""
 
     lineage: bytes
     round: int
     rulings: list[Ruling]
+    chain: bytes = b""  # of that round, from format 3 on
 
     @classmethod
     def of(cls, frame: Frame, proposals: list[Proposal]) -> "Answer":
-        answer = cls(frame.lineage, frame.round, [])
+        answer = cls(frame.lineage, frame.round, [], frame.chain)
         for proposal in proposals:
             if decision := frame.decision_on(proposal.id):
                 request = proposal.request  # a cancellation does not show what it came too late for

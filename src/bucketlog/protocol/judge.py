@@ -81,8 +81,16 @@ class RecentRounds:
 
     def proves_undecided(self, proposal: Proposal | Turn) -> bool:
         """The writer vouches for the log up to a round that we hold too, and we for the rest."""
-        seen = self._rounds.get(proposal.seen_round)
-        return seen is not None and seen[0] == proposal.seen_chain and proposal.id not in self._decided
+        return self.has_round(proposal.seen_round, proposal.seen_chain) and proposal.id not in self._decided
+
+    def may_decide(self, proposal: Proposal | Turn) -> bool:
+        """Only in a log that has all on which its writer may have based it."""
+        ancestors = proposal.ancestors if isinstance(proposal, Proposal) else ()
+        return self.proves_undecided(proposal) and (not ancestors or all(self.has_round(*it) for it in ancestors))
+
+    def has_round(self, round: int, chain: bytes) -> bool:
+        held = self._rounds.get(round)
+        return held is not None and held[0] == chain
 
 
 class Prefixes:
@@ -218,7 +226,7 @@ class Judge:
             id, reads, size = proposal.id, self._reads, self._bytes
             if (is_open := windows.get(stamp := id[:_WINDOW_BYTES])) is None:
                 is_open = windows[stamp] = round in window_of(id)
-            if id in taken or not is_open or not recent.proves_undecided(proposal):
+            if id in taken or not is_open or not recent.may_decide(proposal):
                 continue
             if proposal.follows and not all(it in committed or recent.has_committed(it) for it in proposal.follows):
                 self.put_off.append(proposal)

@@ -107,6 +107,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     request: Request | None  # None cancels the id, unless it is decided already
     writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
     follows: tuple[bytes, ...] = ()  # it is not decided until these ids are committed
+    ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:

@@ -91,7 +91,8 @@ class AnswerFetcher:
             return
         waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
         if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:
-            self._local.owed.add(answer.round)
+            self._local.owed.add(answer.round, answer.chain)
+            self._pending.answered = max(self._pending.answered, (answer.round, answer.chain))
             for ruling in rulings:
                 waiting[ruling.id].written = ruling.written.copy
                 waiting[ruling.id].decide(answer.decision(ruling))

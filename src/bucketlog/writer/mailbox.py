@@ -63,7 +63,7 @@ class OutgoingPost:
         self._made_at, self._send_by = client.env.now(), math.inf
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
-        post = Post(writer, 0.0, [pending.proposal(write, at) for write in posted], wants_answer=wants_answer)
+        post = Post(writer, 0.0, [pending.posted(write, at) for write in posted], wants_answer=wants_answer)
         is_near = not timing.is_clearly_nearer(header.combining.distance_ms / 1000, round(1000 * client.distance_s))
         post.can_deputise = is_staying and is_near and not wants_answer
         if large_write := next((write for write in writes if write.is_large), None):

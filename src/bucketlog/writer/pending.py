@@ -8,7 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Error, HistoryGone, LeaseLost, NotFetched, Unavailable
+from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, NotFetched, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
@@ -127,6 +127,7 @@ class PendingWrites:
         self._author = env.author()
         self._writes: list[Write] = []
         self._serial = env.random.getrandbits(24)
+        self.answered = 0, b""  # the round and chain of the newest answer
 
     def add(self, write: Write) -> None:
         self._writes.append(write)
@@ -227,6 +228,17 @@ class PendingWrites:
         proposal = Proposal(write.id, seen.round, seen.chain, self._author, write.request)
         if write.follows and write.request:
             proposal.follows = tuple(earlier.id for earlier in write.follows if not earlier.is_committed)
+        return proposal
+
+    def posted(self, write: Write, at: Position) -> Proposal:
+        """After a rollback, a header or an answer that is ahead of the copy may be of another history than the copy."""
+        proposal, header = self.proposal(write, at), self._replica.known.header
+        if write.request and header and (write.seen != header.position or self.answered[0] > header.position.round):
+            held = header.position
+            with suppress(Corrupt):
+                held = status.position if (status := self._local.status()) else held
+            answers = [self.answered] if self.answered[0] > held.round else []
+            proposal.ancestors = (held.round, held.chain), *answers
         return proposal
 
 

@@ -52,7 +52,7 @@ class WaitingRoom:
         """Keep what can still be decided. One that has seen a later round than `recent` may yet be."""
 
         def is_open(entry: Proposal | Turn, expires: float) -> bool:
-            return expires > time and (recent.proves_undecided(entry) or entry.seen_round > recent.last_round)
+            return expires > time and (recent.may_decide(entry) or entry.seen_round > recent.last_round)
 
         self._proposals = {id: held for id, held in self._proposals.items() if is_open(*held)}
         self._turns = {writer: held for writer, held in self._turns.items() if is_open(*held)}
