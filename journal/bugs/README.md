@@ -245,7 +245,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
 | [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
-| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | no fix can exist |
+| [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
 | [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
@@ -616,7 +616,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [linger-01](linger-01-open-uses-the-keys-of-an-earlier-login.md) | an open just after a join uses the keys of an earlier login | fixed |
 | [linger-02](linger-02-calls-hang-after-ctrl-c-in-a-join.md) | after Ctrl-C in a join, every later call hangs | fixed |
 | [fetch-20](fetch-20-memory-grows-until-the-next-snapshot.md) | a checkout on demand holds its large writes in memory until the next snapshot | open |
-| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | fixed |
+| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | partly fixed |
 | [fetch-22](fetch-22-join-downloads-the-backlog.md) | a join on demand downloads the whole queue of waiting jobs | open |
 | [mirror-20](mirror-20-throttled-inbox-floods-the-store.md) | a crowd exceeds the store's write limit if the mirror throttles only posts | fixed |
 | [expiry-20](expiry-20-short-keep-is-late.md) | with the shortest keeps, upkeep is late by more than a tenth | open |
@@ -629,3 +629,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [operands-01](operands-01-option-between-keys.md) | an option between two keys is a usage error | fixed |
 | [inbox-01](inbox-01-posts-pile-up-in-the-mirror.md) | decided posts pile up in the mirror's inbox | fixed |
 | [advice-01](advice-01-missing-bucket.md) | a bucket that does not exist is blamed on the credentials | fixed |
+| [lag-01](lag-01-write-ahead-of-a-lost-history.md) | on a slow link, an open process writes from a history that the bucket has lost | fixed |
+| [upkeep-01](upkeep-01-background-processes-pile-up.md) | throw-away checkouts each leave a process behind | fixed |

@@ -1,6 +1,6 @@
 # core-02: on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command
 
-State: no fix can exist for what remains
+State: partly fixed
 
 Found by: the core tester, a model.
 
@@ -26,10 +26,14 @@ with no small request to go by, its process took the download's time for its dis
 | It was killed in a write just now, so the rest of that write's window is needed too | 2 | 62 s | 41 s |
 | It was killed in a write a minute ago | 2 | 101 s | 42 s |
 
-The one catch-up must stay, since a checkout that comes back with an old disk has to catch up before it writes. Its preconditions could
+The one catch-up stays, since a checkout that comes back with an old disk has to catch up before it writes. Its preconditions could
 otherwise name versions from a history that the bucket has lost. A new process whose copy is behind is such a checkout: closing a checkout, and putting
 back an image that was taken as it closed, leave the same bytes. So no rule can let the first write at once and hold back the second.
 Trusting another process's recent confirmation fails for that reason, and a series of commands would then never notice a rollback.
+
+That was once taken for a proof that no fix can exist, but it shows only that the two must be treated alike. Safety needs evidence that the copy is a
+prefix of the log, and not the rounds themselves: an open process already posts ahead of its copy. Since [lag-01](lag-01-write-ahead-of-a-lost-history.md), its post names the copy's round and chain, which
+a combiner checks against its last 512 rounds. So it too waits if it is further behind. A new process could post in the same way. That was not built.
 
 The wait has an end, since it is for the `head` that the process first read, however the log grows meanwhile. The
 [guarantees](../../docs/guarantees.md#4-membership) state it.
@@ -38,3 +42,4 @@ Cost: none known.
 
 Test: `test_a_hefty_write_is_answered_too`, `test_a_write_that_follows_an_interrupted_one_is_answered_too`,
 `test_a_large_write_gets_through_a_full_link` and `test_a_new_process_is_answered_once_it_has_caught_up`, in `tests/writer/test_answers.py`.
+What is left is shown by `test_a_new_process_writes_through_a_full_link`, which is expected to fail.
