@@ -22,7 +22,7 @@ from bucketlog.stored_log.snapshots import read_manifest, read_part
 from bucketlog.tasks import Progress, run_all, run_each, to_the_end, unreported
 
 _DOWNLOADS: Final = 12
-_DOWNLOAD_BYTES: Final = 48 << 20  # in memory at once
+_DOWNLOAD_BYTES: Final = 160 << 20  # in memory at once: about eight of the largest parts
 _CLAIM_SILENCE_S: Final = 4.0
 
 
