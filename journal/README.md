@@ -57,6 +57,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Collection](collection.md) | Who merges, snapshots and deletes | A collection that drops history now also [erases](erasure.md) it from `head` and checkouts. Most snapshots are now [layers](layered-snapshots.md). |
 | [Upkeep after a command](upkeep-after-a-command.md) | How a store that only short commands use gets its snapshots | |
 | [Layered snapshots](layered-snapshots.md) | Why history begins only at a base, how layers are merged, and what else format 3 changes | |
+| [Large stores](large-stores.md) | What format 3 costs at 3 GB and beside SlateDB, and how many connections a join uses | |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. Most are now [layers](layers-in-a-checkout.md#rewinds-and-imports). |
 | [One live store](one-live-store.md) | Homes, backups and moves | A list of [endpoints](endpoints.md) has replaced the anchor's date. |
 | [Origins](origins.md) | What a lineage states for a later recovery, and why recovery is no pure plan | |
