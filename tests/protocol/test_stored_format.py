@@ -28,7 +28,7 @@ from bucketlog.local import table
 from bucketlog.local import table_set as shelf
 from bucketlog.local.folder import Membership
 from bucketlog.local.owed import OwedRound
-from bucketlog.local.state import CopyState
+from bucketlog.local.state import CopyState, ManifestRef
 from bucketlog.protocol import (
     answers,
     encoding,
@@ -135,6 +135,10 @@ IN_MESSAGEPACK = {
         boot_id="b",
         confirmed_at=3.5,
     ),
+    "local state on demand": CopyState(
+        AT, "p", "r", AT, keep=(b"k",), snapshot="n", manifest=ManifestRef(checksum=b"c", tables_bytes=1)
+    ),
+    "manifest with live records": manifest.Manifest(AT, [], live=[PART], live_file=b"f"),
     "list of tables": shelf._List(refs=[PART]),
     "local attachments": database._Attachments(payloads={"t": b"p"}),
     "heartbeats seen": observations._Saved(
@@ -191,6 +195,7 @@ def exact_bytes():
         "attempt outcomes": lines(*sorted(get_args(model.Outcome))),
         "id": proposals.new_id(1, 2, Random(0)),
         "hashes": lines(records.digest_bytes(records.record_hash(b"k", b"1", 2)), frames.key_mark(b"k")),
+        "dictionary of rounds": encoding._ROUND_DICTIONARY,
         "start of a table": table.MAGIC,
         "fences variable": lines(parents.FENCES_VARIABLE),
         "object keys": lines(
@@ -217,8 +222,8 @@ def exact_bytes():
     }
 
 
-def some_frame():
-    draft = frames.Draft(AT.lineage, AT.commit, b"D" * 16, changes=CHANGES)
+def some_frame(changes=CHANGES):
+    draft = frames.Draft(AT.lineage, AT.commit, b"D" * 16, changes=changes)
     draft.decide(b"i" * 16, frames.Verdict.COMMITTED, frames.Note("a", "m"))
     draft.decide(b"j" * 16, frames.Verdict.CONFLICT, frames.Note(key=b"k"))
     return draft.frame(AT, 5.5)
@@ -273,6 +278,14 @@ def test_a_frame_is_read_and_written_as_released():
         assert frame.notes() == [frames.Note("a", "m"), frames.Note(key=b"k")]
         assert frame.changes({}) == CHANGES
         assert frame.data[-4:] == RELEASED["frame"][-4:]
+
+
+def test_a_frame_that_refers_to_the_dictionary_is_read_as_released():
+    changes = records.Changes([b"\xffleases/job/i"], [RELEASED["grant 3"]], [3])
+    for frame in frames.decode_frame(RELEASED["frame 3"]), some_frame(changes):
+        assert frame.changes({}) == changes
+        with pytest.raises(Corrupt):
+            encoding.expand(frame._compressed_body())
 
 
 async def names_in_use(world):
