@@ -64,6 +64,20 @@ SlateDB has its default settings.
 We upload far more. By `aging`, about 32 of the 46 are snapshots, nearly all of them bases for erasure. A lone commit uploads all of
 [`head`](head-contents.md), and came to about 58 kB. Fast-forward flatters SlateDB a little, as its clock does not move on.
 
+## Cold starts with a full ledger
+
+`cold-start --records 4000000 --ended-jobs 3000000 --beside slatedb delta --repeats 3` ran once, at ce49c7d4, and took 16 minutes. It shared four cores
+with the run that has no ended jobs. Each cell is the median in seconds, with the worst in brackets. Our medians were 0.5 to 1.0 MB downloaded.
+
+| Work | Target | 3 million ended jobs | None | SlateDB | delta-rs |
+|---|---|---|---|---|---|
+| Join and read | 0.35 | **0.56** (0.59) | **0.53** (0.57) | 0.92 (0.94) | |
+| At 200 ms | 1.7 | 1.68 (1.74) | **1.70** (1.72) | 4.29 (4.33) | |
+| Join and write | 0.5 | **0.76** (1.58) | **0.69** (1.73) | 1.75 (3.03) | 0.54 (0.73) |
+| At 200 ms | 2.5 | 2.29 (2.38) | 2.19 (2.49) | 18 (29) | 2.66 (2.69) |
+| `join`, then `put` | 0.8 | 0.78 (0.86) | **0.90** (0.95) | | |
+| Join and run a job | 1 | **1.08** (1.25) | **1.28** (1.34) | | |
+
 ## A join had too few connections
 
 Every join of 3.1 GB took 26 to 29 s, with under 9 s of CPU. Downloads in flight were limited to 48 MiB, reckoned by the largest parts.
@@ -93,6 +107,5 @@ Once the disk had grown, the checkout verified, its export matched another's, an
 ## Not measured
 
 - Any store above 3 GB, so there is no second point from which to model 400 million records.
-- `cold-start` and `aging` at 40 million, and `cold-start` beside SlateDB. The runs were given five or nine minutes, which was too little.
-  `--ended-jobs 3000000` alone takes about eight to set up.
+- `cold-start` and `aging` at 40 million. The runs were given five or nine minutes, which was too little.
 - Commits during a full snapshot or a fold. `snapshot --full` can now time that.
