@@ -611,6 +611,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [heartbeats-02](heartbeats-02-releases-take-quadratic-time.md) | releasing thousands of leases together takes quadratic time | fixed |
 | [fetch-07](fetch-07-combiner-whose-fetches-stall.md) | a combiner whose fetches stall fails another's job | fixed |
 | [fetch-08](fetch-08-damage-met-ahead-is-not-repaired.md) | damage that a scan meets while fetching ahead is not repaired | fixed |
+| [fetch-41](fetch-41-verify-advises-itself.md) | `verify` on demand advises running `verify` | fixed |
 | [expiry-01](expiry-01-a-round-that-lands-late-is-already-old.md) | a record expires just after it is saved, if its round was held up | fixed |
 | [fold-01](fold-01-second-copy-of-an-unchanged-part.md) | a checkout keeps a second copy of a part whose changes cancel out | fixed |
 | [linger-01](linger-01-open-uses-the-keys-of-an-earlier-login.md) | an open just after a join uses the keys of an earlier login | fixed |

@@ -218,3 +218,15 @@ async def test_damage_that_is_met_while_fetching_ahead_is_repaired(world, read):
     with pytest.raises(Corrupt, match="read again"):
         await read(laptop.db)
     await require_same(full, laptop)
+
+
+@virtual
+async def test_verify_says_how_to_find_a_file_that_the_bucket_has_lost(world):
+    full, laptop = await followed(world)
+    world.bucket.delete(lost := state_of(laptop).snapshot)
+    with pytest.raises(Unavailable, match="verify --bucket"):
+        await laptop.db.verify()
+    with pytest.raises(Corrupt, match=lost):
+        await laptop.db.verify(bucket=True)
+    await laptop.db.snapshot(full=True)
+    await require_same(full, laptop)

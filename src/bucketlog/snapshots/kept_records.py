@@ -4,7 +4,7 @@ from functools import partial
 
 from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.disk import damaged
 from bucketlog.local.holding import Need, kept_ranges
 from bucketlog.local.kept_runs import kept_streams
@@ -22,7 +22,10 @@ async def require_kept_records(checkout: Checkout) -> None:
         await _compare(checkout)
     except Missing:  # its snapshot has been collected
         await checkout.fetching.move_on()
-        await _compare(checkout)
+        try:
+            await _compare(checkout)
+        except Missing as error:
+            raise Unavailable(error.problem, advice="Run `bucketlog verify --bucket`.") from error
 
 
 async def _compare(checkout: Checkout) -> None:
