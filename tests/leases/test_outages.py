@@ -11,6 +11,7 @@ from waiting import until_async
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.leases.acquire import acquire, claim
+from bucketlog.leases.election import SEATS, WATCHERS
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -246,6 +247,33 @@ async def test_either_sign_tells_a_new_watcher_that_there_has_just_been_an_outag
         await outage
         await until_async(lambda: sweeper.election.is_seated, limit_s=100, every_s=0.1)
         assert await come_back(a, lease, delay_s=12)
+
+
+@pytest.mark.parametrize("ttl_s", [3, TTL])
+@virtual
+async def test_a_sweeper_that_stood_aside_during_an_outage_waits_for_a_holder_and_not_for_ever(ttl_s):
+    """Only writes fail, so it has no sign of the outage. It has seen the last renewals, so their TTL has passed."""
+    with World() as world:
+        a, dead, watcher = await world.start("a"), await world.start("dead"), await world.start("w")
+        others = [await world.start(f"other{n}") for n in range(SEATS)]
+        lease = await a.run(claim(checkout_of(a), "job/j", ttl_s))
+        await dead.run(claim(checkout_of(dead), "job/dead", ttl_s))
+        election = sweep(watcher).election
+        election._rank = 0.5
+        await asyncio.sleep(20)
+        world.bucket.inject("slow_down", "PUT", when=lambda key: key != WATCHERS)
+        dead.crash()
+        await asyncio.sleep(2.5)
+        for n, node in enumerate(others):
+            sweep(node).election._rank = 0.1 + n / 100
+        await until_async(lambda: not election.sweep_s, limit_s=TTL, every_s=0.1)
+        await asyncio.sleep(3)
+        world.bucket.inject("slow_down", "PUT")
+        await until_async(lambda: election._place is None, limit_s=2 * TTL, every_s=0.01)
+        world.bucket.heal()
+        assert await come_back(a, lease, delay_s=12)
+        await asyncio.sleep(TTL + 15)
+        assert await open_names(watcher) == ["job/j"]
 
 
 @pytest.mark.parametrize("before", ["the revocation", "the closing"])

@@ -64,6 +64,11 @@ class SweeperElection:
             return _SWEEP_S
         return self._place * _CHECK_S_PER_PLACE if self._place and self._place < _LAST_SWEEPING_PLACE else None
 
+    @property
+    def stands_aside(self) -> bool:
+        """Whether it is too far back in line to sweep."""
+        return self._place is not None and not self.sweep_s
+
     async def check(self) -> float:
         """Take, keep or give up a seat. Returns the seconds until the next check."""
         self.was_failing = self._retry.failures > 1

@@ -60,19 +60,20 @@ class Sweeper:
 
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
-        check_in_s = self.election.first_check_s
+        check_in_s, stood_aside = self.election.first_check_s, False
         try:
             while True:
                 if not self._has_work():
                     await self._checkout.poller.rest(_IDLE_LOOK_S)
                     continue
                 if self.election.sweep_s and (self._watching is None or self._watching.done()):
-                    self._watching = asyncio.create_task(self._watch())
+                    self._watching, stood_aside = asyncio.create_task(self._watch(stood_aside)), False
                 if check_in_s > 0:
                     await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self.election.sweep_s else 5.0))
                     check_in_s -= step_s
                 else:
                     check_in_s = await self.election.check()
+                    stood_aside |= self.election.stands_aside
         finally:
             await stop(self._watching, self._deleting, *self._expiring.values())
 
@@ -87,8 +88,8 @@ class Sweeper:
         except Error:  # the follower reports it, and repairs what it can
             return False
 
-    async def _watch(self) -> None:
-        reprieve = Reprieve(self._checkout, self._observations, self.election)
+    async def _watch(self, stood_aside: bool) -> None:
+        reprieve = Reprieve(self._checkout, self._observations, self.election, stood_aside)
         noticing, was_failing = asyncio.create_task(reprieve.notice_pauses()), False
         try:
             while (sweep_s := self.election.sweep_s) and self._has_work():
