@@ -159,7 +159,7 @@ bucket with reads and writes. If over 70% of those fail, or the sweeper is pause
 ends no job's lease until the bucket has worked again for the TTL (at least 15 s and at most 30 s). While holders keep
 coming back, it waits up to five minutes. Otherwise a dead holder's lease ends within the TTL and 5 s. While half of all
 requests fail, 99 in 100 end within the TTL and 15 s. A runner may have started just after an outage, so it ends no job's lease
-in its first 11 s.
+in its first 11 s. One that was too far back in line to sweep may have missed an outage, so it begins as if one had just ended.
 
 ### After `recover`
 
