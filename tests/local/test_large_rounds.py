@@ -38,5 +38,5 @@ def test_each_view_finds_the_last_change_up_to_its_own_round(is_ever_indexed):
 def test_an_absent_key_expands_few_rounds(monkeypatch):
     [layer] = with_rounds([], Rounds([frame for frame, _ in large_rounds(Random(0), 150, keys=99_999)]))
     expanded, expand = [], frames.expand
-    monkeypatch.setattr(frames, "expand", lambda data: expanded.append(data) or expand(data))
+    monkeypatch.setattr(frames, "expand", lambda data, **how: expanded.append(data) or expand(data, **how))
     assert layer.find(b"absent") is None and len(expanded) < 25
