@@ -13,7 +13,7 @@ Cause: There were two.
 - Writers whose posts failed were silent for longer than the combiner remembers them. It took the log for calm, so they all rang and posted again.
 - A post that fell back to the store was timed by the mirror's pace. That matters only in a crowd of well over 1,400.
 
-Fix: With a mirror, a crowd is called calm only after 0.5 s. A writer falls back no more often than the store's pace allows, and first at a random
+Fix: With a mirror, a crowd is called calm only after 1 s. A writer falls back no more often than the store's pace allows, and first at a random
 point of that gap. Until then it tries the mirror again.
 
 Test: `tests/mirror/test_throttled_inbox.py`.
@@ -33,3 +33,19 @@ These are the most posts that reached the store in one simulated second.
 Swaps and spares are not scaled down, so the models overstate the load. At full size, 1,400 simulated writers stayed within the limit of 3,500
 even before the fix: 2,062 with posts throttled, and 2,489 with all the mirror's PUTs throttled. The model of 5,600 still exceeds its
 limit, though by less than with no mirror. So large a crowd was not run at full size.
+
+## The first wait was too short
+
+The wait was 0.5 s at first, and the test passed by the luck of its seed. The guess was that fallback posts needed a slower pace.
+But in most peak seconds the combiner had again called the log calm. These are from the 1:35 model, whose limit is 100.
+
+| Wait before calm | Pace of fallback posts | Seeds | Peak | Longest write |
+|---|---|---|---|---|
+| 0.5 s | the store's | 6 | 71 to 118 | 1.4 s |
+| 0.5 s | half | 6 | 70 to 105 | 1.9 s |
+| **1 s, chosen** | the store's | 20 | 61 to 74 | 1.7 s |
+| 1 s | half | 6 | 58 to 63 | 1.8 s |
+| 2 s | the store's | 6 | 63 to 74 | 1.7 s |
+| 2 s | two thirds | 6 | 61 to 70 | 1.8 s |
+
+Half the pace slowed the longest write in five seeds of six. The cost of the choice is that a combiner lists the inbox for 0.5 s longer after a crowd has gone.

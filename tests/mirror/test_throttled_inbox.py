@@ -25,10 +25,12 @@ def scale_down(monkeypatch):
     monkeypatch.setattr(timing, "_CARRYING_CROWD", 11)
 
 
+@pytest.mark.parametrize("seed", range(4))
 @virtual
-async def test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_write_limit(monkeypatch):
+async def test_a_crowd_whose_posts_the_mirror_throttles_keeps_to_the_stores_write_limit(seed, monkeypatch):
     scale_down(monkeypatch)
-    with World(bucket=bucket.VirtualBucket(profile="s3"), tuning=Tuning(burst_crowd=41, listen_gap_s=0.05)) as world:
+    tuning = Tuning(burst_crowd=41, listen_gap_s=0.05)
+    with World(seed, tuning, bucket.VirtualBucket(seed, profile="s3")) as world:
         await founder(world, follow=False)
         for number in range(2, 28):  # two machines have 14 writers each
             world.machine(f"m{number}").beside(world.machine(f"m{number % 2}"))

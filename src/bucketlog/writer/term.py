@@ -15,7 +15,7 @@ _STANDING_TRIPS: Final = 7  # from one of a writer's posts until its next is hea
 _STARVED_S: Final = 0.5
 _DEPUTY_S: Final = 15.0
 _UNCOUNTED_STALL: Final = 0.3  # beyond it, writers who have not been heard from may still be there
-_FALLING_BACK_S: Final = 0.5  # a crowd whose posts fail at the mirror is silent for so long, and must not then ring
+_FALLING_BACK_S: Final = 1.0  # a crowd whose posts fail at the mirror seems small for so long, and must not then ring
 _EXTRA_KEPT: Final = 0.93  # from one round to the next
 
 
