@@ -633,3 +633,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lag-01](lag-01-write-ahead-of-a-lost-history.md) | on a slow link, an open process writes from a history that the bucket has lost | fixed |
 | [upkeep-01](upkeep-01-background-processes-pile-up.md) | throw-away checkouts each leave a process behind | fixed |
 | [sweep-01](sweep-01-a-sweeper-misses-an-outage.md) | a sweeper that missed an outage ends a sound runner's job | fixed |
+| [sweep-02](sweep-02-every-sweeper-dies.md) | a dead holder's lease ends late if every sweeper dies with it | open |
