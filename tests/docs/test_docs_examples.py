@@ -3,7 +3,6 @@
 import os
 import re
 import shutil
-import socket
 import subprocess
 import sys
 import uuid
@@ -13,6 +12,7 @@ import pytest
 from manual import blocks_of, text_of
 
 import bucketlog
+from bucketlog_lab.store.server.ports import reserved_port
 
 REAL_URL = "s3://my-bucket/team/log"
 REAL_MIRROR, TEST_MIRROR = "s3://my-mirror--use1-az4--x-s3", "s3://bucketlog--lab1-az1--x-s3"
@@ -55,13 +55,12 @@ def test_the_readme_brings_up_its_own_store(monkeypatch):
     local, watched, python, *tasks, _ = (text for _, text in blocks_of("README.md"))
     for name in [name for name in os.environ if name.startswith(("AWS_ENDPOINT", "AWS_REGION", "AWS_DEFAULT_REGION"))]:
         monkeypatch.delenv(name)
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        port = str(spare.getsockname()[1])
     assert "export AWS_ENDPOINT_URL_S3=http://127.0.0.1:9000 " in local  # or the commands would reach for AWS
-    script = local.replace("./run setup && source .venv/bin/activate\n", "").replace("9000", port)
-    printed = run_shell(
-        f"trap 'kill $(jobs -p); wait' EXIT\n{script}wait $!\npython - <<'END'\n{python}END\n{''.join(tasks)}"
-    )
+    with reserved_port("127.0.0.1", 0) as port:
+        script = local.replace("./run setup && source .venv/bin/activate\n", "").replace("9000", str(port))
+        printed = run_shell(
+            f"trap 'kill $(jobs -p); wait' EXIT\n{script}wait $!\npython - <<'END'\n{python}END\n{''.join(tasks)}"
+        )
     assert watched in printed
     assert set(comments_on_prints(python)) <= set(printed.splitlines())
     assert 'tests/17/login\t{"status":"fail","ms":310}\n' in printed  # the job's result, as the question finds it

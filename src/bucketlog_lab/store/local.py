@@ -2,13 +2,13 @@
 
 import os
 import signal
-import socket
 import subprocess
 import sys
+from contextlib import ExitStack
 from typing import Self
 
 from bucketlog_lab.store.control import StoreControl, StoreError
-from bucketlog_lab.store.server.ports import bound_socket, endpoint_of, free_port
+from bucketlog_lab.store.server.ports import endpoint_of, reserved_port
 from bucketlog_lab.store.settings import Settings
 
 
@@ -30,13 +30,11 @@ class LocalStore(StoreControl):
         self._workers = workers
         self._settings = Settings(profile, seed)
         self._process: subprocess.Popen[bytes] | None = None
-        self._reservation: socket.socket | None = None
+        self._reservation = ExitStack()
 
     def __enter__(self) -> Self:
-        self.port = free_port(self.host, self.port)
+        self.port = self._reservation.enter_context(reserved_port(self.host, self.port))
         self.endpoint = endpoint_of(self.host, self.port)
-        # Bound but not listening: while the store is down, clients are refused and nobody else is given its port.
-        self._reservation = bound_socket(self.host, self.port)
         try:
             self.restart()
         except BaseException:
@@ -46,8 +44,7 @@ class LocalStore(StoreControl):
 
     def __exit__(self, *exception: object) -> None:
         self.kill()
-        if self._reservation:
-            self._reservation.close()
+        self._reservation.close()
 
     @property
     def running(self) -> bool:

@@ -1,6 +1,7 @@
 """A front answers as the store itself would."""
 
 import asyncio
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ from bucketlog_lab.store import Fault, SiteLink, StoreControl
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.s3.parsing import address
 from bucketlog_lab.store.server.backends import RemoteObjects
+from bucketlog_lab.store.server.channel import Channel
 from bucketlog_lab.store.server.coordinator import Coordinator
 from bucketlog_lab.store.server.ports import bound_socket
 from bucketlog_lab.store.server.tallies import Tallies
@@ -59,6 +61,24 @@ def test_a_front_shares_the_objects_faults_and_counts_and_stops_with_the_store(m
     assert ask(front, "GET", key).code == "SlowDown"
     stores_process.terminate()
     assert fronts_process.wait() == 1
+
+
+@pytest.mark.parametrize("leaves_after_joining", [False, True])
+def test_only_a_front_that_has_joined_and_is_still_there_is_waited_for(tmp_path, leaves_after_joining):
+    async def visit(store, port):
+        channel = Channel(lambda *_: link.shutdown(socket.SHUT_RDWR), lambda: None)
+        with socket.create_connection(("127.0.0.1", port)) as link:
+            if leaves_after_joining:
+                await channel.connect(link.dup())
+                await channel.call("join", "a")
+            for _ in range(2):
+                await asyncio.to_thread(store.set_faults, [Fault("slow_down")])
+
+    with bound_socket("127.0.0.1", 0) as reserved:
+        port = reserved.getsockname()[1]
+        with serving("serve", f"--folder={tmp_path}/store", f"--fronts-port={port}") as (store, _):
+            asyncio.run(visit(store, port))
+            assert ask(store, "GET", store.url("key")).code == "SlowDown"
 
 
 async def test_reads_share_only_a_call_that_leaves_after_they_came():

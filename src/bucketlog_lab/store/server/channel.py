@@ -37,6 +37,9 @@ class Channel(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._on_close()
+        for answer in self._waiting.values():
+            if not answer.done():
+                answer.set_exception(ConnectionError("the other process has gone"))
 
     def data_received(self, data: bytes) -> None:
         received = self._received

@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -49,8 +50,12 @@ class Coordinator:
         """Their workers join here, and are told of the port at which ours carry out requests."""
 
         def admit() -> Channel:
-            channel: Channel = Channel(self._on_call, lambda: self._fronts_workers.discard(channel))
-            self._fronts_workers.add(channel)
+            def on_call(name: str, argument: Any, respond: Respond) -> None:
+                if name == "join":  # a stray client of the port would never answer
+                    self._fronts_workers.add(channel)
+                self._on_call(name, argument, respond)
+
+            channel: Channel = Channel(on_call, lambda: self._fronts_workers.discard(channel))
             return channel
 
         self._objects_port = objects_port
@@ -101,6 +106,8 @@ class Coordinator:
             respond((200, msgspec.json.encode(await self._control(name, body))))
         except (ValueError, msgspec.DecodeError) as error:
             respond((400, str(error).encode()))
+        except Exception as error:
+            respond((500, repr(error).encode()))
 
     async def _control(self, name: str, body: bytes) -> object:
         match name:
@@ -148,5 +155,8 @@ class Coordinator:
         await self._ask_workers("orders", self._orders())
 
     async def _ask_workers(self, name: str, argument: object = None) -> list[Any]:
-        workers = *self._workers.values(), *self._fronts_workers
-        return await asyncio.gather(*(worker.call(name, argument) for worker in workers))
+        answers = []
+        for asked in [worker.call(name, argument) for worker in (*self._workers.values(), *self._fronts_workers)]:
+            with suppress(ConnectionError):  # a front may leave at any time
+                answers.append(await asked)
+        return answers

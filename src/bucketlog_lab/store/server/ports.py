@@ -1,17 +1,24 @@
 """One port, shared by the workers. The kernel spreads connections among their sockets."""
 
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 BACKLOG = 16384
 
 
-def free_port(host: str, port: int) -> int:
-    """Check `port`, or for 0 choose one. Otherwise SO_REUSEPORT would let two stores split a port's clients."""
+@contextmanager
+def reserved_port(host: str, port: int) -> Iterator[int]:
+    """Check `port`, or for 0 choose one. Otherwise SO_REUSEPORT would let two stores split a port's clients.
+
+    It stays bound but not listening, so nobody else is given it, and clients are refused until a server listens.
+    """
     try:
-        with bound_socket(host, port, shared=False) as probe:
-            return int(probe.getsockname()[1])
+        reservation = bound_socket(host, port, shared=False)
     except OSError as error:
         raise OSError(f"cannot listen on {host} port {port} ({error.strerror}); choose another host or port") from None
+    with reservation:
+        yield reservation.getsockname()[1]
 
 
 def bound_socket(host: str, port: int, shared: bool = True) -> socket.socket:

@@ -16,7 +16,7 @@ from bucketlog_lab.store.disk.writer import claim_folder
 from bucketlog_lab.store.faults import Fault
 from bucketlog_lab.store.server.coordinator import Coordinator
 from bucketlog_lab.store.server.injector import Injector
-from bucketlog_lab.store.server.ports import endpoint_of, free_port, listening_socket
+from bucketlog_lab.store.server.ports import endpoint_of, listening_socket, reserved_port
 from bucketlog_lab.store.server.tallies import Tallies
 from bucketlog_lab.store.server.worker import Worker
 from bucketlog_lab.store.settings import Settings
@@ -35,8 +35,8 @@ def serve(
     """Serve until SIGINT or SIGTERM. Nothing needs saving at the end, so being killed is just as good."""
     allow_many_files()
     with claim_folder(folder), ExitStack() as children:
-        port, tallies = free_port(on.host, on.port), Tallies(on.workers)
-        objects_port = free_port(on.host, 0) if fronts_port else None
+        port, tallies = children.enter_context(reserved_port(on.host, on.port)), Tallies(on.workers)
+        objects_port = children.enter_context(reserved_port(on.host, 0)) if fronts_port else None
         links: dict[int, socket.socket] = {}
         for index in range(on.workers):
             link, workers_link = socket.socketpair()
@@ -57,11 +57,10 @@ def serve(
 def serve_front(on: Listening, store_host: str, fronts_port: int) -> None:
     """Serve until SIGINT or SIGTERM, or until the store stops."""
     allow_many_files()
-    port, tallies = free_port(on.host, on.port), Tallies(on.workers)
-    name = secrets.token_hex()
+    name, tallies = secrets.token_hex(), Tallies(on.workers)
     endings = signal.SIGINT, signal.SIGTERM, signal.SIGCHLD
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    with ExitStack() as children:
+    with reserved_port(on.host, on.port) as port, ExitStack() as children:
         for index in range(on.workers):
             link = socket.create_connection((store_host, fronts_port))
             with link, listening_socket(on.host, port) as listener:
