@@ -61,6 +61,8 @@ def test_a_failed_command_keeps_the_end_of_its_output_and_no_result(db):
         ('false | cat > "$BUCKETLOG_RESULT"', "holds no document"),
         ('echo null > "$BUCKETLOG_RESULT"', "holds no document"),
         ('mkfifo "$BUCKETLOG_RESULT"', "ordinary file"),
+        ('echo {} > out.json; ln -s out.json "$BUCKETLOG_RESULT"', "ordinary file"),
+        ('echo {} > "$BUCKETLOG_RESULT"; find . -name result.json -delete', "was emptied"),
     ],
 )
 def test_a_bad_result_file_fails_the_job_with_its_cause(db, script, message):

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -10,28 +11,37 @@ from typing import Any, Final
 from bucketlog.checkout import Checkout
 from bucketlog.config_file import read_utf8
 from bucketlog.errors import InvalidInput
-from bucketlog.local.disk import entries, exists
+from bucketlog.local.disk import entries
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
 
 _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
 _ID: Final = "id"
 _SHORTAGES: Final = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 _RETRY_S: Final = 0.1
+_BACKDATING_S: Final = 10  # more than a tick of any file system's dates
 
 
 class ResultFile:
-    """In a folder of one attempt's own, beside a file with the job's id."""
+    """In a folder of one attempt's own, which also has a file with the job's id.
+
+    The result is alone in a backdated subfolder, whose date tells one that was deleted from one that was never written.
+    """
 
     def __init__(self, checkout: Checkout, generation: int) -> None:
         self._checkout = checkout
         self.folder = _folder(checkout) / str(generation)
-        self.path = self.folder / "result.json"
+        self.path = self.folder / "result" / "result.json"
+        self._untouched_ns = 0
 
     def prepare(self, id: str) -> None:
         self.remove()  # a recovery may give a generation again
         _folder(self._checkout).mkdir(exist_ok=True)
         self.folder.mkdir()
         (self.folder / _ID).write_bytes(id.encode())
+        (holder := self.path.parent).mkdir()
+        made_at = holder.stat().st_mtime
+        os.utime(holder, (made_at, made_at - _BACKDATING_S))
+        self._untouched_ns = holder.stat().st_mtime_ns
 
     def remove(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -50,12 +60,15 @@ class ResultFile:
         return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
 
     def _read(self) -> Any:
-        if not exists(self.path):
-            if not (self.folder / _ID).exists():
-                raise InvalidInput("The folder of BUCKETLOG_RESULT was emptied, so it may have had one.")
-            return None
+        if self.path not in entries(holder := self.path.parent):
+            if holder.exists() and holder.stat().st_mtime_ns == self._untouched_ns:
+                return None
+            raise InvalidInput(
+                "The folder of BUCKETLOG_RESULT was emptied or changed, so it may have had one. "
+                "Keep clean-ups out of .bucketlog, and write {} to take a result back."
+            )
         if not self.path.is_file():
-            raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file.")
+            raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file, or a link that leads to one.")
         text = read_utf8(self.path, 2 * MAX_COMMIT_BYTES)
         if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
             raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
