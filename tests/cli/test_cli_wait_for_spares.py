@@ -6,7 +6,7 @@ def test_the_setting_shows_in_log_and_status(cli):
     cli("wait-for-spares", "on")
     assert cli.json("status")["bucket"]["waits_for_spares"]
     assert "Start waiting for spares" in cli("log", "--system").out
-    cli("wait-for-spares", "off")
+    assert "saved writes may be lost" in cli("wait-for-spares", "off").err
     assert not cli.json("status")["bucket"]["waits_for_spares"]
 
 

@@ -13,6 +13,8 @@ from pathlib import Path
 import msgspec
 import pytest
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, SMALL, describe
+from copies import places
+from copies.places import FAR
 from msgspec.structs import replace
 from upkeep_helpers import head_of, recover, until
 from xxhash import xxh3_64_digest
@@ -206,8 +208,10 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         last, done = head_of(world).position.commit, await owner.db.upgrade(force=True)
         assert (done.from_format, done.to_format, done.commit) == (1, 3, last + 1)
         changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
-        assert changed == {"head", names.UPGRADE_GUARD, *world.bucket.keys("leases/0")}
-        assert before.keys() | {(HOME, names.UPGRADE_GUARD)} == contents(world).keys()
+        spares = {key for key in changed - {names.UPGRADE_GUARD} if "/segments/" in key}
+        assert len(spares) <= 2 and not any((HOME, key) in before for key in spares)
+        assert changed == {"head", names.UPGRADE_GUARD, *spares, *world.bucket.keys("leases/0")}
+        assert before.keys() | {(HOME, key) for key in (names.UPGRADE_GUARD, *spares)} == contents(world).keys()
         assert world.bucket.count("PUT", "head") == 1
         await follower.db.sync()
         assert not [it for it in world.bucket.requests if it.client == follower.name and "/parts/" in it.key]
@@ -257,7 +261,7 @@ async def test_it_names_the_home_by_the_address_that_reached_it():
         anchor = world.bucket.objects[names.ANCHOR]
         world.bucket.objects[names.ANCHOR] = anchor._replace(modified=head_of(world).index.home.id)
         world.bucket.write("head", with_home_named(world.bucket.read("head"), "the server of profile default"))
-        await (await world.start("checkout", follow=False)).db.upgrade(force=True)
+        await (await world.start("checkout", follow=False)).db.upgrade(force=True, same_server=True)
         assert head_of(world).index.home.endpoints == [world.bucket.endpoint]
 
 
@@ -513,3 +517,51 @@ async def test_a_draft_of_format_2_opens_whole_and_takes_writes_once_upgraded():
             await assert_whole(db := (await start_at(world, name, url)).db, expected)
         await db.upgrade(force=True)
         assert (await db.commit(add={"count": 1})).totals == {"count": 31}
+
+
+@in_each_older_format
+@virtual
+async def test_every_write_outlives_head_from_the_upgrade_on(format):
+    async with released(format=format) as (world, _):
+        behind = await world.start("checkout", follow=False)
+        if format == 1:
+            await behind.db.sync()
+            combiner = OldCombiner(world, gives_turns=False)
+            await until(lambda: combiner.rounds > 3)
+            combiner.task.cancel()
+        await (await world.start("owner", follow=False)).db.upgrade(force=True)
+        upgraded = head_of(world).position.commit
+        world.bucket.delete("head")
+        await recover(behind)
+        assert head_of(world).index.lineages[-1].fork.commit == upgraded
+
+
+@in_each_older_format
+@virtual
+async def test_a_head_from_before_the_upgrade_is_not_upgraded_again(format):
+    async with released(format=format) as (world, _):
+        owner, other = [await world.start(name, follow=False) for name in ("owner", "other")]
+        earlier = world.bucket.read("head")
+        await owner.db.upgrade(force=True)
+        await owner.db.put("saved", 1)
+        world.bucket.write("head", earlier)
+        with pytest.raises(Unavailable, match="was put back"):
+            await other.db.upgrade(force=True)
+        await recover(owner)
+        assert await (await world.start("new")).db.get("saved")
+
+
+@pytest.mark.parametrize("has_used_the_original", [False, True])
+@in_each_older_format
+@virtual
+async def test_force_does_not_make_a_clone_live(format, has_used_the_original):
+    async with released(format=format) as (world, _):
+        anchor = world.bucket.objects[names.ANCHOR]
+        world.bucket.objects[names.ANCHOR] = anchor._replace(modified=head_of(world).index.home.id)
+        (clone := world.bucket.place(HOME, FAR)).objects = dict(world.bucket.objects)
+        if has_used_the_original:
+            await (await world.start("staging", follow=False)).db.close()
+        db = (await places.start_at(world, "staging", HOME, FAR)).db
+        with pytest.raises(NotLive):
+            await db.upgrade(force=True, **{"same_server": True} if has_used_the_original else {})
+        assert clone.read("head") == world.bucket.read("head")

@@ -169,6 +169,7 @@ async def test_writes_are_kept_whenever_the_wait_was_turned_off(turned_off, is_k
         bucket = world.bucket
         bucket.is_behind_proxy, bucket.is_versioned = True, remains == "old version"
         (saver, operator), _ = await in_step(world, "saver", "operator")
+        saver.bucket.server = "AmazonS3"  # or the wait could not be turned off
         if turned_off == "long before":
             await saver.db.set_wait_for_spares(False)
         elif turned_off == "in the last round before":

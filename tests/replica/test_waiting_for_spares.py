@@ -260,3 +260,38 @@ async def test_a_poster_reads_no_anchor_for_a_round_that_lacks_its_verdict(world
     posters = await posters_on_a_quick_server(world)
     anchors = sum(world.bucket.count("GET", names.ANCHOR, node.name) for node in posters)
     assert anchors < sum(map(len, posters.values())) / 2
+
+
+@pytest.mark.parametrize("fault", ["hang_reply", "hold"])
+def test_no_request_without_an_answer_lets_such_a_server_pass(fault):
+    @virtual
+    async def attempt(requests):
+        with World() as world:
+            world.bucket.is_like_minio = True
+            a = await world.start("a", follow=False)
+            a.bucket.server = "AmazonS3"  # as a proxy might call it
+            struck = world.bucket.inject(fault, "PUT", "probe/", skip=requests, count=1)
+            with pytest.raises(JoinRefused, match="has been deleted"):
+                await a.db.set_wait_for_spares(False)
+            return struck.fired
+
+    assert len(list(itertools.takewhile(attempt, itertools.count()))) > 10
+
+
+@virtual
+async def test_the_wait_stays_on_a_server_that_is_not_known_to_be_exact(world):
+    world.bucket.is_behind_proxy = True
+    a = await world.start("a")
+    with pytest.raises(JoinRefused, match="not known to be Amazon S3"):
+        await a.db.set_wait_for_spares(False)
+    assert await waits(a)
+
+
+@virtual
+async def test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice():
+    with World(waits_for_spares=False) as world:
+        a = await world.start("a", timeout=5)
+        assert (await a.db.upgrade(dry_run=True)).starts_waiting and not await waits(a)
+        assert (await a.db.upgrade()).starts_waiting and await is_held_up_by_its_spare(world, a)
+        await a.db.set_wait_for_spares(False)
+        assert not (await a.db.upgrade()).starts_waiting and not await waits(a)

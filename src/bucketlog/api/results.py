@@ -157,7 +157,7 @@ class LeaseInfo(Struct, frozen=True):
 
 
 class Upgrade(Struct, frozen=True):
-    """What an upgrade found. The two formats are equal if there was nothing to do."""
+    """What an upgrade found. The two formats are equal if the store already had this one."""
 
     url: str
     from_format: int
@@ -166,7 +166,7 @@ class Upgrade(Struct, frozen=True):
     holders: list[LeaseInfo]  # whom it stopped, or in a dry run, would wait for
     stopped_schedules: list[str]  # the first release's, until `apply`
     dry_run: bool
-    waits_needlessly: bool = False  # for spares, on a server where a new store would not
+    starts_waiting: bool = False  # for spares, which the store did not, though nobody had chosen that
 
 
 class BucketStatus(Struct, frozen=True):

@@ -59,14 +59,22 @@ async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s
     return probe.expiration
 
 
-async def require_refusal_of_deleted(bucket: Bucket, env: Environment, timeout_s: float) -> None:
-    """Raises `JoinRefused` unless the server also refuses to swap an object that has been deleted."""
+async def require_exact_swaps(bucket: Bucket, env: Environment, timeout_s: float) -> None:
+    """Raises `JoinRefused` unless the server is known never to accept two swaps of one version, and acts so too."""
     await require_conditional_writes(bucket, env, timeout_s, keep=False)
     probe = _Probe(bucket, env, timeout_s)
     try:
         await probe.swap_deleted()
     finally:
         await probe.clean_up(_CLEANUP_TIMEOUT_S)
+    if may_swap_twice(bucket):  # no test shows what it does when its disk stalls
+        raise _must_wait(bucket, "is not known to be Amazon S3, and may accept two swaps of one version")
+
+
+def _must_wait(bucket: Bucket, flaw: str) -> JoinRefused:
+    return JoinRefused(
+        f"The server of {bucket.url} {flaw}, so a store there must wait for its spares. Nothing was changed."
+    )
 
 
 async def require_lasting(client: BucketClient, deadline: Deadline, expiration: str) -> None:
@@ -115,24 +123,21 @@ class _Probe:
         await self._check_reads(key, first, second)
 
     async def swap_deleted(self) -> None:
-        key = self._keys[0]
-        etag = (await self._race(key, None)).etag
-        await self._settle(Action.DELETE, lambda wait_s: self._bucket.delete([key], timeout_s=wait_s))
-
-        async def attempt(wait_s: float) -> Stored | Unknown | None:
-            answer = await self._put(key, self._new_body(), etag, wait_s)
-            return (
-                None
-                if isinstance(answer, Unknown) and (answer.hint is Hint.MISSING or answer.status == 412)
-                else answer
-            )
+        async def attempt(wait_s: float) -> Unknown | None:
+            """A request with no answer may land at any time, so after any failure it starts again, with a new key."""
+            self._keys.append(key := f"{self._folder}/{len(self._keys)}")
+            if isinstance(made := await self._put(key, self._new_body(), CREATE, wait_s), Unknown):
+                return made
+            if isinstance(deleted := await self._bucket.delete([key], timeout_s=wait_s), Unknown):
+                return deleted
+            if isinstance(answer := await self._put(key, self._new_body(), made.etag, wait_s), Stored):
+                raise _must_wait(self._bucket, "accepts If-Match for an object that has been deleted")
+            is_refusal = answer.hint is Hint.MISSING or answer.status == 412
+            # A proxy may have sent it twice, and passed on only the second answer.
+            return None if is_refusal and await self._client.look_up(key) is None else answer
 
         for _ in range(RACES):  # one refusal may be a passing fault
-            if await self._settle(Action.WRITE, attempt):
-                raise JoinRefused(
-                    f"The server of {self._bucket.url} accepts If-Match for an object that has been deleted, so a "
-                    "store there must wait for its spares. Nothing was changed."
-                )
+            await self._settle(Action.WRITE, attempt)
 
     async def clean_up(self, timeout_s: float) -> None:
         if self._may_have_written:

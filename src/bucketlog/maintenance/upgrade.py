@@ -2,7 +2,7 @@
 
 1. Wait until no lease is held, since an older release can save nothing afterwards.
 2. Swap `head` for a new one, one commit further on. Older releases refuse it, and their swaps name another ETag.
-   Just before, upload the object that stops their `recover`.
+   Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting among the records, where a recovery finds it.
 """
@@ -33,6 +33,8 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
+from bucketlog.resets.head_status import contradiction_of, has_spare_after
+from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.tasks import run_each
 
 _RACING_TIMEOUTS = 4  # losing races is no outage
@@ -44,8 +46,10 @@ _HEARTBEATS_AT_ONCE = 64
 
 
 class Upgrader:
-    def __init__(self, checkout: Checkout) -> None:
+    def __init__(self, checkout: Checkout, is_vouched_for: bool) -> None:
+        """`is_vouched_for` is the user's word that the endpoint is a name for the store's own server."""
         self._checkout = checkout
+        self._is_vouched_for = is_vouched_for
         self._client = checkout.client
         self._env = checkout.env
         self._observations = Observations(checkout)
@@ -55,31 +59,34 @@ class Upgrader:
         self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
-    async def look(self, force: bool) -> Head:
-        """It changes nothing in the bucket."""
+    async def look(self) -> Head:
+        """It changes nothing in the store."""
         head = await self._checkout.head()
         if home := original_of(self._client.bucket, head.index.home, self._checkout.folder):
-            await self._require_same_anchor(head, home, force)
+            await self._require_same_anchor(head, home)
         if head.format != FORMAT_VERSION:
             await self._survey()
         return head
 
-    async def _require_same_anchor(self, head: Head, home: Home, force: bool) -> None:
+    async def _require_same_anchor(self, head: Head, home: Home) -> None:
         """Format 1 takes no change of endpoints. It knows its home by the anchor's date, which a clone has too."""
         bucket = self._client.bucket
         may_be_home = head.format != FORMAT_VERSION and home.is_live_at(bucket.url)
         if not (may_be_home and (anchor := await self._client.listed(names.ANCHOR)) and anchor.modified == home.id):
             raise not_home(bucket, home)
-        if not force:
+        if not self._is_vouched_for:
             raise NotLive(
                 f"The store was made on {home.shown_endpoints}, so this may be a clone, and nothing was upgraded",
-                advice="Upgrade it there. If this is another name for that server, force the upgrade.",
+                advice="Upgrade it there. If this is another name for that server, add --same-server.",
             )
+        if await self._checkout.residence.is_home(home) is False:
+            raise not_home(bucket, home)
 
     async def run(self, head: Head, force: bool, wait_s: float, on_wait: Callable[[list[Grant]], object]) -> Position:
         try:
             if head.format != FORMAT_VERSION:
                 await self._checkout.require_write_access()
+                await self._require_not_put_back(head)
                 home = self._listing_own(head.index.home or await new_home(self._client))
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
@@ -87,14 +94,23 @@ class Upgrader:
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
             await run_each(grants, self._stop_renewals, _HEARTBEATS_AT_ONCE)
-            index = (await self._checkout.head()).index  # an older release may have changed it during the wait
-            await self._checkout.update(lambda view: setting.first_note(view, index), max_staleness_s=None)
+            head = await self._checkout.head()  # an older release may have changed its index during the wait
+            await self._checkout.confirm(head)
+            await self._checkout.update(lambda view: setting.first_note(view, head.index), max_staleness_s=None)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise
             problem = f"The upgrade may have taken effect, but has not finished. {error.problem}"
             raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
         return at
+
+    async def _require_not_put_back(self, head: Head) -> None:
+        """Or the upgrade's round would be a rival, which a recovery could only discard."""
+        if await has_spare_after(self._client, head) and await contradiction_of(self._client, head):
+            raise Unavailable(
+                f"The head of {self._client.bucket.url} was put back, and may lack saved writes. Nothing was upgraded",
+                advice="Run `bucketlog recover`, which finds them.",
+            )
 
     def _holders_in(self, view: LocalView) -> list[Grant]:
         """Upkeep may be cut short at any time. Nobody is revoked, since older watchers could not read that."""
@@ -169,6 +185,8 @@ class Upgrader:
                 continue
             if head.format > 1:  # which has spares, and a round with a successor is taken to own its spare
                 await checkout.confirm(head)
+            if head.unsealed():
+                await spare_unsealed(client, head)
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=home)
             body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning).encode()
@@ -187,7 +205,7 @@ class Upgrader:
 
     def _listing_own(self, home: Home) -> Home:
         """An older release may have named the server by a profile, which is no address."""
-        if not original_of(self._client.bucket, home, self._checkout.folder):
+        if home.lists(self._client.bucket.endpoint) or not self._is_vouched_for:
             return home
         others = [name for name in home.endpoints if not name.startswith("the server of profile ")]
         return home.listing([*others, self._client.bucket.endpoint])

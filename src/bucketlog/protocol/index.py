@@ -16,9 +16,11 @@ from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.tuning import Tuning
 
+WAIT_CHOICE_KEY = SYSTEM + b"wait-for-spares"  # the record that says what was last chosen, if anything was
 DEFAULT_HISTORY_S = 14 * 86400.0
 _NEWEST_KEPT = 3  # snapshots, so that an upload which builds on one has time to land
 _APPROACHED_BASES = 2  # the layers that lead up to so many stay, for checkouts that are catching up

@@ -12,7 +12,11 @@ from random import Random
 from typing import Any, Self, TypeVar
 from unittest import mock
 
+from msgspec.structs import replace
+
 from bucketlog import aio
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.environment import Clock, VirtualEnvironment
@@ -44,6 +48,9 @@ class Node(Process):
 
     async def init(self, **options: Any) -> None:
         await aio.init(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
+        if not (world := self.machine.world).waits_for_spares:
+            head = HeadBytes(world.bucket.objects[names.HEAD].body).whole()
+            world.bucket.write(names.HEAD, replace(head, index=replace(head.index, waits_for_spares=False)).encode())
 
     async def join(self, **options: Any) -> None:
         await aio.join(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
@@ -141,7 +148,15 @@ class Machine:
 class World:
     """Use it in a `with` block, outside or inside `run`."""
 
-    def __init__(self, seed: int = 0, tuning: Tuning | None = None, bucket: VirtualBucket | None = None) -> None:
+    def __init__(
+        self,
+        seed: int = 0,
+        tuning: Tuning | None = None,
+        bucket: VirtualBucket | None = None,
+        waits_for_spares: bool = True,
+    ) -> None:
+        """Without `waits_for_spares`, its store begins as release 0.3.0 made one on Amazon S3."""
+        self.waits_for_spares = waits_for_spares
         self.seed = seed
         self.tuning = tuning
         self.bucket = bucket or VirtualBucket(seed)
