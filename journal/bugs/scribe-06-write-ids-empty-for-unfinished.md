@@ -9,7 +9,7 @@ was empty, which means that nothing was written.
 
 Cause: It named nothing for an `Error` other than `OutcomeUnknown`. The fix of steps-01 had turned that into `Unfinished`.
 
-Fix: An `Unfinished` names its call's last 16 writes that are saved or may be, as an interruption does. Unlike that, it
+Fix: An `Unfinished` names its call's writes (at first only the last 16: wrong-60) that are saved or may be, as an interruption does. Unlike that, it
 has no note that `bucketlog outcome` settles it, since an id settles only one step.
 
 Limit: Some steps have no id, such as those of `join`, `move` and `upgrade`. Their `Unfinished` itself says that they are partly done.

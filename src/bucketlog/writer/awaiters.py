@@ -29,9 +29,14 @@ class _Dropped(str):
     ids: list[str]
 
 
-def tell_cancellers(ids: Sequence[str]) -> None:
-    """The current task's writes were cut short. Tell those above it that are being cancelled with it."""
+def tell_of_failure(ids: Sequence[str]) -> None:
+    """The current task's writes were cut short. Tell those above it that are being cancelled with it.
+
+    So is every gathering told, since it passes on only its first child's error.
+    """
     nodes: list[Node] = [task] if (task := asyncio.current_task()) else []
+    for gathering in _gatherings_above(task) if ids else ():
+        _note(gathering, ids)
     for node in nodes:
         for awaiter in filter(_is_stopping, _awaiters(node)):
             _note(node if isinstance(awaiter, asyncio.Task) else awaiter, ids)
@@ -49,6 +54,11 @@ def tell_gatherers(ids: Sequence[str]) -> None:
                 nodes += [awaiter] * (awaiter not in nodes)
         if isinstance(node, asyncio.Task):
             _name_if_result_is_dropped(node, ids)
+
+
+def is_left_by(error: BaseException, task: asyncio.Task[Any] | None) -> bool:
+    """Whether a `gather` above the task has ended with that error. Its other children run on."""
+    return any(getattr(gathering, "_exception", None) is error for gathering in _gatherings_above(task))
 
 
 def first_frame(task: asyncio.Future[Any]) -> FrameType | None:
@@ -78,8 +88,15 @@ def passed_through(error: BaseException) -> list[object]:
     ]
 
 
+def _gatherings_above(task: asyncio.Task[Any] | None) -> list[Node]:
+    nodes: list[Node] = [task] if task else []
+    for node in nodes:
+        nodes += [awaiter for awaiter in _awaiters(node) if awaiter not in nodes]
+    return list(filter(_is_gathering, nodes))
+
+
 def _note(node: Node, ids: Sequence[str]) -> None:
-    _ids_under.setdefault(node, deque(maxlen=_MOST_IDS)).extend(ids)
+    _ids_under.setdefault(node, deque(maxlen=None if _is_gathering(node) else _MOST_IDS)).extend(ids)
     if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
         _gatherings[node] = None
         node.add_done_callback(_hand_on)
@@ -108,8 +125,8 @@ def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) 
 
 def _hand_on(gathering: asyncio.Future[Any]) -> None:
     _gatherings.pop(gathering, None)
-    if isinstance(error := getattr(gathering, "_exception", None), asyncio.CancelledError):
-        vars(error).setdefault(IDS, []).extend(_ids_under.get(gathering, ()))
+    if (error := getattr(gathering, "_exception", None)) is not None:
+        vars(error)[IDS] = list(dict.fromkeys([*getattr(error, IDS, ()), *_ids_under.get(gathering, ())]))
 
 
 def _frame_of(task: asyncio.Future[Any]) -> FrameType | None:

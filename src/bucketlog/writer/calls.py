@@ -65,7 +65,7 @@ class Call:
     """One call of the API that writes, from its start: it may read, or prepare for minutes, before it commits."""
 
     def __init__(self, run: LoopRun) -> None:
-        self.run = run
+        self.run, self.task = run, asyncio.current_task()
         self.number = next(_call_numbers)
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
@@ -207,6 +207,7 @@ def as_one_call(folder: Path) -> Iterator[None]:
         call.depth -= 1
         if not call.depth:
             call.past_senders.clear()  # tasks that were started within it have a copy of the context
+            call.task = None
             del call.run.calls[call]
             if not call.run.calls:
                 _runs.pop(call.run.key, None)

@@ -13,14 +13,44 @@ from bucketlog.errors import Error, OutcomeUnknown, Unfinished
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
-from bucketlog.writer.awaiters import IDS, first_frame, ids_dropped_by, passed_through, tell_cancellers, tell_gatherers
-from bucketlog.writer.calls import LoopRun, loop_runs, outside_any_call
+from bucketlog.writer.awaiters import (
+    IDS,
+    first_frame,
+    ids_dropped_by,
+    is_left_by,
+    passed_through,
+    tell_gatherers,
+    tell_of_failure,
+)
+from bucketlog.writer.calls import Call, LoopRun, current_call, loop_runs, outside_any_call
 from bucketlog.writer.pending import Write
+from bucketlog.writer.replaced_errors import replaced_by
 
-_NAMED_WRITES = 16  # the newest of a call, which may be a runner's whole life
+_NAMED_WRITES = 16  # past which those of calls that have ended are dropped, since a block may be a runner's whole life
+_IS_INTERNAL = "bucketlog_is_internal"  # an attribute of exceptions
 _INTERRUPTIONS = asyncio.CancelledError, KeyboardInterrupt, SystemExit
 
-_calls: ContextVar[tuple[deque[WriteState], ...]] = ContextVar("bucketlog_calls", default=())
+
+class _Named:
+    """The writes that one block would name."""
+
+    def __init__(self) -> None:
+        self._writes: deque[tuple[WriteState, Call | None]] = deque()
+
+    def add(self, write: WriteState, call: Call | None) -> None:
+        self._writes.append((write, call))
+        with suppress(IndexError):  # the block may be ending on another thread
+            while len(self._writes) > _NAMED_WRITES and not ((oldest := self._writes[0][1]) and oldest.depth):
+                self._writes.popleft()
+
+    def clear(self) -> None:
+        self._writes.clear()
+
+    def __iter__(self) -> Iterator[WriteState]:
+        return (write for write, _ in list(self._writes))
+
+
+_calls: ContextVar[tuple[_Named, ...]] = ContextVar("bucketlog_calls", default=())
 _is_internal: ContextVar[bool] = ContextVar("bucketlog_internal", default=False)
 _witness: ContextVar[Callable[[WriteState], None] | None] = ContextVar("bucketlog_witness", default=None)
 
@@ -31,7 +61,7 @@ def naming_writes(write: WriteState | None = None, *, is_own_call: bool = False)
 
     With `is_own_call` the blocks around it are not told of them: a signal handler's are no part of what it interrupts.
     """
-    writes: deque[WriteState] = deque(maxlen=_NAMED_WRITES)
+    writes = _Named()
     token = _calls.set((writes,) if is_own_call else (*_calls.get(), writes))
     if write:
         enlist(write)
@@ -53,11 +83,11 @@ def naming_to_awaiters() -> Iterator[None]:
         calls = _calls.get()
         try:
             yield
-        except _INTERRUPTIONS as error:
+        except (*_INTERRUPTIONS, Exception) as error:
             if not _is_internal.get():
-                tell_cancellers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
-                if isinstance(error.__context__, KeyboardInterrupt | SystemExit):  # `asyncio.run` is ending its tasks
-                    name_in(error.__context__, calls[-1])
+                tell_of_failure([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+                if isinstance(error, _INTERRUPTIONS) and isinstance(error.__context__, KeyboardInterrupt | SystemExit):
+                    name_in(error.__context__, calls[-1])  # `asyncio.run` is ending its tasks
             raise
         if not _is_internal.get() and _is_whole_task():
             tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
@@ -80,20 +110,24 @@ def enlist(write: WriteState) -> None:
     write.is_internal = _is_internal.get()
     if witness := _witness.get():
         witness(write)
-    for call in _calls.get():
-        call.append(write)
+    for named in _calls.get():
+        named.add(write, current_call())
 
 
 @contextmanager
 def internal_writes() -> Iterator[None]:
     """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
     token, internal_token = _calls.set(()), _is_internal.set(True)
+    callers_error = sys.exception()
     try:
         with outside_any_call():
             yield
     except BaseException as error:
         vars(error).pop(IDS, None)
         vars(error).pop("__notes__", None)
+        earlier = error.__context__
+        while earlier and earlier is not callers_error and _IS_INTERNAL not in vars(earlier):
+            vars(earlier)[_IS_INTERNAL], earlier = True, earlier.__context__
         raise
     finally:
         with suppress(ValueError):  # as in `naming_writes`
@@ -141,19 +175,31 @@ def write_ids(error: BaseException) -> list[str]:
 
     It takes a `KeyboardInterrupt`, a `CancelledError`, the `TimeoutError` of `asyncio.timeout`, or any other.
     """
-    if isinstance(error, Error):
-        return [error.id] if isinstance(error, OutcomeUnknown) else list(getattr(error, IDS, ()))
-    if isinstance(error, KeyboardInterrupt | SystemExit):
-        left = [call for run in _runs_ended_by(error) for call in list(run.calls)]
-        name_in(error, [write for call in left for write in call.withdraw()])
-    ids = [*ids_dropped_by(error), *getattr(error, IDS, ())]
-    if isinstance(error, BaseExceptionGroup):
-        ids += [id for member in error.exceptions for id in write_ids(member)]
-    if not ids and error.__cause__:
-        ids = write_ids(error.__cause__)
-    if isinstance(error, KeyboardInterrupt) and isinstance(error.__context__, asyncio.CancelledError):
-        ids += write_ids(error.__context__) if _is_from_asyncio(error) else []  # `asyncio.run` raises it instead
+    errors, ids = [error], list[str]()
+    for each in errors:
+        if _IS_INTERNAL not in vars(each):
+            _withdraw_calls_left_by(each)
+            ids += [each.id] if isinstance(each, OutcomeUnknown) else []
+            ids += [*ids_dropped_by(each), *getattr(each, IDS, ())]
+        errors += [hidden for hidden in _hidden_by(each) if not any(hidden is seen for seen in errors)]
     return list(dict.fromkeys(ids))
+
+
+def _hidden_by(error: BaseException) -> list[BaseException]:
+    """The exceptions that its catcher hears of only through it."""
+    if isinstance(error, Error) and error.__suppress_context__:  # it has settled its cause, or speaks for it
+        return []
+    hidden = [*(error.exceptions if isinstance(error, BaseExceptionGroup) else ()), error.__cause__, replaced_by(error)]
+    if isinstance(error, KeyboardInterrupt) and isinstance(error.__context__, asyncio.CancelledError):
+        hidden += [error.__context__] if _is_from_asyncio(error) else []  # `asyncio.run` raises it instead
+    return [each for each in hidden if each is not None]
+
+
+def _withdraw_calls_left_by(error: BaseException) -> None:
+    """They would go on, perhaps under ids that they have not drawn yet."""
+    ended = _runs_ended_by(error) if isinstance(error, KeyboardInterrupt | SystemExit) else []
+    left = [call for run in loop_runs() for call in list(run.calls) if run in ended or is_left_by(error, call.task)]
+    _name_in(error, [write for call in left for write in call.withdraw()])
 
 
 def _runs_ended_by(error: BaseException) -> list[LoopRun]:
@@ -177,8 +223,11 @@ def _may_be_saved(write: WriteState) -> bool:
 
 def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
     """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
-    if isinstance(error, Error) and not isinstance(error, Unfinished):
-        return
+    if not isinstance(error, Error) or isinstance(error, Unfinished):
+        _name_in(error, writes)
+
+
+def _name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
     named: list[str] = vars(error).setdefault(IDS, [])
     for write in filter(_may_be_saved, writes):
         if (id := write.id.hex()) not in named:
