@@ -1,11 +1,14 @@
 """`serve` as a process. `test_rpc.py` tests what it says."""
 
 import json
+import os
 import signal
 import socket
 import stat
 import subprocess
-from contextlib import chdir
+from contextlib import ExitStack, chdir
+
+import pytest
 
 
 def request(method, /, **params):
@@ -56,3 +59,50 @@ def test_its_socket_is_private_and_replaces_only_a_dead_one(cli):
             server.send_signal(signal.SIGTERM)
             assert (replies.read(), server.wait()) == (b"", 0)
     assert not (cli.folder / "s").exists() and (cli.folder / "file").read_text() == "mine"
+
+
+@pytest.mark.parametrize("output", ["a one-way socket", "the socket of its input", "a two-way named pipe"])
+def test_it_answers_on_an_output_that_can_be_read(cli, output):
+    with ExitStack() as stack:
+        ours, theirs = map(stack.enter_context, socket.socketpair())
+        reading, writing = ours, theirs
+        if output == "a one-way socket":
+            reading, writing = map(stack.enter_context, socket.socketpair())
+            reading.shutdown(socket.SHUT_WR)
+        elif output == "a two-way named pipe":
+            os.mkfifo(cli.folder / "out")
+            reading = writing = stack.enter_context((cli.folder / "out").open("r+b", buffering=0))
+        server = cli.start("serve", "--stdio", stdin=theirs, stdout=writing)
+        ours.sendall(request("add", key="n") * 3)
+        ours.shutdown(socket.SHUT_WR)
+        assert server.wait() == 0
+        os.set_blocking(reading.fileno(), False)
+        assert os.read(reading.fileno(), 4096).count(b'"totals"') == 3
+
+
+@pytest.mark.parametrize("source", ["pipe", "file"])
+def test_sigterm_leaves_no_call_that_was_sent_unanswered(cli, source):
+    calls = request("get", key="a") * 700  # most wait unread, since their replies are not read
+    cli("put", "a", json.dumps("x" * 10_000))
+    (cli.folder / "in").write_bytes(calls)
+    with (cli.folder / "in").open() as file:
+        server = cli.start("serve", "--stdio", stdin=file if source == "file" else subprocess.PIPE)
+    if server.stdin:
+        server.stdin.write(calls)
+        server.stdin.flush()
+    server.stdout.readline()
+    server.terminate()
+    assert (len(server.stdout.readlines()), server.wait()) == (699, 0)
+
+
+def test_it_drops_the_writes_of_a_client_that_has_gone_and_says_so(cli, teammate):
+    server = cli.start("serve", "--stdio", stdin=subprocess.PIPE, bufsize=0)
+    server.stdin.write(request("sync"))
+    server.stdout.readline()
+    server.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, server.pid, os.WSTOPPED)
+    server.stdin.write(request("put", key="a", value=1))
+    server.stdout.close()
+    server.send_signal(signal.SIGCONT)
+    assert server.wait() == 141 and b"dropped" in server.stderr.read()
+    assert not teammate.get("a")

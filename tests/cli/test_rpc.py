@@ -8,23 +8,26 @@ import pytest
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import LeaseHeld
-from bucketlog.cli.rpc.connection import Connection
 from bucketlog.cli.rpc.messages import MOST_BYTES
 from bucketlog.cli.rpc.methods import METHODS
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog.cli.rpc.server import Server
+from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 
 class Client:
-    """It is also the connection's `StreamWriter`."""
+    """It is also the connection's `Channel` and `StreamWriter`."""
 
-    has_gone = False
+    is_dead = False
 
     def __init__(self, node):
         self.input, self.lines, self.ids = asyncio.StreamReader(MOST_BYTES), asyncio.Queue(), count(1)
+        self.input.end, self.output = self.input.feed_eof, self
         self.is_reading = asyncio.Event()
         self.is_reading.set()
-        self.serving = asyncio.create_task(Connection(node.db, self.input, self).run())
+        self.server = vars(node).setdefault("server", Server(node.db))
+        self.server.accept(self)
+        *_, self.serving = self.server._connections
 
     def send(self, method, /, **params):
         message = {"jsonrpc": "2.0", "id": next(self.ids), "method": method, "params": params}
@@ -50,9 +53,9 @@ class Client:
     wait_closed = drain
 
     def is_closing(self):
-        return self.has_gone
+        return self.is_dead
 
-    close = is_closing
+    close = has_gone = is_closing
 
 
 def with_a_client(test):
@@ -101,12 +104,12 @@ async def test_a_call_may_choose_its_freshness(client, node, other):
 async def test_calls_on_one_key_keep_their_order_and_others_overtake(client, node, other):
     await client.call("sync")
     ids = [client.send("put", key="a", value=n) for n in range(5)]
-    ids += client.send("get", key="a"), client.send("scan"), client.send("delete", key="a")
     ids.insert(0, client.send("get", key="b"))
+    ids += client.send("get", key="a"), client.send("scan"), client.send("get", key="b"), client.send("delete", key="a")
     client.input.feed_eof()
     replies = [await client.lines.get() for _ in ids]
     assert [reply["id"] for reply in replies] == ids
-    assert replies[-3]["result"]["value"] == replies[-2]["result"][0]["value"] == 4
+    assert replies[-4]["result"]["value"] == replies[-3]["result"][0]["value"] == 4
 
 
 @with_a_client
@@ -189,14 +192,14 @@ async def test_a_client_that_does_not_read_holds_up_only_itself_and_misses_nothi
 
 
 @with_a_client
-async def test_a_client_that_has_gone_gets_its_writes_but_costs_no_reads(client, node, other):
+async def test_a_client_that_has_gone_costs_no_reads_and_its_queued_writes_are_dropped(client, node, other):
     client.send("put", key="a", value=1)
     for _ in range(100):
         client.send("sync")
-    client.has_gone = True
+    client.is_dead = True
     client.input.feed_eof()
     await client.serving
-    assert node.machine.world.bucket.count("GET", "head") < 50 and await node.db.get("a")
+    assert node.machine.world.bucket.count("GET", "head") < 50 and not await node.db.get("a")
 
 
 @with_a_client
@@ -270,3 +273,95 @@ async def test_every_time_may_be_text(client, node, other):
     assert [it["message"] for it in await client.call("log", since="2020-01-01", until="1m")] == ["old"]
     assert [it["id"] for it in await client.call("jobs.list", since="1m")] == ["new"]
     assert await client.call("log", since="lately") == await client.call("show", commit="1m") == "InvalidInput"
+
+
+@pytest.mark.parametrize("stage", ["unsent", "posted"])
+@pytest.mark.parametrize("successor", ["a client", "a process", "a process beside a paused server"])
+@virtual
+async def test_a_dead_clients_write_never_lands_on_the_checkouts_next(stage, successor):
+    async def keep_writing(db):
+        while True:
+            await db.commit(add={"n": 1})
+
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        for other in [await world.start(f"m{n}") for n in range(8)]:
+            other.spawn(keep_writing(other.db))
+        node, next = await world.start("a"), await world.start("a")
+        await asyncio.sleep(2)
+        client, value = Client(node), "old" * (100_000 if stage == "unsent" else 1)  # which is uploaded first
+        held = world.bucket.inject("hold", "PUT", "lineages/" if stage == "unsent" else "", client="a")
+        client.send("put", key="k", value=value)
+        await held.reached(1)
+        world.bucket.faults.remove(held)
+        client.is_dead = True
+        if "paused" in successor:
+            node.pause()
+        await (Client(node).call("put", key="k", value="new") if successor == "a client" else next.db.put("k", "new"))
+        held.release()
+        node.resume()
+        await asyncio.sleep(3)
+        assert (await next.db.get("k")).value == "new"
+
+
+@with_a_client
+async def test_a_living_clients_slow_write_is_saved_once_beside_another_process(client, node, other):
+    neighbour = await (world := node.machine.world).start("server")
+    held = world.bucket.inject("hold", "PUT", "head", client="server", count=1)
+    client.send("add", key="n")
+    await held.reached(1)
+    node.pause()
+    await neighbour.db.add("n")
+    began_at = true_time()
+    await neighbour.db.add("n")
+    assert true_time() < began_at + 1
+    held.release()
+    node.resume()
+    assert (await client.lines.get())["result"]["totals"] == {"n": 3}
+
+
+@with_a_client
+async def test_a_watch_gives_a_write_that_was_sent_after_it(client, node, other):
+    for value in range(3):
+        client.send("put", key="a", value=value)
+    watch, put = client.send("watch", prefix="t"), client.send("put", key="t", value=1)
+    replies = {it.get("id"): it.get("result") for it in [await client.lines.get() for _ in range(5)]}
+    assert replies[watch]["commit"] == 3 and replies.get(put, {"commit": 4})["commit"] == 4
+
+
+@with_a_client
+async def test_no_call_overtakes_an_earlier_one_that_it_could_tell_from(client, node, other):
+    await client.call("jobs.submit", name="job", id="one")
+    await client.call("jobs.cancel", id="one")
+    node.machine.world.bucket.inject("latency", client="server", seconds=0.2)
+    for method, params in [
+        ("sync", {}),
+        ("get", {"key": "a", "max_staleness": 0}),
+        ("jobs.wait", {"id": "one"}),
+        ("lease", {"name": "x", "ttl": 6}),
+    ]:
+        ids = [client.send(method, **params), client.send("get", key="a", max_staleness=None)]
+        assert [(await client.lines.get())["id"] for _ in ids] == ids, method
+    async with other.lease("y", ttl=6):
+        client.send("lease", name="y", ttl=6, wait=None)
+        assert "commit" in await client.call("put", key="a", value=1)
+
+
+@with_a_client
+async def test_an_ending_server_refuses_what_it_has_no_time_for(client, node, other):
+    node.machine.world.bucket.inject("latency", "PUT", client="server", seconds=0.3)
+    ids = [client.send("add", key="n") for _ in range(300)]
+    await client.server.finish()
+    replies = [client.lines.get_nowait() for _ in ids]
+    await other.sync()
+    saved = (await other.get("n")).value
+    assert all("result" in reply for reply in replies[:saved])
+    assert {reply["error"]["data"]["error"] for reply in replies[saved:]} == {"Unavailable"}
+
+
+@with_a_client
+async def test_a_call_that_is_nested_too_deeply_is_refused_under_its_id(client, node, other):
+    for depth in *range(900, 1000, 3), 1500, 100_000:
+        deep = b"[" * depth + rb'"]\"\\"' + b"]" * depth
+        line = b'{"jsonrpc": "2.0", "method": "commit", "params": {"delete": %b}, "id": 7}' % deep
+        reply = await asyncio.wait_for(client.exchange(line), 60)
+        assert (reply["id"], reply["error"]["data"]["error"]) == (7, "InvalidInput"), depth

@@ -503,6 +503,10 @@ class Checkout:
             await self.require_home()
             await self._committer.settle_abandoned_writes(self.timeout_s)
 
+    def mark_writes_as_served(self) -> None:
+        """They are for clients that may die first, so the checkout's other processes must stay behind them."""
+        self._unsettled.under_way.mark_as_served()
+
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         try:

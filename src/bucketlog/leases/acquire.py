@@ -131,12 +131,18 @@ async def _propose(checkout: Checkout, request: Request, fences: Sequence[Fence]
 
 
 async def acquire(
-    checkout: Checkout, name: str, ttl_s: float = DEFAULT_TTL_S, wait_s: float = 0.0, *, fences: Sequence[Fence] = ()
+    checkout: Checkout,
+    name: str,
+    ttl_s: float = DEFAULT_TTL_S,
+    wait_s: float = 0.0,
+    *,
+    fences: Sequence[Fence] = (),
+    on_wait: Callable[[], None] = lambda: None,
 ) -> HeldLease:
     """Wait for the lease, and take it over if its holder has stopped. Raises `LeaseHeld` only on evidence."""
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
     await checkout.require_home()
-    contender = _Contender(checkout, name, ttl_s, fences)
+    contender = _Contender(checkout, name, ttl_s, fences, on_wait)
     try:
         with internal_writes():
             return await contender.acquire(wait_s)
@@ -148,12 +154,15 @@ async def acquire(
 class _Contender:
     """One call's tries for a lease."""
 
-    def __init__(self, checkout: Checkout, name: str, ttl_s: float, fences: Sequence[Fence]) -> None:
+    def __init__(
+        self, checkout: Checkout, name: str, ttl_s: float, fences: Sequence[Fence], on_wait: Callable[[], None]
+    ) -> None:
         self._checkout = checkout
         self._env = checkout.env
         self._name = name
         self._ttl_s = ttl_s
         self._fences = fences
+        self._on_wait = on_wait
         self._observations = Observations(checkout)
         self._retry = Retry(self._env)
         self.line = Line(checkout, name)
@@ -317,6 +326,7 @@ class _Contender:
 
     async def _pause(self, left_s: float) -> None:
         """Quick at first, for short turns; then at the pace that `head` sets for the fleet."""
+        self._on_wait()
         pause_s = self._retry.next_pause_s(first_s=0.1, longest_s=self._poll_s)
         due_in_s = self._look_at - self._env.now(), left_s
         await asyncio.sleep(min([pause_s, *(wait_s + 0.001 for wait_s in due_in_s if wait_s > 0)]))

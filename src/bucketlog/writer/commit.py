@@ -43,6 +43,7 @@ _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
+_SERVED_WAIT_S, _SERVED_CHECK_S = 2.0, 0.005
 
 
 class Committer:
@@ -146,6 +147,7 @@ class Committer:
             return
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
+                ids = await self._left_after_servers(ids, min(_SERVED_WAIT_S, timeout_s / 4))
                 while ids:
                     with suppress(OutcomeUnknown):
                         await asyncio.wait(settling := [self._settle(id) for id in ids])  # others share them
@@ -155,6 +157,14 @@ class Committer:
                     ids = [id for id in self._unsettled.ids() if id in ids]
         except TimeoutError:
             raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
+
+    async def _left_after_servers(self, ids: list[bytes], wait_s: float) -> list[bytes]:
+        """A `serve` gets a moment to end its own. If they are cancelled, it sends a living client's again."""
+        left_s = self._env.patience(wait_s)
+        while left_s() and not self._unsettled.served_elsewhere().isdisjoint(ids):
+            await asyncio.sleep(_SERVED_CHECK_S)
+        unsettled = set(self._unsettled.ids())
+        return [id for id in ids if id in unsettled]
 
     def is_stuck(self, timeout_s: float) -> bool:
         """Whether a write that has waited in line for half its time should give up, since the line is not moving."""

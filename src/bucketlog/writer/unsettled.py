@@ -14,15 +14,20 @@ from bucketlog.protocol.write_state import Stage
 from bucketlog.writer.pending import Write
 
 _NO_ID = bytes(ID_BYTES)
+_SERVED = ".served"
 
 
 class UnsettledWrites:
-    """The ids of this checkout's abandoned writes. Each is also an empty file, for a script's next command."""
+    """The ids of this checkout's abandoned writes. Each is also an empty file, for a script's next command.
+
+    A write that another process has under way for a client counts too. That client may be dead, and the process paused.
+    """
 
     def __init__(self, folder: Path) -> None:
         self.checkout_folder = folder
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
+        self._settled: set[bytes] = set()  # of those that other processes still have under way
         self.under_way = _UnderWay(folder / "sending")
 
     def add(self, id: bytes) -> bool:
@@ -37,17 +42,22 @@ class UnsettledWrites:
         self.under_way.forget(write)
 
     def ids(self) -> list[bytes]:
-        self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        ids = dict(self._own)
+        served = self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
+        self._settled.intersection_update(served)
+        ids = self._own | dict.fromkeys(id for id in served if id not in self._settled)
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
                     ids[bytes.fromhex(path.name)] = None
         return [id for id in ids if len(id) == ID_BYTES]
 
+    def served_elsewhere(self) -> set[bytes]:
+        return set(self.under_way.take_over(self.add))
+
     def remove(self, id: bytes) -> None:
         with suppress(DiskError):
-            self.under_way.take_over(self.add)  # or a note that nobody holds would bring it back
+            if id in self.under_way.take_over(self.add):  # or a note that nobody holds would bring it back
+                self._settled.add(id)
         self._own.pop(id, None)
         remove_flag(self._folder, id.hex())
 
@@ -64,6 +74,7 @@ class _UnderWay:
         self._file_name = ""
         self._slots: dict[Write, int] = {}
         self._free: list[int] = []
+        self._suffix = ""
 
     @property
     def writes(self) -> list[Write]:
@@ -73,11 +84,19 @@ class _UnderWay:
     def callers_writes(self) -> list[Write]:
         return [write for write in self.writes if not write.is_internal]
 
+    def mark_as_served(self) -> None:
+        """From now on this process writes for clients, which may die before it does."""
+        if self._file and not self._suffix:
+            with disk_errors(self._folder):
+                (self._folder / self._file_name).rename(self._folder / (self._file_name + _SERVED))
+            self._file_name += _SERVED
+        self._suffix = _SERVED
+
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
             self._slots[write] = self._free.pop() if self._free else len(self._slots)
         try:
-            os.pwrite((self._file or self._create(id.hex())).number, id, self._slots[write] * ID_BYTES)
+            os.pwrite((self._file or self._create(id)).number, id, self._slots[write] * ID_BYTES)
         except OSError as error:
             raise DiskError(f"Nothing was written. {unusable(self._folder, error.strerror)}") from error
 
@@ -88,21 +107,23 @@ class _UnderWay:
                 with suppress(OSError):
                     os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
 
-    def take_over(self, add: Callable[[bytes], bool]) -> None:
-        """Hand over the ids of the processes that have died."""
+    def take_over(self, add: Callable[[bytes], bool]) -> list[bytes]:
+        """Hand over the ids of the processes that have died. Gives those that living ones have sent for clients."""
+        served = []
         with disk_errors(self._folder), suppress(FileNotFoundError, NotADirectoryError):
             for name in os.listdir(self._name):
                 if name != self._file_name and not name.startswith("."):
                     with suppress(FileNotFoundError, IsADirectoryError):
-                        self._take_over_file(self._folder / name, add)
+                        served += self._take_over_file(self._folder / name, add)
+        return served
 
-    def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> None:
-        if try_lock(path, shared=True):
-            data = path.read_bytes()
-            ids = sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
-            if all([add(id) for id in ids]):  # noqa: C419
-                with suppress(OSError):
-                    path.unlink()
+    def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> list[bytes]:
+        if not try_lock(path, shared=True):
+            return _ids_in(path) if path.suffix == _SERVED else []
+        if all([add(id) for id in _ids_in(path)]):  # noqa: C419
+            with suppress(OSError):
+                path.unlink()
+        return []
 
     def close(self) -> None:
         if self._file and not self._slots:
@@ -113,7 +134,8 @@ class _UnderWay:
     def let_go(self) -> None:
         self._file, self._file_name = None, ""
 
-    def _create(self, name: str) -> Descriptor:
+    def _create(self, first_id: bytes) -> Descriptor:
+        name = first_id.hex() + self._suffix
         self._folder.mkdir(exist_ok=True)
         file = Descriptor(draft := self._folder / f".{name}", os.O_WRONLY | os.O_CREAT)  # nobody may see it unlocked
         fcntl.flock(file.number, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -121,6 +143,11 @@ class _UnderWay:
         self._file, self._file_name = file, name
         _locking.add(self)
         return file
+
+
+def _ids_in(path: Path) -> list[bytes]:
+    data = path.read_bytes()
+    return sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
 
 
 def _in_forked_child() -> None:

@@ -1,5 +1,7 @@
 """`serve`."""
 
+import signal
+
 from bucketlog.cli import logs
 from bucketlog.cli.options import Option, seconds, takes
 from bucketlog.cli.rpc.server import Server
@@ -18,6 +20,8 @@ async def serve(session: Session) -> None:
     args = session.args
     if not (args.stdio or args.socket):
         raise InvalidInput("Say where to answer: give --stdio, or --socket PATH.")
+    if args.stdio and session.began_ignoring_sigint:  # Ctrl-C is for the program that started it
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
     async with session.open(follow=True, max_staleness=args.max_staleness) as db:
         server = Server(db)
 

@@ -1,20 +1,26 @@
 """One client's calls. All that it can make the server hold is bounded, and nothing that it waits for is shared."""
 
 import asyncio
+import logging
 import traceback
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any, Final
 
+from msgspec import UNSET
+
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.streams import AsyncWatch
+from bucketlog.cli import logs
 from bucketlog.cli.console import error_document
 from bucketlog.cli.events import event_document
 from bucketlog.cli.rpc import messages
+from bucketlog.cli.rpc.channels import Channel
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import MOST_BYTES, Bug, InvalidRequest, error_reply, result_reply
 from bucketlog.cli.rpc.methods import Call, Client, Kind
-from bucketlog.errors import Error, InvalidInput
+from bucketlog.cli.rpc.writes import ServedWrites
+from bucketlog.errors import Error, InvalidInput, Unavailable
 from bucketlog.tasks import stop
 
 _MOST_CALLS: Final = 256  # under way, after which it reads no more for now
@@ -22,17 +28,29 @@ _MOST_WAITS: Final = 1000  # after which it refuses them, since it must still he
 _MOST_IN_BATCH: Final = 1000
 _EVENTS_BETWEEN_PAUSES: Final = 64
 
+_Turn = asyncio.Future[None]  # done once the calls that must follow it may begin
+
 
 class Connection:
-    def __init__(self, db: AsyncDatabase, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer, self._env = reader, writer, checkout_of(db).env
-        self._client = Client(db, ClientLeases(checkout_of(db)), self._cancel)
-        self._calls: dict[asyncio.Task[None], tuple[list[Call], int]] = {}  # by message, with its size
+    def __init__(self, db: AsyncDatabase, channel: Channel, writes: ServedWrites) -> None:
+        self._channel, self._reader, self._writer = channel, channel.input, channel.output
+        self._writes, self._env = writes, checkout_of(db).env
+        self._client = Client(db, ClientLeases(checkout_of(db), self._end_turn), self._cancel, self._end_turn)
+        self._calls: dict[asyncio.Task[None], int] = {}  # by message, with its size
         self._waits: dict[asyncio.Task[None], Call] = {}
+        self._turns: dict[asyncio.Task[None] | None, tuple[list[Call], _Turn]] = {}
+        self._is_refusing = False
+        self.running = 0  # calls that have begun and not ended
+        self.progress = 0  # those that have ended
+        self.abandoned_writes = 0  # that failed or were dropped, with nobody left to tell
         self._reading = asyncio.create_task(self._read())
 
-    def stop_reading(self) -> None:
-        self._reading.cancel()
+    def end_input(self) -> None:
+        self._reader.end()
+
+    def refuse_the_rest(self) -> None:
+        """Those that have begun end in their own time, so each can say whether it was saved."""
+        self._is_refusing = True
 
     async def run(self) -> None:
         """Serves until its input has ended and its calls are answered. Waits and watches end with the input."""
@@ -45,6 +63,8 @@ class Connection:
             await stop(self._reading, *self._waits, *self._calls)
             self._client.leases.stop_renewing()
             self._writer.close()
+        if self.abandoned_writes:
+            logs.event("writes dropped with no reply", logging.WARNING, writes=self.abandoned_writes)
         with suppress(OSError):
             await self._writer.wait_closed()
 
@@ -54,8 +74,8 @@ class Connection:
                 self._start(*await messages.read_message(self._reader, self._env))
                 if len(self._calls) > 1:
                     await asyncio.sleep(0)  # for other clients, since the next line may be here already
-                await self._writer.drain()
-                while len(self._calls) >= _MOST_CALLS or sum(size for _, size in self._calls.values()) > MOST_BYTES:
+                await self._room_to_send()
+                while len(self._calls) >= _MOST_CALLS or sum(self._calls.values()) > MOST_BYTES:
                     await asyncio.wait(self._calls, return_when=asyncio.FIRST_COMPLETED)
 
     def _start(self, message: object, size: int) -> None:
@@ -65,17 +85,24 @@ class Connection:
         members = [self._call_or_refusal(it, is_batch) for it in (message if isinstance(message, list) else [message])]
         calls = [member for member in members if isinstance(member, Call)]
         earlier = [
-            task
-            for task, (others, _) in self._calls.items()
-            if not task.done() and (is_batch or any(call.must_follow(other) for call in calls for other in others))
+            turn
+            for others, turn in self._turns.values()
+            if is_batch or any(call.must_follow(other) for call in calls for other in others)
         ]
         task = asyncio.create_task(self._answer(members, is_batch, earlier))
+        self._turns[task] = calls, asyncio.get_running_loop().create_future()
+        task.add_done_callback(self._end_turn)
         if calls and calls[0].kind is Kind.WAIT:
             self._waits[task] = calls[0]
             task.add_done_callback(self._waits.pop)
         else:
-            self._calls[task] = calls, size
+            self._calls[task] = size
             task.add_done_callback(self._calls.pop)
+
+    def _end_turn(self, task: asyncio.Task[None] | None = None) -> None:
+        """A wait calls it once it has taken its first look, and any other call has its turn until it ends."""
+        if held := self._turns.pop(task or asyncio.current_task(), None):
+            held[1].set_result(None)
 
     def _call_or_refusal(self, message: object, is_in_batch: bool) -> Call | bytes:
         id: Any = messages.id_of(message)
@@ -89,7 +116,7 @@ class Connection:
         except Error as error:
             return error_reply(id, error)
 
-    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: list[asyncio.Task[None]]) -> None:
+    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: list[_Turn]) -> None:
         replies, size = [], 0
         for member in members:
             if isinstance(member, Call) and size > MOST_BYTES:
@@ -101,23 +128,24 @@ class Connection:
                 await asyncio.sleep(0)
         self._send(b"[%b]" % b",".join(replies) if is_batch and replies else b"".join(replies))
 
-    async def _reply_to(self, call: Call, earlier: list[asyncio.Task[None]]) -> bytes:
+    async def _reply_to(self, call: Call, earlier: list[_Turn]) -> bytes:
         failure = partial(error_reply, call.id)
         try:
             if earlier:
                 await asyncio.wait(earlier)
                 earlier.clear()
                 await self._room_to_send()
-            if call.kind is Kind.READ and self._writer.is_closing():
-                return b""
-            if not isinstance(result := await call.run(self._client), AsyncWatch):
+            if not isinstance(result := await self._run(call), AsyncWatch):
                 return result_reply(call.id, result)
             async with aclosing(result) as feed:
                 self._send(result_reply(call.id, {"commit": (await feed).commit}))
                 failure = partial(_failure_of_watch, call.id)
+                self._end_turn()
                 await self._send_events(call.id, feed)
                 return messages.notification("watch", {"id": call.id, "event": "end", "commit": feed.commit})
         except Error as error:
+            is_unheard = self._channel.has_gone() or (self._is_refusing and call.id is UNSET)
+            self.abandoned_writes += call.kind is Kind.WRITE and is_unheard
             return failure(error)
         except asyncio.CancelledError:
             if call.kind is Kind.WAIT:
@@ -125,6 +153,19 @@ class Connection:
             raise
         except Exception:
             return failure(Bug(f"This is a bug in bucketlog. A write may have been saved.\n{traceback.format_exc()}"))
+
+    async def _run(self, call: Call) -> object:
+        self.running += 1
+        try:
+            if self._is_refusing or self._channel.has_gone():
+                raise Unavailable("`serve` is ending, so this call was not run. Nothing was written.")
+            if call.kind is not Kind.WRITE:
+                return await call.run(self._client)
+            async with self._writes.on_behalf_of(self._channel):
+                return await call.run(self._client)
+        finally:
+            self.running -= 1
+            self.progress += 1
 
     async def _send_events(self, id: object, feed: AsyncWatch) -> None:
         sent = 0

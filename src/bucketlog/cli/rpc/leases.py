@@ -5,6 +5,7 @@ or gone may still be working, so its lease is never released for it: the TTL run
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Final
 
 from bucketlog.api.leases import AsyncLease, wait_s
@@ -22,13 +23,13 @@ _SILENCE_SHARE: Final = 2 / 3  # of the TTL: the longest pause that any other ho
 class ClientLeases:
     """They are in no block of Python, so they fence only the writes that name them."""
 
-    def __init__(self, checkout: Checkout) -> None:
-        self._checkout = checkout
+    def __init__(self, checkout: Checkout, on_wait: Callable[[], None]) -> None:
+        self._checkout, self._on_wait = checkout, on_wait
         self._held: dict[str, tuple[HeldLease, asyncio.TimerHandle]] = {}
 
     async def acquire(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> dict[str, object]:
-        checkout = self._checkout
-        lease = await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
+        checkout, fences = self._checkout, own_fences(self._checkout)
+        lease = await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=fences, on_wait=self._on_wait)
         self._note_asked(lease)
         return _described(name, lease)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from collections.abc import AsyncIterable
 from contextlib import suppress
 from functools import partial
@@ -21,6 +22,7 @@ INVALID_PARAMS: Final = -32602
 
 _PARSED_ON_THE_LOOP: Final = 1 << 18
 _ITEMS_BETWEEN_PAUSES: Final = 256
+_BRACKET_OR_TEXT: Final = re.compile(rb'[\[\]{}]|"[^"]*"?')
 
 
 class ParseError(InvalidInput):
@@ -28,11 +30,20 @@ class ParseError(InvalidInput):
 
     def __init__(self, problem: str, line: bytes) -> None:
         super().__init__(problem)
-        self.loosely_read: object = (
-            None  # for its id, since JavaScript writes half of a surrogate pair as if it were text
-        )
-        with suppress(ValueError, RecursionError):
-            self.loosely_read = json.loads(line)
+        self.loosely_read: object = None  # for its id, without which the client would wait for ever
+        with suppress(ValueError):
+            self.loosely_read = json.loads(_top_level(line).decode(errors="replace"))
+
+
+def _top_level(line: bytes) -> bytes:
+    """With null for each inner list or object, however deep or malformed."""
+    pieces, depth, start = [], 0, 0
+    for token in _BRACKET_OR_TEXT.finditer(line.replace(b"\\\\", b"__").replace(b'\\"', b"__")):
+        if token[0] in b"[{" and (depth := depth + 1) == 2:
+            pieces.append(line[start : token.start()])
+        elif token[0] in b"]}" and (depth := depth - 1) == 1:
+            start = token.end()
+    return b"null".join([*pieces, line[start:] if depth < 2 else b"}"])
 
 
 class InvalidRequest(InvalidInput):

@@ -15,12 +15,13 @@ from bucketlog.cli.options import commit_or_moment, dated, moment
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
 from bucketlog.errors import InvalidInput
+from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
 
 class Kind(enum.Enum):
     READ = enum.auto()
     WRITE = enum.auto()
-    WAIT = enum.auto()  # it may never end, so no later call waits for it, and it can be cancelled
+    WAIT = enum.auto()  # it may never end, so later calls wait only for its first look, and it can be cancelled
     URGENT = enum.auto()  # it waits for no other
 
 
@@ -28,13 +29,16 @@ class Client(NamedTuple):
     db: AsyncDatabase
     leases: ClientLeases
     cancel: Callable[[object], bool]
+    end_turn: Callable[[], None]
 
 
 class Method:
-    """`function` is given what `owner` picks from the client, and then the parameters."""
+    """`function` is given the client, or its field `owner`, and then the parameters."""
 
-    def __init__(self, kind: Kind, function: Callable[..., Any], owner: str = "db", is_fenceable: bool = False) -> None:
-        self.kind, self.function, self.owner, self.is_fenceable = kind, function, attrgetter(owner), is_fenceable
+    def __init__(
+        self, kind: Kind, function: Callable[..., Any], owner: str | None = "db", is_fenceable: bool = False
+    ) -> None:
+        self.kind, self.function, self.owner, self.is_fenceable = kind, function, owner, is_fenceable
         self._parameters = dict(list(inspect.signature(function).parameters.items())[1:])
         for for_python_only in "type", "on_step":
             self._parameters.pop(for_python_only, None)
@@ -67,11 +71,9 @@ class Call:
         self._method, self._params = method, params
 
     def must_follow(self, earlier: "Call") -> bool:
-        """Two reads of unknown reach take turns too, which bounds the memory of their answers."""
+        """Reads take turns too, or a later one could show an older commit."""
         if self.kind is Kind.URGENT:
             return False
-        if Kind.WRITE not in (self.kind, earlier.kind):
-            return self.keys is None and earlier.keys is None
         return self.keys is None or earlier.keys is None or not self.keys.isdisjoint(earlier.keys)
 
     async def run(self, client: Client) -> object:
@@ -85,7 +87,7 @@ class Call:
                 with suppress(ArgumentTypeError):  # the API refuses it
                     is_commit = name in ("at", "commit")
                     params[name] = commit_or_moment(text) if is_commit else await dated(client.db, moment(text))
-        owner = method.owner(client)
+        owner = attrgetter(method.owner)(client) if method.owner else client
         if method.is_fenceable and ("lease" in params or "generation" in params):
             owner = client.leases.writes_under(params.pop("lease", None), params.pop("generation", None))
         result = method.function(owner, **params)
@@ -101,7 +103,7 @@ def _keys_of(method: str, params: dict[str, Any]) -> set[str] | None:
         return {params["key"]}
     if method not in ("get_many", "commit") or params.get("delete_prefix") or params.get("submit"):
         return None
-    return {str(key) for keys in params.values() if isinstance(keys, dict | list) for key in keys}
+    return {key for keys in params.values() if isinstance(keys, dict | list) for key in keys if isinstance(key, str)}
 
 
 async def _scan(
@@ -148,6 +150,15 @@ async def _add(
     return await db.commit(add={key: amount}, at_least=low, at_most=high, message=message)
 
 
+async def _wait_for_job(client: Client, id: str, timeout: float | None = None) -> object:
+    if timeout is not None:
+        require_number(timeout, "timeout", 0, MAX_WAIT_S)
+    if (job := await client.db.jobs.wait(id, 0)) is None or job.has_ended:
+        return job
+    client.end_turn()
+    return await client.db.jobs.wait(id, timeout)
+
+
 def _of_database(kind: Kind, *names: str, is_fenceable: bool = False) -> dict[str, Method]:
     return {name: Method(kind, getattr(AsyncDatabase, name), is_fenceable=is_fenceable) for name in names}
 
@@ -171,5 +182,5 @@ METHODS: Final = {
     **_of_ledger(Kind.READ, "list", "show"),
     "jobs.logs": Method(Kind.READ, lambda jobs, id: jobs.logs(id), "db.jobs"),
     **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "delete"),
-    **_of_ledger(Kind.WAIT, "wait"),
+    "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
 }

@@ -4,48 +4,46 @@ import asyncio
 import os
 import socket
 import stat
-import threading
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
-from io import FileIO
-from typing import Final
+from functools import partial
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
-from bucketlog.cli.console import STDIN, STDOUT
+from bucketlog.cli.console import STDIN, STDOUT, ReaderLeft
+from bucketlog.cli.rpc.channels import Channel, socket_protocol, standard_channel
 from bucketlog.cli.rpc.connection import Connection
-from bucketlog.cli.rpc.messages import MOST_BYTES
+from bucketlog.cli.rpc.writes import ServedWrites
 from bucketlog.errors import InvalidInput
-from bucketlog.standard_streams import read_some, write_all
-from bucketlog.tasks import call_on, stop
-
-Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
-
-_CHUNK_BYTES: Final = 1 << 16
+from bucketlog.tasks import stop
 
 
 class Server:
-    """Set `ending` to end it. It first answers the calls that it has read, for up to the timeout."""
+    """Set `ending` to end it. It first answers every call that was sent, and refuses those not begun by the timeout."""
 
     def __init__(self, db: AsyncDatabase) -> None:
         self._db = db
+        self._writes = ServedWrites(checkout_of(db))
         self._connections: dict[asyncio.Task[None], Connection] = {}
         self.ending = asyncio.Event()
 
-    def accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        _read_in_chunks(writer.transport)
-        connection = Connection(self._db, reader, writer)
+    def accept(self, channel: Channel) -> Connection:
+        connection = Connection(self._db, channel, self._writes)
         self._connections[task := asyncio.create_task(connection.run())] = connection
         task.add_done_callback(self._connections.pop)
+        if self.ending.is_set():
+            connection.end_input()
+        return connection
 
     @asynccontextmanager
     async def on_socket(self, path: str) -> AsyncIterator[None]:
         with _private_socket(path) as listener:
-            server = await asyncio.start_unix_server(self.accept, sock=listener, limit=MOST_BYTES, backlog=1024)
+            protocol = partial(socket_protocol, self.accept)
+            server = await asyncio.get_running_loop().create_unix_server(protocol, sock=listener, backlog=1024)
             try:
                 yield
             finally:
                 server.close()
-                await self._finish()
+                await self.finish()
 
     @asynccontextmanager
     async def on_standard_streams(self) -> AsyncIterator[None]:
@@ -55,68 +53,32 @@ class Server:
             is_flushed.set()
             self.ending.set()
 
-        ends = os.fstat(STDIN), os.fstat(STDOUT)
-        are_pipes = all(stat.S_ISFIFO(end.st_mode) or stat.S_ISSOCK(end.st_mode) for end in ends)
-        connect = _connect_pipes if are_pipes and not os.path.samestat(*ends) else _connect_through_threads
         were_blocking = {stream: os.get_blocking(stream) for stream in (STDIN, STDOUT)}
-        self.accept(*await connect(on_output_closed))
+        connection = self.accept(await standard_channel(on_output_closed))
         try:
             yield
         finally:
-            await self._finish(asyncio.create_task(is_flushed.wait()))
+            await self.finish(asyncio.create_task(is_flushed.wait()))
             for stream, was_blocking in were_blocking.items():  # a script's next command may share them
                 os.set_blocking(stream, was_blocking)
+        if connection.abandoned_writes or not is_flushed.is_set():
+            raise ReaderLeft
 
-    async def _finish(self, *flushing: asyncio.Task[object]) -> None:
-        for connection in self._connections.values():
-            connection.stop_reading()
-        if tasks := [*self._connections, *flushing]:
-            try:
+    async def finish(self, *flushing: asyncio.Task[object]) -> None:
+        """It gives up only on clients that have read nothing for a whole timeout, while no call was running."""
+        connections = self._connections.values()
+        for connection in connections:
+            connection.end_input()
+        try:
+            while tasks := [task for task in (*self._connections, *flushing) if not task.done()]:
+                progress = {connection: connection.progress for connection in connections}
                 await asyncio.wait(tasks, timeout=checkout_of(self._db).timeout_s)
-            finally:
-                await stop(*tasks)
-
-
-def _read_in_chunks(transport: asyncio.BaseTransport) -> None:
-    """asyncio's own 256 KiB is mapped and unmapped for each message."""
-    vars(transport)["max_size"] = _CHUNK_BYTES
-
-
-async def _connect_pipes(on_output_closed: Callable[[], None]) -> Streams:
-    class Output(asyncio.StreamReaderProtocol):
-        def connection_lost(self, error: Exception | None) -> None:
-            super().connection_lost(None)
-            on_output_closed()
-
-    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(MOST_BYTES)
-    pipe, _ = await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), FileIO(STDIN, closefd=False))
-    _read_in_chunks(pipe)
-    output = await loop.connect_write_pipe(lambda: Output(asyncio.StreamReader()), FileIO(STDOUT, "w", closefd=False))
-    return reader, asyncio.StreamWriter(*output, None, loop)
-
-
-async def _connect_through_threads(on_output_closed: Callable[[], None]) -> Streams:
-    """For a file or a terminal, which an event loop cannot wait on, or must leave blocking. It is slower."""
-    loop, (ours, theirs) = asyncio.get_running_loop(), socket.socketpair()
-
-    def copy_input() -> None:
-        with suppress(OSError), FileIO(STDIN, closefd=False) as stream:
-            while data := read_some(stream, _CHUNK_BYTES):
-                theirs.sendall(data)
-        with suppress(OSError):
-            theirs.shutdown(socket.SHUT_WR)
-
-    def copy_output() -> None:
-        with suppress(OSError):
-            while data := theirs.recv(_CHUNK_BYTES):
-                write_all(STDOUT, data)
-        with suppress(OSError):
-            theirs.shutdown(socket.SHUT_RDWR)
-        call_on(loop, on_output_closed)
-
-    for copy in copy_input, copy_output:
-        threading.Thread(target=copy, name=f"bucketlog {copy.__name__}", daemon=True).start()
-    return await asyncio.open_unix_connection(sock=ours, limit=MOST_BYTES)
+                for connection in connections:
+                    connection.refuse_the_rest()
+                if progress == {it: it.progress for it in connections} and not any(it.running for it in connections):
+                    return
+        finally:
+            await stop(*self._connections, *flushing)
 
 
 @contextmanager
