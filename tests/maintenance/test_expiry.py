@@ -11,6 +11,7 @@ from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.maintenance.expiry.sweep import count_expired
 from bucketlog.protocol.dates import DATES_KEY, DateTable
@@ -214,6 +215,32 @@ async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, a
             assert await keys_of(db) == ["t/a"]
         await asyncio.sleep(240)
         assert (await db.gc()).expired == 1
+
+
+async def gc_with_both_dates_ahead(world, ahead_s):
+    world.bucket.clock_error_s = world.machine("a").clock.wall_error_s = ahead_s
+    async with (await world.start("a", follow=False)).db as db:
+        return (await db.gc()).expired
+
+
+@virtual
+async def test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on():
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(first := await world.start("first", follow=False), {"t/": "14d"})
+        await first.db.put("t/a", 1)
+        for wait_s, expired in (0, 0), (60, 0), (PROOF_S, 1):
+            await asyncio.sleep(wait_s)
+            assert await gc_with_both_dates_ahead(world, 30 * DAY_S) == expired
+
+
+@virtual
+async def test_a_silence_does_not_hold_back_a_short_keep_of_what_is_written_after_it():
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(first := await world.start("first", follow=False), {"t/": "100s"})
+        await asyncio.sleep(4 * PROOF_S)
+        await first.db.put("t/a", 1)
+        await asyncio.sleep(105)
+        assert await gc_with_both_dates_ahead(world, 0) == 1
 
 
 @pytest.mark.parametrize("then", ["nothing", "its own write", "another's write", "an erasure", "a move"])

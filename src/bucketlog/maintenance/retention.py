@@ -12,14 +12,16 @@ _LONGEST_LEAP_S = 2 * PROOF_S
 
 
 def time_to_age_by(head: Head, clock: Timekeeper) -> float:
-    """Only by this may the past be called old, unless someone has said how much of it to keep.
+    """Only by this may the past be called old, unless someone has said how much of it to keep."""
+    return min(agreed_time(head, clock), latest_believable(head, clock))
 
-    Two dates that have both leapt ahead look like a long silence in the log. So a silence counts only once the log,
-    or this process, has gone on for a while after it.
+
+def latest_believable(head: Head, clock: Timekeeper) -> float:
+    """Two dates that have both leapt ahead look like a long silence in the log.
+
+    So a silence counts only once the log, or this process, has gone on for a while after it.
     """
-    if clock.has_lasted:
-        return agreed_time(head, clock)
-    return min(agreed_time(head, clock), max(_lasting_times(head, clock), default=math.inf) + _LONGEST_LEAP_S)
+    return math.inf if clock.has_lasted else max(_lasting_times(head, clock), default=math.inf) + _LONGEST_LEAP_S
 
 
 def agreed_time(head: Head, clock: Timekeeper) -> float:

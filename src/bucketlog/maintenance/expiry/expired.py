@@ -11,10 +11,12 @@ from collections.abc import Iterator
 from functools import partial
 from typing import Final, Self
 
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.checkout import Checkout
 from bucketlog.history.dates import commit_surely_made_by
 from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
+from bucketlog.maintenance.retention import latest_believable
 from bucketlog.protocol.expiry import Rules, ranges_of, restored_since
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Expectation
@@ -35,7 +37,8 @@ async def wait_out_rounding(checkout: Checkout) -> None:
 class Expired:
     """Those with versions up to `horizon`, less any that a rewind has put back since."""
 
-    def __init__(self, checkout: Checkout, rules: Rules, prefix: str, horizon: int) -> None:
+    def __init__(self, checkout: Checkout, rules: Rules, prefix: str, horizon: int, is_held_back: bool = False) -> None:
+        self.is_held_back = is_held_back  # by the dates, later versions have expired too
         self._checkout, self._prefix, self._horizon = checkout, prefix, horizon
         self._ranges = ranges_of(rules, prefix) if horizon else []
 
@@ -43,6 +46,17 @@ class Expired:
     async def by(cls, checkout: Checkout, head: Head, rules: Rules, prefix: str, keep_s: float) -> Self:
         now, _ = checkout.clock.widest_bounds()
         return cls(checkout, rules, prefix, await commit_surely_made_by(checkout, head, now - keep_s))
+
+    @classmethod
+    async def surely(cls, checkout: Checkout, head: Head, rules: Rules, prefix: str, keep_s: float) -> Self:
+        """Those that may be deleted: without any that are old only if a silence in the log was no leap of the dates."""
+        dated = await cls.by(checkout, head, rules, prefix, keep_s)
+        (now, _), believable = checkout.clock.widest_bounds(), latest_believable(head, checkout.clock)
+        made_by = partial(commit_surely_made_by, checkout, head)
+        if now <= believable or dated._horizon > await made_by(now - PROOF_S):  # made since the silence
+            return dated
+        horizon = await made_by(believable - keep_s)
+        return cls(checkout, rules, prefix, horizon, is_held_back=horizon < dated._horizon)
 
     async def count(self) -> int:
         found, start = await self.batch_from(b"")

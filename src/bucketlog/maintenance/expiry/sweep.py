@@ -9,6 +9,8 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 
+from bucketlog.bucket.client import logger
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict
 from bucketlog.local.view import LocalView
@@ -27,7 +29,7 @@ async def count_expired(checkout: Checkout) -> int:
     """What sweeps of every prefix would delete."""
     count, rules = 0, await checkout.read_as_is(rules_in)
     for prefix, keep_s in timed_rules(rules):
-        count += await (await Expired.by(checkout, await checkout.head(), rules, prefix, keep_s)).count()
+        count += await (await Expired.surely(checkout, await checkout.head(), rules, prefix, keep_s)).count()
     return count
 
 
@@ -59,7 +61,7 @@ class Sweep:
         rules, (_, version) = await checkout.read(lambda view: (rules_in(view), _terms(view)), None)
         if (keep_s := rules.get(self._prefix)) is None:
             return True
-        expired, lineage = await Expired.by(checkout, head, rules, self._prefix, keep_s), head.position.lineage
+        expired, lineage = await Expired.surely(checkout, head, rules, self._prefix, keep_s), head.position.lineage
         message = f"expire records under {self._prefix[:200]!r}, which are kept for {spell_span(keep_s)}"
         start: bytes | None = b""
         self._last_commit, most = head.position.commit, math.inf
@@ -78,7 +80,12 @@ class Sweep:
                 if await checkout.read(_terms, 0) != (lineage, version):
                     return False
                 most = max(1.0, len(found) / 4)  # or steady writes to old records could refuse every batch
-        await self._put_off(began_at + interval_s(keep_s))
+        if expired.is_held_back:
+            if not self._takes_turns:
+                logger.warning("The log was long silent, so more under %r may expire in an hour.", self._prefix)
+            await self._note_due(began_at + min(interval_s(keep_s), PROOF_S + CLAIM_S))  # that commit ends the silence
+        else:
+            await self._put_off(began_at + interval_s(keep_s))
         return True
 
     async def _commit(self, request: Request, is_last: bool) -> None:
@@ -102,13 +109,16 @@ class Sweep:
 
     async def _put_off(self, time: float) -> None:
         if self._takes_turns:
-            key, _ = self._due
-            request = Request(Writes([key], [b"%.1f" % time]), [self._due], message="note when expiry is next due")
-            try:
-                self._due = key, (await self._checkout.commit(request, self._fences)).commit
-            except Conflict:
-                raise _TakenOver from None
-            self._last_commit += 1
+            await self._note_due(time)
+
+    async def _note_due(self, time: float) -> None:
+        key, _ = self._due
+        request = Request(Writes([key], [b"%.1f" % time]), [self._due], message="note when expiry is next due")
+        try:
+            self._due = key, (await self._checkout.commit(request, self._fences)).commit
+        except Conflict:
+            raise _TakenOver from None
+        self._last_commit += 1
 
 
 def deleting(found: list[Expectation], rules_version: int, lineage: bytes, message: str) -> Request:

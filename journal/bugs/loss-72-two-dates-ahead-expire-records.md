@@ -1,0 +1,20 @@
+# loss-72: two dates that leap ahead expire new records
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: With a machine's date and the bucket's a month ahead for 6 s, all 100 new records went, under a `keep` of 14
+days.
+
+Cause: Expiry lacked the guard that [loss-58](loss-58-two-dates-ahead.md) gave to collection and pruning.
+
+Fix: It uses the same bound, `latest_believable`. A commit that was made since the silence is aged by the dates, and so
+are all before it, or a short `keep` would stand still for an hour. A sweep that is held back commits its due time,
+which ends the silence. `apply` still counts by the dates, since a yes must cover all that will go. Leaps of under two
+hours, and dates that stay wrong for an hour, are still believed, which is what remains of loss-58.
+
+Cost: After a silence of over two hours, expiry can be an hour later, or wait for the next `gc`.
+
+Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` and the next, in
+`tests/maintenance/test_expiry.py`.
