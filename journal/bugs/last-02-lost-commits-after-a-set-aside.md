@@ -12,7 +12,8 @@ but that program's own refusal had just cleared the confirmation.
 
 Fix: A copy with no confirmation takes no news.
 
-Cost: None known. A reply that is held up from before the rollback until after the join can still be applied.
+Cost: None known. For a reply that is held up for that long, see
+[wrong-56](wrong-56-old-reply-enters-a-new-copy.md).
 
 Test: `test_a_program_that_outlives_a_copy_set_aside_does_not_put_the_lost_commits_back`, in
 `tests/checkout/test_lost_writes.py`.

@@ -1,12 +1,15 @@
 """After a rollback, a checkout whose own disk has failed too does not go on as if nothing was lost."""
 
+import asyncio
+import io
 import shutil
+from contextlib import suppress
 
 import pytest
 from test_own_writes import put_as_the_disk_fills, with_old_value
 from upkeep_helpers import ON_REQUEST, fill, records, recover
 
-from bucketlog import Diverged
+from bucketlog import Diverged, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -93,3 +96,40 @@ async def test_a_program_that_outlives_a_copy_set_aside_does_not_put_the_lost_co
                 await a.db.sync()
             await a.db._checkout._replica.take_news()  # as its poller does, and a read that allows any staleness
         assert (await (await world.start("a", follow=False)).db.get("k")).value == "old"
+
+
+@pytest.mark.parametrize("lost_commits", [1, 200])
+@virtual
+async def test_a_reply_from_before_a_rollback_puts_no_lost_commit_in_the_new_copy(lost_commits):
+    with World(tuning=ON_REQUEST) as world:
+        writer = await world.start("writer", follow=False)
+        await writer.db.put("k", "old")
+        slow, earlier = await world.start("a", follow=False), world.bucket.read("head")
+        await slow.db.sync()
+        for _ in range(lost_commits):
+            await writer.db.put("k", "lost")
+        held = world.bucket.inject("hold_reply", "GET", "head", client=slow.name, count=1)
+        reading = slow.spawn(slow.db._checkout.head())
+        await held.reached()
+        await asyncio.sleep(0.01)
+        await (await world.start("a", follow=False)).db.sync()
+        world.bucket.write("head", earlier)
+        await slow.machine.new_node().join(set_aside=True)
+        held.release()
+        with suppress(Diverged):
+            await reading
+        assert (await (await world.start("a", follow=False, max_staleness=None)).db.get("k")).value == "old"
+
+
+@virtual
+async def test_a_copy_that_was_set_aside_is_read_in_its_own_folder():
+    with World() as world:
+        a = await with_old_value(world)
+        earlier = dict(world.bucket.objects)
+        await a.db.put("k", "lost")
+        world.bucket.objects = earlier
+        await a.machine.new_node().join(set_aside=True)
+        aside = a.machine.path / ".bucketlog.aside-1"
+        async with aio.open(aside, None, follow=False, environment=a.env, bucket=a.bucket) as db:
+            await db.export(file := io.BytesIO())
+        assert file.getvalue() == b'{"key":"k","value":"lost"}\n'

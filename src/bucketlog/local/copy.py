@@ -181,8 +181,8 @@ class LocalCopy:
         held, rounds = state.position, Rounds()
         if fresh := [frame for frame in frames if frame.round > held.round]:
             rounds = self._next_rounds(held, fresh, attachments)
-            if not rounds.suffice_for(state.keep):
-                raise Unavailable(f"{self.folder} was joined again meanwhile, to hold more", advice="Try again.")
+            if state.began_after(confirmation, self.env.boot_id()) or not rounds.suffice_for(state.keep):
+                raise self.joined_again()
             state = _with_rounds(state, rounds)
         elif frames:
             self._require_in_history(state, frames[-1].position(held.store_id))
@@ -216,6 +216,9 @@ class LocalCopy:
             f"{self.folder} and the bucket hold different histories at round {round}. The local records are kept: "
             "export them, then run `bucketlog recover` or join again."
         )
+
+    def joined_again(self) -> Unavailable:
+        return Unavailable(f"{self.folder} was joined again meanwhile", advice="Try again.")
 
     def confirm(self, confirmation: Confirmation) -> None:
         """Stamp the copy, if it holds that position or a later one."""

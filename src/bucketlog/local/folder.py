@@ -18,6 +18,7 @@ FOLDER_NAME = ".bucketlog"
 WORKSPACE_VARIABLE = "BUCKETLOG_WORKSPACE"  # tells a job its runner's checkout
 _NOTE_NAME = "store.json"
 _KEPT = "kept"
+_ASIDE = f"{FOLDER_NAME}.aside-"
 
 
 class Membership(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -35,6 +36,8 @@ def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.e
             for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
                 if is_folder(directory / FOLDER_NAME):
                     return directory / FOLDER_NAME
+                if directory.name.startswith(_ASIDE):
+                    return directory
     raise NotRestored(
         f"There is no checkout in or above {path}", advice="Run `bucketlog join URL` or `bucketlog init URL`."
     )
@@ -99,13 +102,13 @@ def keep_private(folder: Path) -> None:
 
 
 def asides_of(folder: Path) -> set[Path]:
-    return set(folder.parent.glob(f"{folder.name}.aside-*"))
+    return set(folder.parent.glob(f"{_ASIDE}*"))
 
 
 def set_folder_aside(folder: Path) -> Path:
     import shutil
 
-    aside = next(path for n in count(1) if not (path := folder.with_name(f"{folder.name}.aside-{n}")).exists())
+    aside = next(path for n in count(1) if not (path := folder.with_name(f"{_ASIDE}{n}")).exists())
     with disk_errors(folder):
         # overlayfs cannot rename a folder of an image
         shutil.move(folder, aside, lambda *paths: sync(Path(shutil.copy2(*paths))))

@@ -84,6 +84,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     keep: Keep | None = None  # None for a full copy. One on demand holds these prefixes,
     snapshot: str = ""  # and its tables are those of this manifest
     manifest: ManifestRef | None = None  # set once its table sets serve only the kept ranges, and that the rest
+    began: tuple[str, float] | None = None  # the boot, and when the request that brought its first position was sent
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -103,6 +104,10 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
         vouched = None if confirmed_at is None else self.vouched
         return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep)
+
+    def began_after(self, confirmation: Confirmation | None, boot_id: str) -> bool:
+        """Then the reply may hold commits that the bucket has lost since, and for which a copy was set aside."""
+        return bool(confirmation and self.began and self.began[0] == boot_id and confirmation.sent_at < self.began[1])
 
     def diverged(self, now: float, boot_id: str) -> "CopyState":
         mark = _DIVERGED_IN + boot_id

@@ -22,10 +22,12 @@ def switch_to(
 
     A copy on demand takes the place only of one that keeps the same prefixes, or those that it `replaces`.
     """
-    database, position = local.files.database, built.position
+    database, position, boot_id = local.files.database, built.position, local.env.boot_id()
     while True:
         held = _readable_state(local, position.store_id, repair)
         state, later = built, Rounds()
+        if held and held.began_after(confirmation, boot_id):
+            raise local.joined_again()
         if held and built.keep is not None and (held.keep is None or held.keep not in (built.keep, replaces)):
             return False
         if held and (held.position.commit, held.position.round) >= (position.commit, position.round):
@@ -42,7 +44,8 @@ def switch_to(
             sizes = built.tail_changes + later.change_count, built.tail_bytes + later.expanded_bytes
             state = replace(held.with_tables_of(built), tail_changes=sizes[0], tail_bytes=sizes[1])
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
-        state = state.confirmed(confirmation, local.env.boot_id())
+        began = held.began if held else (boot_id, confirmation.sent_at) if confirmation else None
+        state = replace(state, began=began).confirmed(confirmation, boot_id)
         # Its own files may be newer than the history, but the machine's cache need not be.
         state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it

@@ -49,16 +49,17 @@ class CatchUp:
         self.before_switching: Callable[[], Awaitable[object]] | None = None  # to the files of a restore
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
-        if confirmation and not any(frame.has_attachments for frame in frames):
+        """They may end before the confirmed position, which then only says when they were asked for."""
+        ends_there = confirmation and (not frames or frames[-1].round >= confirmation.position.round)
+        if ends_there and not any(frame.has_attachments for frame in frames):
             self._local.append(frames, {}, confirmation)
             self._tailfuls = 0.0
             return
         for batch in split_after_attachments(frames):
             keep, is_gentle = self._local.keep_prefixes, self._must_be_gentle
             attachments = await read_attachments(self._objects, store_id, batch, is_gentle=is_gentle, keep=keep)
-            is_last = batch[-1] is frames[-1]
-            self._local.append(batch, attachments, confirmation if is_last else None)
-            if is_last and confirmation:
+            self._local.append(batch, attachments, confirmation)
+            if ends_there and batch[-1] is frames[-1]:
                 self._tailfuls = 0.0
             else:
                 await self._bound_the_tail(batch)
@@ -95,7 +96,7 @@ class CatchUp:
             is_restored = cost == math.inf or skipped_bytes > tuning.layer_log_bytes + repeated_bytes
         if is_restored:
             await self.require_prefix(held, head)
-        elif await self._replay(held, head):
+        elif await self._replay(held, head, confirmation):
             self._local.confirm(confirmation)
             self._tailfuls = 0.0
             return
@@ -254,7 +255,7 @@ class CatchUp:
             return math.inf
         return routes.replay_cost(held, snapshots[-1].position)
 
-    async def _replay(self, held: Position, head: Head) -> bool:
+    async def _replay(self, held: Position, head: Head, confirmation: Confirmation) -> bool:
         """False on meeting a reset that only a restore can pass."""
         rounds = read_rounds(
             self._objects, head, held.round, after_bytes=held.log_bytes, is_gentle=self._must_be_gentle
@@ -264,6 +265,6 @@ class CatchUp:
                 divergence.require_follows(held, frames[0])
                 if any(frame.needs_snapshot for frame in frames):
                     return False
-                await self.apply(frames, held.store_id, None)
+                await self.apply(frames, held.store_id, confirmation)
                 held = frames[-1].position(held.store_id)
         return True
