@@ -9,9 +9,10 @@ from waiting import until_async
 
 from bucketlog import View, aio
 from bucketlog.api.database import checkout_of
+from bucketlog.checkout.rescue import view_to_rescue
 from bucketlog.local.merge import newest_by_key
 from bucketlog.local.table_writer import write_run
-from bucketlog.protocol.documents import encode_value
+from bucketlog.protocol.documents import encode_value, key_range
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.records import Changes
 from bucketlog.transfer.landing import Landing
@@ -96,7 +97,7 @@ async def joined_records(world):
 
 async def kept_records(node):
     async with await node.machine.new_node().open(max_staleness=None, follow=False) as db:
-        view = View(await checkout_of(db).view_to_rescue(), print)  # what an export reads, but with the versions
+        view = View(await view_to_rescue(checkout_of(db), key_range("")), print)  # as an export, but with versions
         return {record.key: (record.value, record.version) for record in view.scan()}
 
 

@@ -599,20 +599,26 @@ class AsyncDatabase(AsyncAdministration):
         where: Where | None = None,
         fields: Iterable[str] | None = None,
         format: str | None = None,
+        held: bool = False,
     ) -> Exported:
         """Write the current records, or those `at` an earlier commit, in key order, as `scan` would give them.
 
         `format` is "jsonl", "csv" or "parquet". By default a path's name tells it, and otherwise it is JSON Lines.
-        A path is replaced only once they all are written.
+        A path is replaced only once they all are written. With `held` it is offline, and a checkout on demand leaves
+        out the records that it would have to fetch.
         """
+        from bucketlog.checkout.rescue import view_to_rescue
         from bucketlog.snapshots.folding import in_thread
         from bucketlog.transfer.exporting import export_format, replacing, write_lines
         from bucketlog.transfer.source import require_binary
 
         format = export_format(file, format)
         checkout = self._checkout
-        if at is None and self._max_staleness is None:
-            scan = self._view_of(await checkout.view_to_rescue()).scan(prefix, where=where, fields=fields)
+        if held and at is not None:
+            raise InvalidInput("A checkout holds no earlier commit. Leave out either `held` or `at`.")
+        if held or (at is None and self._max_staleness is None):
+            view = await view_to_rescue(checkout, key_range(prefix), only_held=held)
+            scan = self._view_of(view).scan(prefix, where=where, fields=fields)
         else:
             if at is None and self._max_staleness:
                 await checkout.sync()

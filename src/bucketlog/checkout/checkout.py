@@ -360,19 +360,6 @@ class Checkout:
 
         return await self.repairing(read_once)
 
-    async def view_to_rescue(self) -> LocalView:
-        """Like an offline read, but a diverged copy gives its records too, unless it lacks a write that it saved."""
-        self.require_whole("An offline export")
-        with suppress(Diverged):
-            if not await self.read_as_is(lambda view: view.status.is_diverged):
-                return await self.read(lambda view: view, None)
-        if (view := self._local.view()).position.round < self._local.owed.highest().round:
-            with suppress(Diverged):
-                return await self.read(lambda view: view, None)
-            raise divergence.lost_write()
-        logger.warning("This checkout has diverged, so it may hold records that no commit in the bucket holds.")
-        return view
-
     async def repairing(self, work: Callable[[], Awaitable[T]]) -> T:
         """Run `work`. If it meets damage in the local copy, restore that from the bucket and run it once more.
 

@@ -103,7 +103,8 @@ def lost_piece(key: str) -> Corrupt:
 def not_whole(what: str) -> NotRestored:
     return NotRestored(
         f"{what} needs every record, and this checkout fetches them on demand",
-        advice="Use a full checkout, or fetch the rest with `bucketlog join URL --fetch-only`.",
+        advice="Use a full checkout, or fetch the rest with `bucketlog join URL --fetch-only`. "
+        "If the bucket has lost the rest, `bucketlog export --held` gives what this checkout holds.",
     )
 
 

@@ -126,6 +126,9 @@ class OutlinedLayer:
         layer._searches = self._searches
         return layer
 
+    def without_attachments(self) -> list[AnyLayer]:
+        return self._held
+
     def find(self, key: bytes) -> Versioned | None:
         held = None
         for layer in reversed(self._held):

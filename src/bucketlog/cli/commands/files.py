@@ -77,11 +77,13 @@ async def import_file(session: Session) -> None:
     WHERE,
     FIELDS,
     OFFLINE,
+    Option("--held", "like --offline, but a checkout on demand leaves out what it would have to fetch"),
     AT,
 )
 async def export(session: Session) -> None:
     args, console = session.args, session.console
     path = None if _is_standard_output(args.output) else args.output
+    session.is_offline |= args.held
     async with session.open() as db:
         done = await db.export(
             path or cast(IO[bytes], _Output(console)),
@@ -90,6 +92,7 @@ async def export(session: Session) -> None:
             where=args.where,
             fields=args.fields,
             format=args.format,
+            held=args.held,
         )
         if path:
             console.done(done, f"Exported {text.counted(done.records, 'record')} at {session.place(done.commit)}.")
