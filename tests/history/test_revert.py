@@ -339,3 +339,15 @@ async def test_a_repeated_value_stands_until_its_own_commit_is_reverted(seed):
                 sources.append(sources[past - 1] if is_undone else sources[-1])
                 setters |= {commit} if is_undone else set()
             assert (await db.revert(1, skip_changed=True, dry_run=True)).deleted == (sources[-1] == 1)
+
+
+@virtual
+async def test_a_revert_that_skips_every_changed_key_still_undoes_its_repeated_values():
+    with World() as world:
+        db = (await world.start("a")).db
+        bad = await db.put("repeated", "bad")
+        second = await db.commit(put={"repeated": "bad", "changed": 1})
+        await db.put("changed", 2)
+        assert (await db.revert(second.commit, skip_changed=True)).skipped == ["changed"]
+        await db.revert(bad.commit)
+        assert not await db.get("repeated")

@@ -9,18 +9,21 @@ from contextlib import aclosing
 from functools import partial
 from typing import Final, NamedTuple
 
+from msgspec.structs import replace
+
 from bucketlog.checkout import Checkout, Fence, Untouched
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
 from bucketlog.history.differences import Differences, differences
+from bucketlog.history.erasures import ERASED_KEY, require_unerased
 from bucketlog.history.events import Reverted
 from bucketlog.history.later_writes import REVERTS, LaterWrites
 from bucketlog.local.merge import select
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Decision
-from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, Changes, Writes
+from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.records import SYSTEM, Changes, Writes, version_of
 
 _NAMED_KEYS: Final = 10
 _SMALLEST_PIECE: Final = 1000
@@ -31,6 +34,7 @@ class _Plan(NamedTuple):
     revived: Untouched | None
     changed: list[bytes]
     rivals: int  # how many of those were put since the plan before it
+    no_erasure: Expectation
 
 
 class _Tally:
@@ -72,11 +76,11 @@ class Revert:
             tally, only = await self._check()
             jobs = submitted_in(await self._system_changes())
             if not dry_run:
-                if tally.keys and not (tally.restored or tally.deleted or tally.changed):
-                    await self._write_marker()
-                else:
+                if differing := tally.restored + tally.deleted + len(tally.changed):
                     self._is_in_steps = only is None
                     await self._write(*only) if only else await self._write_all()
+                if tally.keys > differing and not self._saved:
+                    await self._write_marker()
                 tally = self._done
         except Error as error:
             if self._is_in_steps and isinstance(error, OutcomeUnknown):  # whose id would settle only one of them
@@ -116,7 +120,7 @@ class Revert:
         return tally, only
 
     async def _write_marker(self) -> None:
-        """For a commit that changed no value. Its writes would otherwise keep earlier commits from being reverted."""
+        """With nothing to put back. Writes that repeated a value would otherwise stop earlier commits' reverts."""
         request = Request(Writes([self._marker], [None]), message=self._message)
         self._saved.append(await self._checkout.commit(request, self._fences))
 
@@ -145,7 +149,8 @@ class Revert:
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:
-                    self._saved.append(await checkout.commit(plan.request, self._fences, large=plan.revived))
+                    request = replace(plan.request, expect=[*plan.request.expect, plan.no_erasure])
+                    self._saved.append(await checkout.commit(request, self._fences, large=plan.revived))
             except Conflict:
                 plan, conflicts = await plan_piece(), conflicts + 1
                 is_contended = max(conflicts, plan.rivals) > 1
@@ -180,11 +185,14 @@ class Revert:
         async def plan() -> _Plan:
             view = await self._checkout.read(lambda view: view, None)
             await self._later.read_through(view.position.round)
+            if version_of(view, ERASED_KEY) > self._archive.head.position.commit:
+                await self._archive.refresh()
             return await self._checkout.env.offload(partial(self._plan_at, view, batch))
 
         return await self._checkout.repairing(plan)
 
     def _plan_at(self, view: LocalView, batch: Differences) -> _Plan:
+        no_erasure = require_unerased(view, self._archive.head, self._commit - 1)
         writes, expect, changed, rivals = Writes(), [], [], 0
         since, self._planned_at = self._planned_at, view.position.commit
         for key, value, old, now in zip(*batch, view.get_many(batch.keys), strict=True):
@@ -202,7 +210,7 @@ class Revert:
         writes.values.append(None)
         request = Request(writes, expect, message=self._message, lineage=view.position.lineage)
         absent = frozenset(key for key, version in expect if not version)
-        return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals)
+        return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals, no_erasure)
 
     def _require_one_lineage(self, plan: _Plan) -> None:
         """A rewind may have undone the earlier steps."""

@@ -1,5 +1,6 @@
 """The system records that say how long the records under each prefix are kept."""
 
+from collections.abc import Iterable
 from typing import Final
 
 from msgspec import json
@@ -11,7 +12,8 @@ DUE: Final = SYSTEM + b"expiry/due/"  # + prefix: when its next sweep may begin
 RESTORED: Final = SYSTEM + b"expiry/restored/"  # + a commit: the versions that the rewind after it put back
 
 Rules = dict[str, float | None]  # seconds by prefix; None is for ever
-Restored = dict[str, tuple[int, int]]  # the lowest and highest version by prefix
+Restored = dict[str, tuple[int, int]]  # the lowest and highest version; each key counts for its longest prefix
+NO_VERSIONS: Final = 0, 0
 
 
 def rules_in(state: State) -> Rules:
@@ -20,11 +22,14 @@ def rules_in(state: State) -> Rules:
 
 def keep_of(rules: Rules, prefix: str) -> float | None:
     """The rule with the longest prefix decides."""
-    covering = [other for other in rules if prefix.startswith(other)]
-    return rules[max(covering, key=len)] if covering else None
+    return None if (covering := _longest_over(rules, prefix)) is None else rules[covering]
 
 
-def ranges_of(rules: Rules, prefix: str) -> list[tuple[bytes, bytes]]:
+def _longest_over(prefixes: Iterable[str], prefix: str) -> str | None:
+    return max((other for other in prefixes if prefix.startswith(other)), key=len, default=None)
+
+
+def ranges_of(rules: Iterable[str], prefix: str) -> list[tuple[bytes, bytes]]:
     """The keys under the prefix, less those that a longer one has a rule for."""
     ranges, start = [], prefix.encode()
     for inner in sorted(other.encode() for other in rules if other != prefix and other.startswith(prefix)):
@@ -39,10 +44,12 @@ def due_at(state: State, prefix: str) -> float:
 
 
 def restored_since(state: State, commit: int, prefix: str) -> list[tuple[int, int]]:
-    """The ranges of versions that later rewinds may have put back under the prefix."""
-    return [
-        versions
-        for _, value, rewind in state.scan(RESTORED, prefix_end(RESTORED))
-        for other, versions in json.decode(value, type=Restored).items()
-        if rewind > commit and (other.startswith(prefix) or prefix.startswith(other))
-    ]
+    """The ranges of versions that later rewinds may have put back under the prefix's rule, whatever rules they saw."""
+    rules, ranges = [*rules_in(state), prefix], list[tuple[int, int]]()
+    for _, value, rewind in state.scan(RESTORED, prefix_end(RESTORED)):
+        noted = json.decode(value, type=Restored) if rewind > commit else {}
+        covering = _longest_over(noted, prefix)
+        for other, versions in noted.items():
+            if other == covering or (other.startswith(prefix) and _longest_over(rules, other) == prefix):
+                ranges.append(versions)
+    return [versions for versions in ranges if versions != NO_VERSIONS]

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_writes
 from bucketlog.errors import Error, Unavailable
+from bucketlog.history.erasures import is_erased, require_unerased
 from bucketlog.history.reading import replanning
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
@@ -84,6 +85,8 @@ class Reset(LargeWrite):
         checkout, records, refolds = self._checkout, self._records, 0
         while True:
             await self._uploader.delete_unused(head.index)
+            if records.went_back_to is not None:
+                await checkout.read(partial(require_unerased, head=head, commit=records.went_back_to), None)
             await checkout.while_progressing(self.advance(checkout, head.position))
             carries_much = records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS
             if carries_much or records.may_hold_erased(head.index):
@@ -113,6 +116,7 @@ class Reset(LargeWrite):
             or not uploaded.is_safe_from_collection(index)
             or records.carried_bytes > _MOST_CARRIED_BYTES
             or records.may_hold_erased(index)
+            or (records.went_back_to is not None and is_erased(view, index, records.went_back_to))
         ):
             raise _Stale
         lineage, commit = at.lineage, at.commit + 1

@@ -11,22 +11,26 @@ from bucketlog.local.merge import Stream
 from bucketlog.local.table import Table
 from bucketlog.local.view import Level, Tables
 from bucketlog.local.workers import until
-from bucketlog.protocol.expiry import RESTORED, Restored, Rules
-from bucketlog.protocol.records import Changes, State, Writes, prefix_end
+from bucketlog.protocol.expiry import NO_VERSIONS, RESTORED, Restored, Rules, ranges_of
+from bucketlog.protocol.records import Changes, State, Writes
 from bucketlog.resets.replacement import Dependents
 from bucketlog.snapshots.folding import in_thread
 
 
 class RestoredVersions:
-    """The `Dependents` of a rewind, beside `others`. It starts from the records `now`, which are those at `commit`."""
+    """The `Dependents` of a rewind, beside `others`. It starts from the records `now`, which are those at `commit`.
+
+    It notes the keys under no rule too, since one may be applied while it is built, or afterwards.
+    """
 
     def __init__(self, rules: Rules, now: Tables, commit: int, others: Dependents | None) -> None:
-        self._prefixes = {prefix: (prefix.encode(), prefix_end(prefix.encode())) for prefix in rules}
+        self._prefixes = sorted({"", *rules})
+        self._ranges = [(prefix, keys) for prefix in self._prefixes for keys in ranges_of(rules, prefix)]
         self._now, self._commit, self._others = now, commit, others
         self._restored: Restored = {}
 
     async def note_tables(self, checkout: Checkout, put_back: Sequence[Table]) -> None:
-        for prefix, keys in self._prefixes.items():
+        for prefix, keys in self._ranges:
             await in_thread(checkout, partial(self._note_stream, prefix, Level(put_back).stream(*keys)))
 
     def _note_stream(self, prefix: str, put_back: Stream, stop: threading.Event) -> None:
@@ -36,14 +40,15 @@ class RestoredVersions:
     def note(self, undone: Changes) -> None:
         if self._others:
             self._others.note(undone)
-        for prefix, (start, end) in self._prefixes.items():
+        for prefix, (start, end) in self._ranges:
             self._add(prefix, [old[1] for key in undone.keys if start <= key < end and (old := self._now.get(key))])
 
     def endings(self, state: State) -> Writes:
         writes = self._others.endings(state) if self._others else Writes()
         if not self._restored:
             return writes
-        return Writes([*writes.keys, RESTORED + b"%d" % self._commit], [*writes.values, json.encode(self._restored)])
+        noted = dict.fromkeys(self._prefixes, NO_VERSIONS) | self._restored
+        return Writes([*writes.keys, RESTORED + b"%d" % self._commit], [*writes.values, json.encode(noted)])
 
     def _add(self, prefix: str, versions: list[int]) -> None:
         if versions:
