@@ -41,6 +41,8 @@ async def test_a_late_answer_is_not_a_slow_transfer(scripted):
     [
         {"x_amz_checksum_crc64nvme": "rosUhgp5mIg="},  # the standard check values
         {"x_amz_checksum_crc32": "y/Q5Jg=="},
+        {"x_amz_checksum_crc32c": "4waSgw=="},
+        {"x_amz_checksum_sha1": "98O8HYCOBHMq32eZZczDTKeuNEE="},
         {"x_amz_checksum_sha256": "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="},
     ],
 )

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tarfile
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from write_fixture import describe
@@ -31,7 +32,7 @@ def expected(request, store, tmp_path):
 
 
 @in_later_formats
-def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, tmp_path):
+def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, tmp_path, monkeypatch):
     with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:
         assert describe(db) == expected["checkout"]
         db.sync()
@@ -39,7 +40,10 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, t
         assert not db.verify().repaired
         with pytest.raises(bucketlog.NotLive, match="is a copy"):  # it was made at another server
             db.commit(add={"count": 1})
-    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True)
+    # That server is gone, and its port may now be anyone's.
+    monkeypatch.setattr("bucketlog.resets.second_names.is_alias", AsyncMock(return_value=None))
+    lost = HeadBytes((tmp_path / "bucket" / "head").read_bytes()).whole().index.home.endpoints
+    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True, without=lost)
     with bucketlog.open(tmp_path / "checkout", follow=False) as db:
         assert describe(db)["records"] == expected["bucket"]["records"]
         assert db.commit(add={"count": 1}).totals == {"count": 31}

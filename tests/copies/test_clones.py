@@ -214,5 +214,7 @@ async def test_a_clone_is_recovered_by_force_while_the_original_is_silent(named_
         own, options = (FAR, {}) if named_by == "the settings" else (None, {"endpoint": FAR})
         b = await start_at(world, "b", HOME, own, follow=False)
         cut_off_first_endpoint(world)
-        await recover_to(b, HOME, force=True, **options)
+        with pytest.raises(NotLive, match=f"--without {world.bucket.endpoint}"):
+            await recover_to(b, HOME, force=True, **options)
+        await recover_to(b, HOME, force=True, without=[world.bucket.endpoint], **options)
         await (await start_at(world, "c", HOME, FAR)).db.put("k", 1)

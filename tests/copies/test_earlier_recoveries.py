@@ -234,7 +234,7 @@ async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
         await recover_to(b, None)
         await overwrite_often(b.db)
         world.bucket.objects.clear()
-        report = await recover_to(b, BACKUP)
+        report = await recover_to(b, BACKUP, discard=True)
         assert report.replaced_head in world.bucket.place(BACKUP).keys("lineages/")
         assert "gc --keep-history 0" in report.finding
 

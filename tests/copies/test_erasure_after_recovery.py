@@ -38,14 +38,20 @@ def holding(place):
     return [key for key, found in place.objects.items() if holds_secret(found.body)]
 
 
-@pytest.mark.parametrize("loss", ["head", "everything"])
+def lose(world, loss):
+    """The trail is what proves that the backup is of the same history."""
+    for key in ["head"] if loss == "head" else set(world.bucket.keys()) - {names.TRAIL}:
+        world.bucket.delete(key)
+
+
+@pytest.mark.parametrize("loss", ["head", "all but the trail"])
 @virtual
 async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(loss):
     with World() as world:
         a, place = await backed_up(world)
         await a.run(erase(a.db))
         expected = await records(a.db)
-        world.bucket.delete("head") if loss == "head" else world.bucket.objects.clear()
+        lose(world, loss)
         assert holding(place)
         assert (await recover_to(a, BACKUP)).replaced_head is None
         assert not holding(place)
@@ -65,11 +71,13 @@ async def test_with_no_erasure_the_backups_objects_stay():
         assert before <= set(place.keys("lineages/"))
 
 
+@pytest.mark.parametrize("do_records_fit", [False, True])
 @virtual
-async def test_a_backup_that_may_hold_the_last_copy_of_a_commit_is_not_deleted():
+async def test_a_backup_that_may_hold_the_last_copy_of_a_commit_is_not_deleted(do_records_fit):
     with World() as world:
         a, place = await backed_up(world)
-        await a.db.delete("kept")
+        if not do_records_fit:
+            await a.db.delete("kept")
         await a.run(erase(a.db))
         world.bucket.objects.clear()
         assert "gc --keep-history 0" in (await recover_to(a, BACKUP, discard=True)).finding
@@ -83,7 +91,7 @@ async def test_a_recovery_that_cannot_delete_them_says_so():
     with World() as world:
         a, _ = await backed_up(world)
         await a.run(erase(a.db))
-        world.bucket.objects.clear()
+        lose(world, "all but the trail")
         world.bucket.inject("internal", "DELETE", "lineages/")
         with pytest.raises(Unfinished, match=r"is recovered.*gc --keep-history 0"):
             await recover_to(a, BACKUP, timeout=3)
@@ -561,14 +569,14 @@ async def test_a_recovery_drops_what_an_earlier_try_uploaded_before_an_erasure()
         assert not holding(place)
 
 
-@pytest.mark.parametrize("loss", ["head", "everything"])
+@pytest.mark.parametrize("loss", ["head", "all but the trail"])
 @virtual
 async def test_a_recovery_onto_a_backup_drops_what_a_release_that_made_no_note_has_erased(loss, monkeypatch):
     with World() as world:
         a, place = await backed_up(world)
         monkeypatch.setattr(erasures, "noting", lambda _: Writes())
         await a.run(erase(a.db))
-        world.bucket.delete("head") if loss == "head" else world.bucket.objects.clear()
+        lose(world, loss)
         await recover_to(a, BACKUP)
         assert not holding(place)
 

@@ -87,9 +87,9 @@ async def test_a_recovery_can_be_told_to_do_without_a_spare_that_cannot_be_read(
     with World() as world:
         behind, _ = await rot_the_last_spare(world)
         world.bucket.delete("head")
-        with pytest.raises(Unavailable, match="--discard"):
-            await recover_to(behind, to)
-        await recover_to(behind, to, discard=True)
+        with pytest.raises(Unavailable, match=f"--without {HOME}/lineages/") as refusal:
+            await recover_to(behind, to, discard=True)
+        await recover_to(behind, to, without=[refusal.value.advice.split()[-1].rstrip("`.")])
         assert set(await records((await start_at(world, "c", to or HOME)).db)) == {"first"}
 
 

@@ -97,7 +97,7 @@ async def test_a_checkout_from_before_a_rollback_does_not_overwrite_the_backup(o
 @pytest.mark.parametrize("keys", [1, 50])
 @pytest.mark.parametrize("is_rolled_back", [False, True])
 @virtual
-async def test_the_records_tell_whether_a_backup_far_behind_is_of_the_same_history(is_rolled_back, keys):
+async def test_the_records_of_a_backup_far_behind_choose_only_the_advice(is_rolled_back, keys):
     with World(tuning=ON_REQUEST) as world:
         a, b = await idle(world, "a", "b")
         await a.db.put("shared", 1)
@@ -110,7 +110,9 @@ async def test_the_records_tell_whether_a_backup_far_behind_is_of_the_same_histo
         await b.db.snapshot()
         await b.db.gc(keep_history=0)
         world.bucket.objects.clear()
-        assert (await recover_to(b, BACKUP, dry_run=True)).abandoned_commit == (6 if is_rolled_back else None)
+        assert (await recover_to(b, BACKUP, dry_run=True)).abandoned_commit == 6
+        with pytest.raises(Diverged, match="a checkout that has them" if is_rolled_back else "records fit"):
+            await recover_to(b, BACKUP)
 
 
 @pytest.mark.parametrize("reset", ["import", "rewind", "recovery"])
@@ -368,17 +370,17 @@ async def test_a_recovery_that_may_discard_gets_past_a_busy_writer():
 
 @pytest.mark.parametrize("checkout", ["current", "behind"])
 @virtual
-async def test_an_object_that_the_server_never_gives_stops_a_recovery_until_it_may_discard(checkout):
+async def test_an_object_that_the_server_never_gives_stops_a_recovery_until_it_is_named(checkout):
     with World(tuning=ON_REQUEST) as world:
         a, behind = await idle(world, "a", "behind")
         await fill(a.db, 30)
         await a.db.snapshot()
         expected, node = await records(a.db), a if checkout == "current" else behind
-        world.bucket.inject("internal", "GET", head_of(world).index.segments[-1].key)
+        world.bucket.inject("internal", "GET", key := head_of(world).index.segments[-1].key)
         world.bucket.delete("head")
-        with pytest.raises(Unavailable, match="--discard"):
-            await recover_to(node, None, timeout=3)
-        await recover_to(node, None, discard=True, timeout=3)
+        with pytest.raises(Unavailable, match=f"--without {HOME}/{key}"):
+            await recover_to(node, None, discard=True, timeout=3)
+        await recover_to(node, None, without=[f"{HOME}/{key}"], timeout=3)
         assert await joined_records(world) == expected
 
 
@@ -390,10 +392,10 @@ async def test_a_forced_recovery_takes_the_rest_of_a_place_whose_head_cannot_be_
         await a.db.snapshot()
         expected, world.bucket.place(NEW).faults = await records(a.db), []
         world.bucket.inject("internal", "GET", "head")
-        with pytest.raises(Unavailable, match="--discard"):
-            await recover_to(behind, NEW, force=True, timeout=3)
+        with pytest.raises(Unavailable, match=f"--without {HOME}/head"):
+            await recover_to(behind, NEW, force=True, discard=True, timeout=3)
         assert not world.bucket.place(NEW).objects
-        assert "LOST" in (await recover_to(behind, NEW, force=True, discard=True, timeout=3)).finding
+        assert "LOST" in (await recover_to(behind, NEW, force=True, without=[f"{HOME}/head"], timeout=3)).finding
         assert await records((await start_at(world, "c", NEW)).db) == expected
 
 
@@ -459,7 +461,7 @@ async def test_a_recovery_that_may_discard_drops_no_commit_over_a_failed_read(fo
             if f"/{folder}" in key:
                 world.bucket.inject("internal", "GET", key)
         with pytest.raises(Unavailable, match="delete it"):
-            await recover_to(behind, None, discard=True, timeout=3)
+            await recover_to(behind, None, discard=True, without=[f"{HOME}/"], timeout=3)
         assert world.bucket.read("head") is None
         world.bucket.heal()
         assert (await recover_to(behind, None)).salvaged_commits > 20
@@ -542,3 +544,23 @@ async def test_a_write_since_a_rollback_past_a_rewind_is_seen_though_the_date_we
         await (await world.start("since", follow=False)).db.put(key, 2)
         with pytest.raises(Diverged, match="--discard"):
             await recover_to(a, None)
+
+
+@virtual
+async def test_a_backup_of_another_history_is_not_known_by_its_records():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("balance", 0)
+        earlier = dict(world.bucket.objects)
+        await a.db.add("balance", 1000)
+        await a.db.backup(BACKUP)
+        world.bucket.objects = earlier
+        for _ in range(300):
+            await b.db.add("balance", 1)
+        await asyncio.sleep(5)
+        world.bucket.objects.clear()
+        before = contents(world.bucket.place(BACKUP))
+        with pytest.raises(Diverged, match="empty prefix"):
+            await recover_to(b, BACKUP)
+        await recover_to(b, NEW)
+        assert contents(world.bucket.place(BACKUP)) == before

@@ -78,7 +78,8 @@ async def test_a_place_that_the_store_has_left_does_not_otherwise_stop_a_recover
             world.bucket.objects.clear()
         elif old_place == "out of reach":
             world.bucket.inject("outage")
-        assert (HOME in (await recover_to(a, None, timeout=3)).finding) == (old_place == "out of reach")
+        without = [HOME] * (old_place == "out of reach")
+        assert (HOME in (await recover_to(a, None, timeout=3, without=without)).finding) == bool(without)
 
 
 @pytest.mark.parametrize("is_deleted", [True, False])
@@ -96,14 +97,14 @@ async def test_a_head_that_is_listed_and_never_found_is_replaced_on_request_if_i
         entry, look_up = await client.look_up("head"), type(client).look_up
         monkeypatch.setattr(type(client), "look_up", still_listed)
         world.bucket.delete("head") if is_deleted else world.bucket.inject("missing", "GET", "head")
-        with pytest.raises(Unavailable, match="--discard"):
+        with pytest.raises(Unavailable, match=f"--without {HOME}/head"):
             await recover_to(a, None, timeout=3)
         if is_deleted:
-            await recover_to(a, None, timeout=3, discard=True)
+            await recover_to(a, None, timeout=3, without=[f"{HOME}/head"])
             assert list(await joined_records(world)) == ["k"]
         else:
             with pytest.raises(OutcomeUnknown):
-                await recover_to(a, None, timeout=3, discard=True)
+                await recover_to(a, None, timeout=3, without=[f"{HOME}/head"])
             assert world.bucket.read("head") == before
 
 

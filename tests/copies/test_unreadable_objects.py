@@ -1,7 +1,7 @@
 """MinIO answers 503 for ever for an object that has rotted. One that holds no record must not block the records."""
 
 import pytest
-from places import BACKUP, NEW, recover_to, start_at
+from places import BACKUP, HOME, NEW, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import joined_records, records
 
@@ -54,13 +54,13 @@ async def test_a_move_leaves_nothing_behind_over_a_failed_read(key):
 
 @pytest.mark.parametrize("key, target", [(names.TRAIL, None), (OUTPUT, NEW)])
 @virtual
-async def test_a_recovery_does_without_one_only_if_it_may_discard(key, target):
+async def test_a_recovery_does_without_one_only_if_it_is_named(key, target):
     with World() as world:
         a, expected = await store_with_rotted(world, key)
         world.bucket.delete("head")
-        with pytest.raises(Unavailable, match="--discard"):
-            await recover_to(a, target, timeout=3)
-        await recover_to(a, target, timeout=3, discard=True)
+        with pytest.raises(Unavailable, match=f"--without {HOME}/{key}"):
+            await recover_to(a, target, timeout=3, discard=True)
+        await recover_to(a, target, timeout=3, without=[f"{HOME}/{key}"])
         assert await joined_records(world) == expected
 
 

@@ -23,6 +23,7 @@ from bucketlog.replica.mirror.mirror import Mirror
 from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.poller import Poller
 from bucketlog.resets import recovery
+from bucketlog.resets.waivers import Waivers
 from bucketlog_lab.simulation.command import simulate_all
 
 SEEDS = range(200 if os.environ.get("CI") == "true" else 20)
@@ -105,7 +106,7 @@ def head_is_polled_at_the_mirrors_pace(real_facts, poller):
 
 
 def a_rehearsal_keeps_the_mirror(run, recovery, *arguments):
-    recovery._survey.is_forced = False
+    recovery._survey.waivers = Waivers()
     return run(recovery, *arguments)
 
 

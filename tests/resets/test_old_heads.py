@@ -73,10 +73,38 @@ async def test_a_failed_read_of_the_versions_is_not_taken_for_none(world, fault,
     b = await save_with_no_spare(world)
     world.bucket.delete("head")
     world.bucket.inject(fault, method, "head?version")
-    with pytest.raises(Unavailable, match=r"takes s3:\w+Version.*--discard"):
-        await recover_to(b, None)
-    await recover_to(b, None, discard=True)
+    with pytest.raises(Unavailable, match=r"takes s3:\w+Version.*--without \S+/head@"):
+        await recover_to(b, None, discard=True)
+    await recover_to(b, None, without=[f"{HOME}/"])
     assert list(await joined_records(world)) == ["first"]
+
+
+@pytest.mark.parametrize("page_keys", [1, 1000])
+@pytest.mark.parametrize("proof", ["ETag", "checksum", None])
+@virtual
+async def test_a_damaged_version_hides_no_write_that_the_one_before_holds(world, proof, page_keys):
+    world.bucket.has_md5_etags, world.bucket.has_checksums = proof == "ETag", proof == "checksum"
+    b = await save_with_no_spare(world)
+    world.bucket.page_keys = page_keys
+    world.bucket.write("head", b"overwritten")
+    world.bucket.delete("head")
+    damaged = f"{HOME}/head@{len(world.bucket.replaced['head']) - 1}"
+    if not proof:
+        with pytest.raises(Unavailable, match=f"--without {damaged}"):
+            await recover_to(b, None)
+    await recover_to(b, None, without=[] if proof else [damaged])
+    assert list(await joined_records(world)) == ["first", "last"]
+
+
+@virtual
+async def test_a_damaged_head_that_no_checksum_proves_so_is_mended_once_it_is_named(world):
+    world.bucket.is_versioned = world.bucket.has_md5_etags = world.bucket.has_checksums = False
+    b = await save_with_no_spare(world)
+    world.bucket.write("head", world.bucket.read("head")[1:])
+    with pytest.raises(Unavailable, match=f"--without {HOME}/head"):
+        await recover_to(b, None, discard=True)
+    await recover_to(b, None, without=[f"{HOME}/head"])
+    assert list(await joined_records(world)) == ["first", "last"]
 
 
 @virtual
@@ -146,6 +174,8 @@ def test_a_real_server_gives_back_a_deleted_head(request, server, tmp_path, monk
     for entry in s3.list_objects_v2(Bucket=name)["Contents"]:
         if "/segments/" in entry["Key"]:
             s3.delete_object(Bucket=name, Key=entry["Key"])
+    for _ in range(2):
+        s3.put_object(Bucket=name, Key="a+b/head", Body=b"overwritten")
     for _ in range(2):
         s3.delete_object(Bucket=name, Key="a+b/head")
     monkeypatch.setattr("bucketlog.bucket.s3._VERSIONS_A_PAGE", 1)  # so the first has only a delete marker

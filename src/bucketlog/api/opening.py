@@ -1,6 +1,6 @@
 """Creating, opening and recovering checkouts, which need no open database."""
 
-from collections.abc import Awaitable, Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Sequence
 from contextlib import aclosing, closing, nullcontext
 from functools import wraps
 from typing import Any, ParamSpec, TypeVar
@@ -120,6 +120,8 @@ async def recover_async(
     profile: str | None = None,
     force: bool = False,
     discard: bool = False,
+    without: Sequence[str] = (),
+    plan: Recovery | None = None,
     dry_run: bool = False,
     message: str = "",
     timeout: float = DEFAULT_TIMEOUT_S,
@@ -129,7 +131,11 @@ async def recover_async(
     """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 
     Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy. If the bucket holds commits
-    that it cannot keep, it raises `Diverged`, unless `discard`.
+    that it cannot keep, it raises `Diverged`, unless `discard`. It fails if an object, a former place or an endpoint
+    does not answer, unless `without` names that.
+
+    `plan` is the result of a dry run. It agrees to the commits that this would discard, and to its other `effects`.
+    Any further effect raises `Conflict`.
 
     `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
@@ -137,18 +143,22 @@ async def recover_async(
     """
     from bucketlog.jobs.output.output import pruned_in
     from bucketlog.resets.recovery import recover
+    from bucketlog.resets.waivers import Waivers
 
     message = require_message(message)
     if to is None and (force or endpoint is not None or profile is not None):
         raise InvalidInput(
             "An endpoint, a profile and force are for a recovery at another place. Give --to URL, or to=."
         )
+    if not (isinstance(without, list | tuple) and all(isinstance(name, str) for name in without)):
+        raise InvalidInput("`without` must be a list of the names that errors gave.")
+    if plan is not None and (discard or not isinstance(plan, Recovery)):
+        raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
+    waivers = Waivers(force, discard, without, plan)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:
-            return await recover(
-                checkout, message, dry_run, ambient_fences(checkout), target, force, discard, pruned_in
-            )
+            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, waivers, pruned_in)
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -5,12 +5,11 @@ import re
 import zlib
 from base64 import b64encode
 from collections.abc import Callable, Mapping
-from functools import cache
+from functools import cache, partial
 
 from xxhash import xxh3_64_hexdigest
 
-_ALL_ONES = (1 << 64) - 1
-_NVME_POLYNOMIAL = 0x9A6C9329AC4BC9B5  # reflected
+_NVME_POLYNOMIAL, _CASTAGNOLI_POLYNOMIAL = 0x9A6C9329AC4BC9B5, 0x82F63B78  # reflected
 _LAST_FIELD = re.compile(rb',"checksum":"[0-9a-f]{16}"}\Z')
 
 
@@ -37,22 +36,25 @@ def has_checksum_of(body: bytes, headers: Mapping[bytes, bytes]) -> bool:
 
 
 @cache
-def _crc64_table() -> list[int]:
+def _crc_table(polynomial: int) -> list[int]:
     table = list(range(256))
     for _ in range(8):
-        table = [crc >> 1 ^ _NVME_POLYNOMIAL * (crc & 1) for crc in table]
+        table = [crc >> 1 ^ polynomial * (crc & 1) for crc in table]
     return table
 
 
-def _crc64_nvme(body: bytes) -> bytes:
-    crc, table = _ALL_ONES, _crc64_table()
+def _crc(polynomial: int, size: int, body: bytes) -> bytes:
+    crc = all_ones = (1 << 8 * size) - 1
+    table = _crc_table(polynomial)
     for byte in body:
         crc = table[crc & 0xFF ^ byte] ^ crc >> 8
-    return (crc ^ _ALL_ONES).to_bytes(8)
+    return (crc ^ all_ones).to_bytes(size)
 
 
 _DIGESTS: dict[bytes, Callable[[bytes], bytes]] = {
-    b"x-amz-checksum-crc64nvme": _crc64_nvme,
+    b"x-amz-checksum-crc64nvme": partial(_crc, _NVME_POLYNOMIAL, 8),
+    b"x-amz-checksum-crc32c": partial(_crc, _CASTAGNOLI_POLYNOMIAL, 4),
+    b"x-amz-checksum-sha1": lambda body: hashlib.sha1(body, usedforsecurity=False).digest(),
     b"x-amz-checksum-crc32": lambda body: zlib.crc32(body).to_bytes(4),
     b"x-amz-checksum-sha256": lambda body: hashlib.sha256(body).digest(),
 }

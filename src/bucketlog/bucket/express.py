@@ -55,7 +55,7 @@ class ExpressBucket(S3Bucket):
         twin._sessions.copy_from(self._sessions)
         return twin
 
-    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version]:
+    async def old_versions(self, key: str, *, timeout_s: float, after: str = "") -> Sequence[Version]:
         return []
 
     async def lifecycle_threat(self, *, timeout_s: float) -> str:

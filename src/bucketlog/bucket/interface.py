@@ -158,13 +158,13 @@ class Bucket(Protocol):
     ) -> Fetched | NotModified | Unknown:
         """Read the object, or up to `length` bytes of it from `start`."""
 
-    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
-        """The first page that has any which were replaced or deleted, newest first. Empty if the bucket keeps none."""
+    async def old_versions(self, key: str, *, timeout_s: float, after: str = "") -> Sequence[Version] | Unknown:
+        """The next that were replaced or deleted, newest first, past the id `after`. Empty if there are no more."""
 
     async def get_version(self, key: str, id: str, *, timeout_s: float) -> Fetched | Unknown: ...
 
-    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
-        """Whether the server gives a checksum of the object, besides its ETag, that is these bytes'."""
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float, version: Version | None = None) -> bool:
+        """Whether the server gives a checksum of the object or version, besides its ETag, that is these bytes'."""
 
     async def put(
         self, key: str, body: bytes, *, replaces: str, timeout_s: float, may_send: MaySend | None = None

@@ -189,13 +189,17 @@ class S3Bucket:
             return answer if look is None else look
         return answer
 
-    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
+    async def old_versions(self, key: str, *, timeout_s: float, after: str = "") -> Sequence[Version] | Unknown:
         from bucketlog.bucket.versions import read_versions
 
         query = {"encoding-type": "url", "prefix": self.location.prefix + key, "versions": ""}
         query["max-keys"] = str(_VERSIONS_A_PAGE)
+        if after:
+            query |= {"key-marker": query["prefix"], "version-id-marker": after}
         read = partial(read_versions, whole_key=query["prefix"])
         while not isinstance(page := await self._request("GET", None, query, {}, b"", timeout_s, read), Unknown):
+            if after and after in [version.id for version in page.old]:
+                return Unknown(Hint.FAILED, "the listing does not advance")
             if page.old or not page.markers:
                 return page.old
             if query == (query := query | page.markers):
@@ -211,10 +215,13 @@ class S3Bucket:
         read = partial(replies.read_get, unless_etag=None, start=0, length=None)
         return cast(Fetched | Unknown, await self._request("GET", key, {"versionId": id}, {}, b"", timeout_s, read))
 
-    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float, version: Version | None = None) -> bool:
         asking = {"x-amz-checksum-mode": "ENABLED"}  # a reply to a range has none
-        said = await self._request("GET", key, {}, asking, b"", timeout_s, lambda reply: reply.headers)
-        return not isinstance(said, Unknown) and await self._env.offload(partial(has_checksum_of, body, said))
+        query = {"versionId": version.id} if version else {}
+        said = await self._request("GET", key, query, asking, b"", timeout_s, lambda reply: reply.headers)
+        if isinstance(said, Unknown) or (version and said.get(b"etag") != version.etag.encode()):
+            return False  # a proxy's page may come with a checksum of its own
+        return await self._env.offload(partial(has_checksum_of, body, said))
 
     async def put(
         self, key: str, body: bytes, *, replaces: str, timeout_s: float, may_send: MaySend | None = None

@@ -58,13 +58,18 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
     """On return the copy has every commit that was saved before the call."""
     if not ((home := (head := await checkout.head()).index.home) and home.is_backup):
         require_format(checkout.bucket, head)  # the releases that write to the store could not recover from the copy
-    unread: list[Unavailable] = []
-    copier = Copier(checkout, checkout.client, to, progress, unread.append)
-    head = await copier.back_up(reopens=False)
+    unread: dict[str, Unavailable] = {}
+    copier = Copier(checkout, checkout.client, to, progress, unread)
+    try:
+        head = await copier.back_up(reopens=False)
+    except Error:
+        await copier.take_back()
+        raise
+    await copier.take_back()
     at, oldest, deleted = head.position, head.index.snapshots[0].commit, await copier.prune(head)
-    if unread:
+    if error := next(iter(unread.values()), None):
         raise Unavailable(
-            f"The backup holds commit {at.commit}, but not all of the jobs' output. {unread[0].problem}",
+            f"The backup holds commit {at.commit}, but not all of the jobs' output. {error.problem}",
             advice="Try again. If the server has lost that object for good, delete it from the bucket.",
         )
     copier.require_no_unfinished_recovery(head, Unfinished)
@@ -74,7 +79,7 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
 class Copier:
     """Remembers which objects it has found sound at the target, so that each pass sends only what is new.
 
-    Given `on_unread`, it goes on without the trail, or a job's output, that the server will not give.
+    Given `unread`, it goes on without the trail, or a job's output, that the server will not give.
     """
 
     def __init__(
@@ -83,9 +88,9 @@ class Copier:
         source: BucketClient,
         to: BucketClient,
         progress: Progress | None,
-        on_unread: Callable[[Unavailable], object] | None = None,
+        unread: dict[str, Unavailable] | None = None,
     ) -> None:
-        self._on_unread = on_unread
+        self._unread = unread
         self._checkout = checkout
         self._store_id = checkout.store_id
         self._source = source
@@ -95,16 +100,36 @@ class Copier:
         self._sound: set[str] = set()
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
+        self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
+        self._uploads: set[str] = set()  # the keys that it may have stored
         self._outputs: set[str] = set()  # that the store lists
         self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
+
+    async def take_back(self) -> None:
+        """The target may have gone live meanwhile, and erased values that this copier then sent."""
+        to = self._to
+        try:
+            if self._uploads and (head := await self._live_head()):
+                is_garbage = await garbage_test(to, head, head.index.history_s)
+                await to.delete(sorted(filter(is_garbage, self._uploads)))
+                await to.delete(await of_pruned_jobs(self._checkout, sorted(self._uploads)))
+        except Error as error:
+            advice = f"If the store is now at {to.bucket.url}, run `bucketlog gc`"
+            logger.warning("%s, or it may keep erased values that this copy sent: %s", advice, error)
+
+    async def _live_head(self) -> Head | None:
+        """The target's, if a move or a recovery has opened it."""
+        found = await examine(self._to)
+        return None if found.is_backup or found.replaces == self._reserved else found.head
 
     async def back_up(self, *, reopens: bool) -> Head:
         """With `reopens` the target may be a place that this store has left, whose forwarding address stays."""
         retry, to = Retry(self._to.env), self._to
         while True:
             found = await self._reserve(reopens)
+            self._reserved = found.replaces
             await self.survey()
             head = await self._on_newest(self.copy)
             await self.copy_outputs()
@@ -159,7 +184,7 @@ class Copier:
             with suppress(Missing, DamagedObject):
                 await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
         except Unavailable as error:
-            if self._on_unread is None or isinstance(await self._source.get(names.TRAIL), Fetched):
+            if self._unread is None or isinstance(await self._source.get(names.TRAIL), Fetched):
                 raise
             logger.warning("%s. The backup does without it. If the server has lost it, delete it.", error.problem)
 
@@ -171,7 +196,8 @@ class Copier:
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         self._sound.update(await sound_outputs(self._to, there))
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
-        for entry in await send_outputs(self._source, self._to, lacking, self._listed, self._on_unread):
+        self._uploads.update(entry.key for entry in lacking)
+        for entry in await send_outputs(self._source, self._to, lacking, self._listed, self._unread):
             self._sound.add(entry.key)
             self._count(entry.size)
         self._outputs.update(listed)
@@ -341,7 +367,12 @@ class Copier:
 
     async def _send(self, key: str, check: Callable[[bytes], object]) -> None:
         _, data = await self._source.read(key, lambda data: (check(data), data))
-        await self._to.overwrite(key, data, self._listed[key].etag if key in self._listed else CREATE)
+        self._uploads.add(key)
+        etag = self._listed[key].etag if key in self._listed else CREATE
+        while other := await self._to.swap(key, data, etag):
+            if await self._live_head():  # that version may be the live store's
+                return
+            etag = other
         self._count(len(data))
 
     def _count(self, size: int) -> None:

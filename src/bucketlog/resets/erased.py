@@ -4,7 +4,6 @@ since it spares whatever a recovery left behind.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
-from contextlib import suppress
 
 from msgspec import Struct
 
@@ -18,6 +17,7 @@ from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.resets.head_status import examine
+from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.trail import read_collected_rounds
 
 
@@ -84,14 +84,22 @@ def plan_purge(
     return unfinished if dropped.erased and any(map(unfinished.takes, rounds, rounds.values())) else None
 
 
-async def kept_by_move(client: BucketClient, forward: Forward, rounds: Mapping[str, int]) -> Head | None:
+async def kept_by_move(
+    client: BucketClient, forward: Forward, rounds: Mapping[str, int], waivers: Waivers | None = None
+) -> Head | None:
     """The last `head` of a place that the store has moved from. A recovery that closes a place keeps no such copy."""
     for key, round in rounds.items():
         if "/heads/" in key and round == forward.round:
-            with suppress(Missing, Corrupt):
+            try:
                 body = await client.read(key, bytes)
                 if forward_in(body) == forward and (head := handover_in(body).head):
                     return HeadBytes(head).whole()
+            except (Missing, Corrupt):
+                pass
+            except Unavailable as error:
+                if waivers is None:
+                    raise
+                waivers.do_without(client, key, error)
     return None
 
 

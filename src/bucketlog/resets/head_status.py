@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
-from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, Stored, Unknown
 from bucketlog.errors import Corrupt, JoinRefused
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMATS, Kind, envelope_start, kind_of, unwrap_first
@@ -65,6 +65,26 @@ async def examine(client: BucketClient) -> HeadStatus:
         return HeadStatus(CREATE) if is_missing else reply
 
     return await client.until_answered(Action.READ, f"read {client.bucket.url}/head", attempt)
+
+
+async def guess_at_head(client: BucketClient) -> HeadStatus | None:
+    """What a `head` that `examine` gave up on seems to be, if that is missing or damaged.
+
+    SeaweedFS can go on listing one that is deleted. MinIO under KMS has no checksum that could prove damage.
+    """
+    reply = await client.get(names.HEAD)
+    if isinstance(reply, Unknown) and reply.hint is not Hint.MISSING:
+        return None
+    if not isinstance(entry := await client.look_up(names.HEAD), Listed):
+        return None
+    if isinstance(reply, Unknown):
+        return HeadStatus(CREATE)
+    try:
+        _decode(reply)
+    except Corrupt:
+        if (entry.etag, entry.size) == (reply.etag, len(reply.body)):
+            return HeadStatus(reply.etag, reply.body)
+    return None
 
 
 def sound_head(data: bytes) -> bytes:

@@ -22,6 +22,7 @@ class _Branch(Struct, frozen=True):
     tip: Position
     shared_round: int  # the last that is known to be the local copy's too
     is_older_recovery: bool = False  # only its snapshot is left, which was made from an older state than the copy's
+    is_unproven: bool = False  # its records fit the local copy's, and nothing more is known
 
 
 class LeftOut:
@@ -68,7 +69,8 @@ class LeftOut:
             is_ours = not self._ancestry.is_dated_later(tip, held)
         elif is_ours is None:
             is_ours = not (tip.round > held.round or self._ancestry.is_later(tip, held))
-        is_noted = any(each.url == url and each.shared_round < tip.round <= each.tip.round for each in self._branches)
+        branches = [each for each in self._branches if each.url == url and not each.is_unproven]
+        is_noted = any(each.shared_round < tip.round <= each.tip.round for each in branches)
         if not (is_ours or is_noted):
             is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
             self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
@@ -84,13 +86,15 @@ class LeftOut:
     async def note_head(self, url: str, head: Head, held: Position, *, is_copy: bool, is_closed: bool) -> None:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)
+        # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
+        # So may a `head` that a recovery left behind.
+        needs_proof = is_copy or (not is_closed and head.position.round + RECOVERY_GAP <= held.round)
         if is_ours is None and not is_closed:
             # The records show nothing of a commit whose keys have all been written since.
             is_ours = not self._ancestry.has_skipped(head.position) and await self._has_records_of(url, head)
-        # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
-        # So may a `head` that a recovery left behind.
-        was_left = not is_closed and head.position.round + RECOVERY_GAP <= held.round
-        if is_ours is False or (is_ours is None and (is_copy or was_left)):
+            if is_ours and needs_proof:
+                self._branches.append(_Branch(url, head.position, 0, is_unproven=True))
+        if is_ours is False or (is_ours is None and needs_proof):
             self._add(url, head, held)
 
     def note_new_head(self, url: str, head: Head, before: Head | None, held: Position) -> None:
@@ -156,11 +160,17 @@ class LeftOut:
         return max((branch.tip.commit for branch in self._branches), default=None)
 
     @property
+    def effects(self) -> list[str]:
+        """A round that holds no commit changes none of them."""
+        tips = {(each.url, each.tip.commit, each.tip.digest.hex()) for each in self._branches}
+        return [f"discard up to commit {commit} ({digest}) at {url}" for url, commit, digest in sorted(tips)]
+
+    @property
     def rounds(self) -> tuple[int, int] | None:
         """The first and last that they may have been given."""
-        if not self._branches:
+        if not (branches := [each for each in self._branches if not each.is_unproven]):
             return None
-        return min(each.shared_round for each in self._branches) + 1, max(each.tip.round for each in self._branches)
+        return min(each.shared_round for each in branches) + 1, max(each.tip.round for each in branches)
 
     @property
     def _are_older_recoveries(self) -> bool:
@@ -183,6 +193,11 @@ class LeftOut:
                 advice = (
                     "If that recovery finished, recover in a checkout that followed it. If not, add --discard here: "
                     "running it again there would drop this checkout's later writes."
+                )
+            elif all(branch.is_unproven for branch in self._branches):
+                advice = (
+                    "Its records fit this checkout's, but the log that would prove it is lost. "
+                    "Recover at an empty prefix, which leaves a backup as it is. Or add --discard."
                 )
             raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 

@@ -1,15 +1,20 @@
 """A versioned bucket still holds the `head` that was deleted or overwritten, with rounds that may have no spare."""
 
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from functools import partial
+
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import Action, BucketClient, garbled
 from bucketlog.bucket.interface import Unknown, Version
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, backup_head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.head_status import HeadStatus, sound_head
+from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import is_overtaken
 from bucketlog.stored_log.trail import read_collected_rounds
 
@@ -23,22 +28,46 @@ def may_hide_a_lost_head(found: HeadStatus, held: Position) -> bool:
     return found.is_missing or not found.body.startswith(STOP_NOTICE) or OVERTAKEN.encode() in found.body
 
 
-async def last_replaced_head(client: BucketClient, store_id: bytes, history_round: int) -> bytes:
+async def last_replaced_head(client: BucketClient, store_id: bytes, history_round: int, waivers: Waivers) -> bytes:
     """The newest old version that is sound, if it is this store's and no collection has passed it. Otherwise empty.
 
     Those before it are never read: they add only what the store has erased, or has gone on without. What a recovery
     stored before it failed does not count as a version.
     """
-    body, what = b"", f"list the old versions of {client.bucket.url}/head, which takes s3:ListBucketVersions"
-    for version in await client.until_answered(
-        Action.PROBE, what, lambda: client.bucket.old_versions(names.HEAD, timeout_s=client.request_timeout_s)
-    ):
-        if (found := await _read(client, version)) and not await _is_of_a_failed_recovery(client, store_id, found):
-            body = found
-            break
+    body = b""
+    async with aclosing(_old_versions(client, waivers)) as versions:
+        async for version in versions:
+            try:
+                found = await _read(client, version)
+                if found and not await _is_of_a_failed_recovery(client, store_id, found):
+                    body = found
+                    break
+            except Unavailable as error:
+                waivers.do_without(client, f"{names.HEAD}@{version.id}", error)
     if kind_of(body) != Kind.FRONT or (at := HeadBytes(body).header.position).store_id != store_id:
         return b""
-    return body if at.round > max([history_round, *await read_collected_rounds(client, store_id)]) else b""
+    try:
+        history_round = max([history_round, *await read_collected_rounds(client, store_id)])
+    except Unavailable as error:
+        waivers.do_without(client, names.TRAIL, error)
+    return body if at.round > history_round else b""
+
+
+async def _old_versions(client: BucketClient, waivers: Waivers) -> AsyncGenerator[Version]:
+    """Newest first."""
+    after, what = "", f"list the old versions of {client.bucket.url}/head, which takes s3:ListBucketVersions"
+    while True:
+        ask = partial(client.bucket.old_versions, names.HEAD, after=after, timeout_s=client.request_timeout_s)
+        try:
+            page = await client.until_answered(Action.PROBE, what, ask)
+        except Unavailable as error:
+            waivers.do_without(client, f"{names.HEAD}@versions", error)
+            return
+        if not page:
+            return
+        for version in page:
+            yield version
+        after = page[-1].id
 
 
 async def _is_of_a_failed_recovery(client: BucketClient, store_id: bytes, body: bytes) -> bool:
@@ -57,7 +86,9 @@ async def _read(client: BucketClient, version: Version) -> bytes:
         try:
             return sound_head(reply.body)
         except Corrupt as error:
-            is_stored = is_etag_of(reply.body, version.etag)
+            is_stored = is_etag_of(reply.body, version.etag) or await client.bucket.vouches_for(
+                names.HEAD, reply.body, version=version, timeout_s=client.request_timeout_s
+            )
             return b"" if is_stored else garbled(names.HEAD, error)
 
     what = f"read an old version of {client.bucket.url}/head, which takes s3:GetObjectVersion"

@@ -1,6 +1,6 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
@@ -45,13 +45,13 @@ async def send_outputs(
     to: BucketClient,
     entries: Iterable[Listed],
     there: Mapping[str, Listed],
-    on_unread: Callable[[Unavailable], object] | None = None,
+    unread: dict[str, Unavailable] | None = None,
 ) -> list[Listed]:
     """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged.
 
-    A server may never give one that has rotted. `on_unread` lets it go on after that.
+    A server may never give one that has rotted. Given `unread`, it notes such keys there and goes on.
     """
-    sent, unread = [], []
+    sent = []
 
     async def send(entry: Listed) -> None:
         try:
@@ -64,11 +64,10 @@ async def send_outputs(
             await to.swap(entry.key, damage.body, CREATE)
             return
         except Unavailable as error:
-            unread.append(entry)
-            if on_unread is None or len(unread) > _MOST_UNREAD:
+            if unread is None or len(unread) >= _MOST_UNREAD:
                 raise
+            unread[entry.key] = error
             await source.listed(entry.key)  # which raises in an outage
-            on_unread(error)
             return
 
         def compare(stored: bytes) -> None:

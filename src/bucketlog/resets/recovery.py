@@ -41,6 +41,7 @@ from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.resets.second_names import note_own_alias, require_another_server
 from bucketlog.resets.succession import is_same_state, mark_ends
 from bucketlog.resets.survey import RecoveryOvertaken, RecoverySurvey, late_write_message
+from bucketlog.resets.waivers import Waivers
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -60,30 +61,26 @@ async def recover(
     dry_run: bool,
     fences: Sequence[Fence],
     to: BucketClient | None,
-    force: bool,
-    discard: bool,
+    waivers: Waivers,
     pruned_outputs: PrunedOutputs,
 ) -> Recovery:
-    """With `to`, the store goes on at that place. Its earlier ones are closed, unless `force` only reads them.
-
-    Unless `discard`, it raises `Diverged` rather than go on without a commit that it has come across.
-    """
+    """With `to`, the store goes on at that place, and its earlier ones are closed."""
     checkout.require_whole("A recovery")
     try:
         await checkout.env.offload(partial(checkout.local.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
-    await note_own_alias(checkout, to, force)
+    await note_own_alias(checkout, to, waivers.force)
     if to:
-        await require_another_server(checkout.client, to)
+        await require_another_server(checkout.client, to, waivers.force, dry_run)
 
     async def attempt() -> Recovery:
         async with (
             scratch_checkout(checkout) if dry_run else nullcontext(checkout) as surveyor,
             aclosing(checkout.client.at(checkout.url)) as origin,
         ):
-            survey = RecoverySurvey(surveyor, origin, to, discard, dry_run)
-            found = await (survey.elsewhere(to, force) if to else survey.here())
+            survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
+            found = await (survey.elsewhere(to) if to else survey.here())
             if dry_run:
                 return survey.report(found)
             return await _Recovery(checkout, origin, survey, pruned_outputs).run(found, message, fences)
@@ -103,7 +100,7 @@ class _Recovery:
 
     async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
-        if self._survey.left_out.commit is not None and not self._survey.may_discard:
+        if self._survey.left_out.commit is not None:
             await self._survey.require_none_reopened()
         self._survey.require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
@@ -136,7 +133,7 @@ class _Recovery:
         records.carry(Changes(closings.keys, closings.values, [commit] * len(closings.keys)))
         if self._survey.is_elsewhere and (mirroring := Mirroring.of(view)).urls:
             left = (
-                Mirroring() if self._survey.is_forced else mirroring.changed_to(None)
+                Mirroring() if self._survey.waivers.force else mirroring.changed_to(None)
             )  # the original may still use them
             records.carry(Changes([MIRROR_KEY], [left.encode()], [commit]))
         await state_origin(client, start.lineage, held)
@@ -172,7 +169,7 @@ class _Recovery:
             if recent:  # so that checkouts a little behind can prove that they are
                 await extend_trail(client, held.store_id, stretch_of(recent))
         except Unavailable as error:
-            self._survey.do_without(error)
+            self._survey.waivers.do_without(client, names.TRAIL, error)
             recent = []
         await self._take_outputs()
         write = WriteState()
@@ -182,6 +179,8 @@ class _Recovery:
                 kept = await self._before_replacing(client, found, found)
                 for fence in fences:  # no log is left to judge them
                     fence.check()
+                if not self._survey.waivers.force:
+                    await self._survey.predecessors.keep_addresses(held)
                 for earlier in reversed(self._survey.to_close):  # the last is the one that may take writes
                     async with aclosing(earlier.client()) as old:
                         await self._require_no_late_round(old, earlier.found, held)
@@ -227,11 +226,10 @@ class _Recovery:
         by_listing = not (self._survey.next_writer.must_wait or found.head or found.forward)
         try:
             is_late = by_name and await has_round_after(client, last)
-            is_late = is_late or (by_listing and await self._has_new_remains(client, last))
         except Unavailable as error:
-            self._survey.do_without(error)
-            return False
-        if is_late:
+            self._survey.waivers.do_without(client, names.spare_after(last), error)
+            is_late = by_name = False
+        if is_late or (by_listing and await self._has_new_remains(client, last)):
             raise Conflict(late_write_message(client.bucket.url))
         return by_name
 
@@ -245,7 +243,7 @@ class _Recovery:
                 return True
         if (surveyed := self._survey.old_heads.get((client.bucket.url, client.bucket.endpoint))) is None:
             return False
-        body = await last_replaced_head(client, last.store_id, self._survey.history_round)
+        body = await last_replaced_head(client, last.store_id, self._survey.history_round, self._survey.waivers)
         if body in (b"", surveyed) or HeadBytes(body).header.position == last:
             return False
         await self._keep_head(client, HeadStatus(CREATE, body))  # a closed place's old versions are not read
@@ -331,7 +329,7 @@ class _Recovery:
     def _endpoints(self) -> list[str]:
         """Those that the store had, if it stays on their server. A forced recovery answers only for its own."""
         bucket, home = self._client.bucket, remembered_home(self._checkout)
-        is_same_server = bucket.endpoint == self._origin.bucket.endpoint and not self._survey.is_forced
+        is_same_server = bucket.endpoint == self._origin.bucket.endpoint and not self._survey.waivers.force
         is_listed = home is not None and listed_name(bucket, home, self._checkout.folder) is not None
         return home.endpoints if home and is_same_server and is_listed else []
 
@@ -341,9 +339,9 @@ class _Recovery:
         for place in self._survey.predecessors.places:
             async with aclosing(place.client()) as old:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
-                there.update(
-                    entry.key for entry in await send_outputs(old, client, lacking, {}, self._survey.do_without)
-                )
+                unread: dict[str, Unavailable] = {}
+                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
+                self._survey.waivers.do_without_all(old, unread)
         if there and self._survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
             find = partial(self._pruned_outputs, self._checkout.local.view(), sorted(there))
             await client.delete(await client.env.offload(find))

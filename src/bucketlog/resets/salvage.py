@@ -7,7 +7,7 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import DamagedObject, Missing, logger
+from bucketlog.bucket.client import DamagedObject, Missing
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
@@ -18,12 +18,13 @@ from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frame
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.protocol.places import forward_in, is_end_mark
+from bucketlog.protocol.places import Forward, forward_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.resets.head_status import sound_head
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
+from bucketlog.resets.waivers import Waivers
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
@@ -48,10 +49,10 @@ class FoundSnapshot(Struct, frozen=True):
 
 
 class Salvage:
-    """A round that is damaged or gone ends it there. If it `may_discard`, it looks for a way past unread ones."""
+    """A round that is damaged or gone ends it there. It looks for a way past unread ones that are waived."""
 
-    def __init__(self, checkout: Checkout, may_discard: bool) -> None:
-        self._may_discard = may_discard
+    def __init__(self, checkout: Checkout, waivers: Waivers) -> None:
+        self._waivers = waivers
         self._checkout = checkout
         self._client = checkout.client
         self._spans: list[_Span] = []
@@ -65,12 +66,12 @@ class Salvage:
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
         self.snapshots: list[FoundSnapshot] = []  # at the place of the last run
-        self.left_at: dict[str, int] = {}  # by URL: the round at which a kept forwarding address closed the place
+        self.left_by: dict[tuple[str, str], Forward] = {}  # by URL and endpoint: the newest forwarding address there
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
     async def reach(self, head: Head) -> bool:
         """False if the local copy is ahead of it or on another branch, or if something that it needs is lost."""
-        async with self._unless_lost(head.position.round):
+        async with self._unless_lost(head.index.snapshots[-1].key, head.position.round):
             return await self._leap_to(head)
         return False
 
@@ -136,7 +137,8 @@ class Salvage:
         return self._listed
 
     @asynccontextmanager
-    async def _unless_lost(self, leads_to: int) -> AsyncIterator[None]:
+    async def _unless_lost(self, key: str, leads_to: int) -> AsyncIterator[None]:
+        """Around the reading of that object, or else of `head`, with all that it refers to."""
         try:
             yield
         except DamagedObject:
@@ -144,22 +146,23 @@ class Salvage:
         except Missing as missing:  # if listings keep naming it, they may be garbling the name of a sound object
             if missing.key in self._listed and missing.key in await self._stored_keys():
                 raise
-        except Unavailable as error:  # a server may never give an object that has rotted
-            if not self._may_discard:
-                raise unread(error) from error
+        except Unavailable as error:
+            self._waivers.do_without(self._client, key or names.HEAD, error)
             await self._stored_keys()  # which raises in an outage
             self._unread[leads_to] = error
-            logger.warning("The recovery tries to do without an object. %s.", error.problem)
 
     async def _read(self, key: str) -> list[Frame]:
         def decode(data: bytes) -> list[Frame]:
-            return [] if is_end_mark(data) else decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
+            if is_end_mark(data):
+                self._note_forward(data)
+                return []
+            return decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
 
         return await self._client.read(key, decode)
 
     async def _note_object(self, key: str) -> None:
         is_kept_head = "/heads/" in key  # its rounds may go on past its name
-        async with self._unless_lost((names.round_of(key) or 0) + is_kept_head):
+        async with self._unless_lost(key, (names.round_of(key) or 0) + is_kept_head):
             if _is_segment(key):
                 await self._note_segment(key)
             elif "/snapshots/" in key:
@@ -189,11 +192,14 @@ class Salvage:
             self._bridges.append(head := self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
             self.snapshots.append(FoundSnapshot(head, self._listed.get(key, 0) + _DATE_ROUNDING_S))
 
-    async def _note_head(self, data: bytes) -> None:
+    def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
             if forward := forward_in(data):
-                url = self._client.bucket.url
-                self.left_at[url] = max(forward.round, self.left_at.get(url, 0))
+                address = self._client.bucket.url, self._client.bucket.endpoint
+                self.left_by[address] = max(forward, self.left_by.get(address, forward), key=lambda it: it.round)
+
+    async def _note_head(self, data: bytes) -> None:
+        self._note_forward(data)
         if index := _intact_index(data, self._checkout.store_id):
             self.indexes.append(index)
         await self._note_remains(data)
@@ -216,7 +222,7 @@ class Salvage:
         for span in sorted(self._spans, key=lambda span: (span.first, -span.last, not span.key, span.key)):
             held = self._checkout.position
             if span.first <= held.round + 1 <= span.last:
-                async with self._unless_lost(span.last):
+                async with self._unless_lost(span.key, span.last):
                     frames = (span.frames or await self._read(span.key))[held.round + 1 - span.first :]
                     if frames[0].follows(held):
                         await self._apply(frames)
@@ -247,7 +253,7 @@ class Salvage:
             held = self._checkout.position
             if self._may_be_of_use(bridge.position, held):
                 index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
-                async with self._unless_lost(bridge.position.round):
+                async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
                     if await self._leap_to(replace(bridge, index=index)):
                         return True
         return False
@@ -314,11 +320,6 @@ class Salvage:
     def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
-
-
-def unread(error: Unavailable) -> Unavailable:
-    advice = "Try again. If the server has lost that object for good, add --discard."
-    return Unavailable(f"Nothing was recovered. {error.problem}", advice=advice)
 
 
 def _is_segment(key: str) -> bool:

@@ -13,7 +13,7 @@ from bucketlog.places.departures import places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Handover, Home, closed_head, handover_in
+from bucketlog.protocol.places import Forward, Handover, Home, closed_head, handover_in
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
 from bucketlog.resets.noted_home import remembered_home
@@ -36,6 +36,14 @@ class Place(Struct, eq=False):
 
     def client(self) -> BucketClient:
         return self.server.at(self.url)
+
+    @property
+    def address(self) -> tuple[str, str]:
+        return self.url, self.server.bucket.endpoint
+
+    def onward(self, forward: Forward) -> tuple[str, str]:
+        """The URL and endpoint to which that forwarding address leads from here."""
+        return forward.url, self.server.bucket.endpoint if forward.endpoint is None else forward.endpoint
 
     @property
     def is_live(self) -> bool:
@@ -91,7 +99,7 @@ class Predecessors:
         place = self._seen[own.url, own.endpoint]
         if place and not (place.found.head or place.found.forward or self._remembered):
             self.unchecked.append(f"the original, if {own.url} was a copy (this checkout never noted which it was)")
-        await self._go_on_from(target, self._to.bucket.endpoint)
+        await self._go_on_from(target)
         for url in await self.reopened():
             await self._visit(url, own.endpoint)
 
@@ -137,13 +145,13 @@ class Predecessors:
         if place.found.store_id in (None, self._checkout.store_id):
             self._seen[url, endpoint], place.awaited_after = place, after
             self.places.append(place)
-            await self._go_on_from(place, endpoint)
+            await self._go_on_from(place)
 
-    async def _go_on_from(self, place: Place, endpoint: str) -> None:
+    async def _go_on_from(self, place: Place) -> None:
         if place.found.is_damaged_forward(self._checkout.store_id):
             self.unchecked.append(f"wherever it went from {place.url} (the forwarding address there is damaged)")
         elif forward := place.found.forward:
-            onward = forward.url, endpoint if forward.endpoint is None else forward.endpoint
+            onward = place.onward(forward)
             await self._visit(*onward, after=forward.round)
             place.leads_on = self._seen[onward] is not None
         elif home := place.copy_of:
@@ -175,6 +183,19 @@ class Predecessors:
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
             await mark_ends(old, held, waits, found if found.head else place.found, body)
+            await _keep_address(old, held, forward)
+
+    async def keep_addresses(self, held: Position) -> None:
+        """Of the places that an earlier try has closed, which may have died just afterwards."""
+        for place in self.places:
+            if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
+                async with aclosing(place.client()) as old:
+                    await _keep_address(old, held, forward)
+
+
+async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> None:
+    """So that nobody recovers the store there if `head` is lost."""
+    await old.create(names.new_object("heads", held, old.env.random), closed_head(held.store_id, forward, Handover()))
 
 
 async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes) -> None:

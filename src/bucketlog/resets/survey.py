@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, logger
-from bucketlog.bucket.interface import CREATE, Hint, Listed, Unknown
+from bucketlog.bucket.interface import CREATE
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
@@ -26,15 +26,17 @@ from bucketlog.protocol.mirroring import Mirroring
 from bucketlog.protocol.places import STOP_NOTICE, Home, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
-from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, is_same_address, occupied
+from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, guess_at_head, is_same_address, occupied
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import best_index
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
-from bucketlog.resets.salvage import FoundSnapshot, Salvage, unread
+from bucketlog.resets.salvage import FoundSnapshot, Salvage
+from bucketlog.resets.second_names import may_be_live, require_true_copy
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.resets.succession import Place, Predecessors, look_at
+from bucketlog.resets.waivers import Unread, Waivers, options_for, unread
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
 from bucketlog.stored_log.spares import is_emptied
@@ -59,20 +61,19 @@ class RecoverySurvey:
     """Call `here` or `elsewhere` once. Its attributes then say what the recovery must keep, close and delete."""
 
     def __init__(
-        self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, discard: bool, dry_run: bool
+        self, checkout: Checkout, origin: BucketClient, to: BucketClient | None, waivers: Waivers, dry_run: bool
     ) -> None:
         self._checkout = checkout
         self._client = checkout.client
         self._origin = origin
         self.is_elsewhere = to is not None
-        self.is_forced = False
+        self.waivers = waivers
         self.predecessors = Predecessors(checkout, origin, to or origin)
         self._surveyed: list[Place] = []
         self.to_close: list[Place] = []
-        self.salvage = Salvage(checkout, discard)
+        self.salvage = Salvage(checkout, waivers)
         self._began_at = checkout.position
         self.left_out = LeftOut(checkout, self.salvage.ancestry)
-        self.may_discard = discard
         self.held = checkout.position  # from before the next look at a place: other processes may advance the copy
         self._findings: list[str] = []
         self._was_old_format = not ((status := checkout.local.status()) and status.origins)
@@ -109,6 +110,7 @@ class RecoverySurvey:
                 f"The store had left {reopened[0]}, which takes writes again, so nothing was changed",
                 advice=f"Add `--to {bucket.url}`, which closes it.",
             )
+        self._require_former_places_read()
         await self._take([place])
         self._require_not_left([place])
         await self._plan_purge(place)
@@ -118,23 +120,19 @@ class RecoverySurvey:
         client = self._client
         try:
             return await look_at(client, self._origin, self._checkout.folder, remembered)
-        except Unavailable as error:  # SeaweedFS can go on listing a `head` that is deleted
-            reply = await client.get(names.HEAD)
-            is_missing = isinstance(reply, Unknown) and reply.hint is Hint.MISSING
-            if not (is_missing and isinstance(await client.look_up(names.HEAD), Listed)):
+        except Unavailable as error:
+            if (guess := await guess_at_head(client)) is None:
                 raise
-            if not self.may_discard:
-                raise unread(error) from error
-        # Creating it tests this guess.
-        return Place(self._origin, client.bucket.url, HeadStatus(CREATE), self.original_of(remembered))
+            self.waivers.do_without(client, names.HEAD, error)
+        return Place(self._origin, client.bucket.url, guess, self.original_of(remembered))
 
-    async def elsewhere(self, to: BucketClient, force: bool) -> HeadStatus:
+    async def elsewhere(self, to: BucketClient) -> HeadStatus:
         """It leaves the checkout's client at the new place."""
         checkout, earlier, is_own = self._checkout, self.predecessors, is_same_address(self._origin.bucket, to.bucket)
         found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
-        self.is_forced = force
+        force = self.waivers.force
         await earlier.visit(target)
         if not (found.store_id or earlier.has_met_target):
             await require_no_strangers(to)
@@ -150,10 +148,11 @@ class RecoverySurvey:
                         self._require_own_home()
                 sources.append(place)
         if earlier.unchecked and not force:
-            raise NotLive(
-                f"The store may still be live at {' or '.join(earlier.unchecked)}, so nothing was changed",
-                advice="If it is lost for good, keep every writer away from there, and add --force.",
-            )
+            raise may_be_live(earlier.unchecked)
+        if not force:
+            self._require_former_places_read()
+        if target.copy_of and found.head:
+            await require_true_copy(checkout, self._origin, to, target.copy_of, self.waivers, self._is_dry_run)
         self._require_heads_read(sources)
         await self._take(sources)
         if not force:
@@ -199,15 +198,13 @@ class RecoverySurvey:
         """The client must be at that place."""
         client, held, forward = self._client, self.held, target.found.forward
         erased, collected, began = erased_through(self._checkout.local.view()), 0, 0
-        try:
-            if self.is_elsewhere and not target.is_live:
-                known = [index.history_round for index in self.salvage.indexes if index.history_round <= held.round]
-                began = max([self.history_round, collected := await self._collected_round(), *known])
-                collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
-            rounds = await rounds_below(client, math.inf) if erased or began else {}
-            copy = target.last_head or (await kept_by_move(client, forward, rounds) if forward else None)
-        except Unavailable as error:
-            return self.do_without(error)
+        if self.is_elsewhere and not target.is_live:
+            known = [index.history_round for index in self.salvage.indexes if index.history_round <= held.round]
+            began = max([self.history_round, collected := await self._collected_round(), *known])
+            collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
+        rounds, copy = await rounds_below(client, math.inf) if erased or began else {}, target.last_head
+        if forward and not copy:
+            copy = await kept_by_move(client, forward, rounds, self.waivers)
         lineages = noted_in(self._checkout.local.view())
         dropped = Dropped(erased, collected, held.time - self.history_s(), lineages)
         purge = plan_purge(dropped, rounds, copy, held.round, target.found.round)
@@ -233,14 +230,8 @@ class RecoverySurvey:
                 try:
                     rounds += await read_collected_rounds(old, self.held.store_id)
                 except Unavailable as error:
-                    self.do_without(error)
+                    self.waivers.do_without(old, names.TRAIL, error)
         return max(round for round in rounds if round <= self.held.round)
-
-    def do_without(self, error: Unavailable) -> None:
-        """An object that holds no record that is known. A server may never give one that has rotted."""
-        if not self.may_discard:
-            raise unread(error) from error
-        logger.warning("The recovery does without an object. %s.", error.problem)
 
     def original_of(self, home: Home | None) -> Home | None:
         return original_of(self._client.bucket, home, self._checkout.folder)
@@ -264,8 +255,14 @@ class RecoverySurvey:
                         raise Conflict(f"{place.url} takes writes again, so nothing was recovered.")
 
     def require_nothing_lost(self) -> None:
-        if not self.may_discard:
+        if self.waivers.plan:
+            self.waivers.require_planned(self._effects())
+        elif not self.waivers.discard:
             self.left_out.refuse()
+
+    def _effects(self) -> tuple[str, ...]:
+        purges = [f"delete the older objects at {self._client.bucket.url}"] if self.purge else []
+        return *self.left_out.effects, *(f"close {place.url}" for place in self.to_close), *purges
 
     def report(self, found: HeadStatus) -> Recovery:
         held, abandoned = self.held, self.left_out.commit
@@ -285,7 +282,7 @@ class RecoverySurvey:
             )
             + f" It goes on in format {FORMAT_VERSION}, which older releases cannot use." * self._was_old_format
         )
-        return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True)
+        return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True, effects=self._effects())
 
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
@@ -314,9 +311,9 @@ class RecoverySurvey:
                 await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
                 may_lead_on = True
         if unread_versions and self.writer_after_copy().must_wait:
-            logger.warning("%s. But this store waits for a spare of every write.", unread_versions.problem)
+            logger.warning("The old versions of head could not be read. But this store waits for every write's spare.")
         elif unread_versions:
-            self.do_without(unread_versions)
+            raise unread_versions
         salvage.require_nothing_unread()
         held = self.held = checkout.position
         salvage.ancestry.add_forks(noted_in(checkout.local.view()))
@@ -345,7 +342,7 @@ class RecoverySurvey:
                 self._findings.append(self._trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
 
-    async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unavailable | None]:
+    async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unread | None]:
         """The old version of `head` at each place that may have lost one, and why any could not be read."""
         replaced, failure = {}, None
         for place in places:
@@ -353,10 +350,10 @@ class RecoverySurvey:
                 await self._go_to(place)
                 try:
                     replaced[place] = await last_replaced_head(
-                        self._client, self._checkout.store_id, self.history_round
+                        self._client, self._checkout.store_id, self.history_round, self.waivers
                     )
                     self.old_heads[place.url, self._client.bucket.endpoint] = replaced[place]
-                except Unavailable as error:
+                except Unread as error:
                     failure = error
         return replaced, failure
 
@@ -364,14 +361,25 @@ class RecoverySurvey:
         """`force` speaks for a place that is gone. One that lists its `head` may only be throttled."""
         status = self._checkout.local.status()
         for place in places:
-            if place.unread and not (self.may_discard or (status and status.etag == place.found.replaces)):
-                raise unread(place.unread) from place.unread
+            is_known, name = status and status.etag == place.found.replaces, f"{place.url}/{names.HEAD}"
+            if place.unread and not (is_known or self.waivers.covers(name)):
+                raise unread([name], place.unread) from place.unread
+
+    def _require_former_places_read(self) -> None:
+        """A rollback may have opened one again."""
+        if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
+            raise NotLive(
+                f"{' and '.join(silent)}, which the store had left, did not answer and may take writes again, "
+                "so nothing was changed",
+                advice=f"Try again. If no writer can use it any more, add {options_for(silent)}.",
+            )
 
     def _require_not_left(self, places: list[Place]) -> None:
-        """A move keeps a copy of its forwarding address, which shows what a `head` that is past reading was."""
+        """A copy of a forwarding address shows that the store went on elsewhere, whatever has become of `head`."""
+        surveyed = [place.address for place in places]
         for place in places:
-            is_damaged = place.found.store_id is None and not place.found.is_missing
-            if is_damaged and self.salvage.left_at.get(place.url, -1) >= self.held.round:
+            left = None if place.found.forward else self.salvage.left_by.get(place.address)
+            if left and left.round >= self.held.round and place.onward(left) not in surveyed:
                 raise _damaged_forward(place.url)
 
     async def _go_to(self, place: Place) -> None:
@@ -425,6 +433,6 @@ def late_write_message(url: str) -> str:
 
 def _damaged_forward(url: str) -> NotLive:
     return NotLive(
-        f"The store has left {url}, whose forwarding address is damaged, so nothing was changed",
+        f"The store has left {url}, whose forwarding address is damaged or gone, so nothing was changed",
         advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
     )

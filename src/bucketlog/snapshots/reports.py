@@ -53,6 +53,7 @@ class Recovery(Struct, frozen=True):
     lineage: str
     dry_run: bool
     replaced_head: str | None = None  # the object that holds a copy of the `head` that was there
+    effects: tuple[str, ...] = ()  # what it discards, closes and deletes, one line for each
 
 
 class Backup(Struct, frozen=True):

@@ -288,9 +288,10 @@ class BucketClient:
             await link.carry(len(reply.body), self.traffic)
         return reply
 
-    async def old_versions(self, key: str, *, timeout_s: float) -> Sequence[Version] | Unknown:
+    async def old_versions(self, key: str, *, timeout_s: float, after: str = "") -> Sequence[Version] | Unknown:
         def effect(fault: str) -> Sequence[Version]:
-            return [Version(str(id), each.etag) for id, each in enumerate(self._bucket.replaced.get(key, []))][::-1]
+            older = self._bucket.replaced.get(key, [])[: int(after) if after else None]
+            return [Version(str(id), each.etag) for id, each in enumerate(older)][::-1][: self._bucket.page_keys]
 
         return await self._send("LIST", f"{key}?versions", timeout_s, effect)
 
@@ -302,8 +303,11 @@ class BucketClient:
 
         return await self._send("GET", f"{key}?versionId={id}", timeout_s, effect)
 
-    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float) -> bool:
-        is_same = await self._send("GET", key, timeout_s, lambda _: self._bucket.read(key) == body)
+    async def vouches_for(self, key: str, body: bytes, *, timeout_s: float, version: Version | None = None) -> bool:
+        def effect(fault: str) -> bool:
+            return body == (self._bucket.replaced[key][int(version.id)].body if version else self._bucket.read(key))
+
+        is_same = await self._send("GET", key, timeout_s, effect)
         return is_same is True and self._bucket.has_checksums
 
     async def put(

@@ -66,6 +66,7 @@ async def endpoints(session: Session) -> None:
     *_SERVER,
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
+    Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
     DRY_RUN,
     MESSAGE,
     YES,
@@ -73,19 +74,20 @@ async def endpoints(session: Session) -> None:
 async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
-    run = partial(recover_async, args.directory, message=args.message, timeout=session.timeout_s, **place)
-    discard = args.discard
+    without, plan = args.without or (), None
+    run = partial(
+        recover_async, args.directory, without=without, message=args.message, timeout=session.timeout_s, **place
+    )
     if args.dry_run or not args.yes:
-        plan = await run(dry_run=True, discard=discard)
+        plan = await run(dry_run=True)
         if args.dry_run:
             session.console.result(plan, *plan.finding.splitlines())
             return
         session.require_consent("Recover", plan.finding)
-        discard |= plan.abandoned_commit is not None  # they have been told, and have agreed
     again = _again(args, "recover", *(["--to", args.to] if args.to else []), *["--force"] * args.force)
     session.advice = f"You can run `{again}` again: it refuses if the store is healthy."
-    done = await run(discard=discard)
-    if args.yes:  # nobody has been told yet what may be lost
+    done = await (run(discard=True) if args.discard else run(plan=plan))
+    if plan is None or done.effects != plan.effects:  # nobody has been told yet what may be lost
         session.console.note(done.finding)
     session.console.done(
         done,
