@@ -152,14 +152,14 @@ one TTL, even under `-n` or `wait=0`, and gives up if it sees a renewal.
 
 Runners also *sweep*: they look for dead holders of any lease. Each draws a random rank. The three lowest name
 themselves in `leases/watchers` and list the heartbeats every 2 s. The next few list more slowly, and the rest only
-check now and then that those three are alive. Nobody sweeps while no lease is open.
+check every 2 s that those three are alive. [Brief runners](throw-away-runners.md) come after all others. Nobody sweeps while no lease is open.
 
 A silent heartbeat means a dead runner only if the bucket was working. So while one is overdue, a sweeper tests the
 bucket with reads and writes. If over 70% of those fail, or the sweeper is paused, for a quarter of the TTL, it
 ends no job's lease until the bucket has worked again for the TTL (at least 15 s and at most 30 s). While holders keep
 coming back, it waits up to five minutes. Otherwise a dead holder's lease ends within the TTL and 5 s. While half of all
 requests fail, 99 in 100 end within the TTL and 15 s. A runner may have started just after an outage, so it ends no job's lease
-in its first 11 s. One that was too far back in line to sweep may have missed an outage, so it begins as if one had just ended.
+in its first 11 s. One that was too far back in line to sweep begins as if an outage had just ended, if the seats stood still for over 3 s in the last minute.
 
 ### After `recover`
 

@@ -9,6 +9,7 @@ from job_world import Starts, outcomes, start_runner, until
 
 from bucketlog import Conflict, DiskError, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
+from bucketlog.errors import OutcomeUnknown
 from bucketlog.jobs.ledger import holds, keys
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.chores import Chores
@@ -272,7 +273,8 @@ async def test_a_job_that_ends_in_an_outage_is_kept_while_its_output_is_held_up(
     db, starts = await director(world), []
     for name in "one", "other":
         await start_runner(world, name, failing_after(begin_outage, starts), ttl=10)
-    await db.jobs.submit("job", "one")
+    with suppress(OutcomeUnknown):  # the job may begin the outage before its submitter has heard
+        await db.jobs.submit("job", "one")
     await asyncio.sleep(outage_s + 10)
     assert (outcomes(await db.jobs.wait("one", timeout=300)), len(starts)) == (["failed"], 1)
 

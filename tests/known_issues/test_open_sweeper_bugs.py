@@ -1,31 +1,30 @@
 """Open bugs in how runners notice a dead holder."""
 
 import asyncio
+import itertools
 
-from lease_stage import checkout_of, open_names, sweep
+from lease_stage import TTL, open_names, take
 from open_bugs import expect, open_bug
 
-from bucketlog.leases.acquire import claim
-from bucketlog.leases.election import SEATS
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
-TTL_S = 5
 
-
-@open_bug("sweep-02")
+@open_bug("job-40")
 @virtual
-async def test_a_dead_holders_lease_ends_in_time_though_every_sweeper_died_with_it():
+async def test_a_dead_holders_lease_ends_in_time_though_no_runner_lives_from_one_renewal_to_the_next():
+    async def job(_):
+        await asyncio.sleep(2)
+
     with World() as world:
-        seated = [await world.start(f"seated{n}") for n in range(SEATS)]
-        for n, node in enumerate(seated):
-            sweep(node).election._rank = 0.1 + n / 100
-        election = sweep(survivor := await world.start("survivor")).election
-        election._rank = 0.5
-        await seated[0].run(claim(checkout_of(seated[0]), "job/j", TTL_S))
-        await asyncio.sleep(21)
-        assert election.stands_aside
-        for node in seated:
-            node.crash()
-        await asyncio.sleep(TTL_S + 5)
-        expect(not await open_names(survivor), "the dead holder's lease is still open")
+        await take(holder := await world.start("holder"))
+        holder.crash()
+        died_at = true_time()
+        for number in itertools.count():
+            runner = await world.start(f"ci{number}")
+            await runner.db.jobs.submit("job")
+            await runner.run(runner.db.work({"job": job}, max_jobs=1))
+            if not await open_names(runner):
+                break
+            assert true_time() < died_at + 2 * TTL
+        expect(true_time() <= died_at + TTL + 5, "the dead holder's lease ended late")

@@ -269,11 +269,31 @@ async def test_a_sweeper_that_stood_aside_during_an_outage_waits_for_a_holder_an
         await until_async(lambda: not election.sweep_s, limit_s=TTL, every_s=0.1)
         await asyncio.sleep(3)
         world.bucket.inject("slow_down", "PUT")
-        await until_async(lambda: election._place is None, limit_s=2 * TTL, every_s=0.01)
+        await until_async(lambda: election._place is None and lease.is_lost, limit_s=2 * TTL, every_s=0.01)
         world.bucket.heal()
         assert await come_back(a, lease, delay_s=12)
         await asyncio.sleep(TTL + 15)
         assert await open_names(watcher) == ["job/j"]
+
+
+@virtual
+async def test_a_sweeper_that_stands_in_soon_after_an_outage_waits_for_a_holder():
+    """Its own last checks have all worked, so only its memory of the seats standing still tells it."""
+    with World() as world:
+        a, watcher = await world.start("a"), await world.start("w")
+        others = [await world.start(f"other{n}") for n in range(SEATS)]
+        lease = await a.run(claim(checkout_of(a), "job/j", 3))
+        for n, node in enumerate(others):
+            sweep(node).election._rank = 0.1 + n / 100
+        sweep(watcher).election._rank = 0.5
+        await asyncio.sleep(20)
+        world.bucket.inject("slow_down", "PUT")
+        await asyncio.sleep(4.5)
+        world.bucket.heal()
+        await asyncio.sleep(3)
+        for node in others:
+            node.crash()
+        assert await come_back(a, lease, delay_s=10)
 
 
 @pytest.mark.parametrize("before", ["the revocation", "the closing"])

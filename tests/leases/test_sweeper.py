@@ -158,3 +158,22 @@ async def test_after_a_long_outage_every_holder_has_stopped_and_every_grant_is_c
         world.bucket.heal()
         await asyncio.sleep(TTL + 8)
         assert await open_names(nodes[0]) == []
+
+
+@pytest.mark.parametrize("ttl_s", [5, TTL])
+@pytest.mark.parametrize("held_s", [20.2, 20.6, 21, 21.7])
+@virtual
+async def test_a_dead_holders_lease_ends_in_time_though_every_sweeper_died_with_it(ttl_s, held_s):
+    with World() as world:
+        seated = [await world.start(f"seated{n}") for n in range(SEATS)]
+        for n, node in enumerate(seated):
+            sweep(node).election._rank = 0.1 + n / 100
+        election = sweep(survivor := await world.start("survivor")).election
+        election._rank = 0.5
+        await seated[0].run(claim(checkout_of(seated[0]), "job/j", ttl_s))
+        await asyncio.sleep(held_s)
+        assert election.stands_aside
+        for node in seated:
+            node.crash()
+        await asyncio.sleep(ttl_s + 5)
+        assert await open_names(survivor) == []

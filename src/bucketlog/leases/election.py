@@ -1,14 +1,20 @@
 """Chooses the few sweepers that watch for the whole fleet. It is only advice: any number may watch safely.
 
 Each sweeper draws a rank between 0 and 1, and the lowest ranks take the seats in one small object. The seated ranks
-also tell a sweeper about how many stand before it, and it checks the seats that much less often. So the next in
-line step in quickly, and the fleet's checks grow only with the logarithm of its size.
+also tell a sweeper about how many stand before it. A brief one adds 1, so that it never keeps out one that stays,
+and of those the one that has watched for longest comes first.
+
+Any sweeper may be the only one left, so each reads the seats often. The first to find that none of them is being
+refreshed stands in with a further seat, and its refreshing keeps the rest away.
 
 Sweepers on one machine die together. So if all that are seated are on one, the best from elsewhere has a further seat.
 """
 
+import asyncio
+import math
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Final
 
 from msgspec import Struct
@@ -22,12 +28,18 @@ from bucketlog.protocol.names import HEARTBEATS
 
 WATCHERS: Final = HEARTBEATS + "watchers"
 SEATS: Final = 3
-_SWEEP_S: Final = 2.0
+SWEEP_S: Final = 2.0
 _LAST_SWEEPING_PLACE: Final = 8
-_REFRESH_S: Final = 6.0
+_REFRESH_S: Final = 1.4
+_CHECK_S: Final = 2.0  # two of these are most of the 5 s by which a dead holder's lease may outlast its TTL
+_SEATED_RETRY_S: Final = 6.0
+_LONGEST_RETRY_S: Final = 60.0
+_TIMER_ERROR_S: Final = 0.01
+_LAPSE_S: Final = 1.5 * _CHECK_S
+_LAPSE_KEPT_S: Final = 60.0  # holders have come back by then
+_RESIGNING_S: Final = 1.0
 _VACANT_AFTER_S: Final = 15.0
-_CHECK_S_PER_PLACE: Final = 1.0
-_LONGEST_CHECK_S: Final = 300.0
+_SWEEP_S_PER_PLACE: Final = 1.0
 _FIRST_CHECKS_S: Final = 1.0
 
 
@@ -35,6 +47,15 @@ class _Seat(Struct, frozen=True, array_like=True, omit_defaults=True):
     rank: float
     refreshed_at: float  # by the bucket's clock
     where: tuple[int, ...] = ()  # hashes of its machine, of its name there, and of its process
+    watching_since: float = 0.0  # by the bucket's clock
+
+    @property
+    def seniority(self) -> tuple[float, float]:
+        return self.watching_since, self.rank
+
+    @property
+    def order(self) -> tuple[float, ...]:
+        return min(self.rank, 1), *self.seniority
 
 
 class _Seats(Struct, array_like=True):
@@ -44,10 +65,10 @@ class _Seats(Struct, array_like=True):
 class SweeperElection:
     """One sweeper's seat, or its place in line."""
 
-    def __init__(self, checkout: Checkout) -> None:
+    def __init__(self, checkout: Checkout, is_brief: bool = False) -> None:
         self._checkout = checkout
         self._env = checkout.env
-        self._rank = checkout.env.random.random()
+        self._rank = checkout.env.random.random() + is_brief
         where = self._env.boot_id(), self._env.author(), str(self._env.process_id())
         self._where = tuple(zlib.crc32(each.encode()) for each in where)
         self._place: float | None = None  # in line; None while seated or asking for a seat
@@ -55,14 +76,33 @@ class SweeperElection:
         self._last_read: tuple[list[_Seat], str] = [], CREATE
         self.is_seated = False
         self.was_failing = False  # just before its last check
-        self.first_check_s = self._rank * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
+        self.first_check_s = self._rank % 1 * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
+        self._others: dict[float, float] = {}  # by rank, each other seat's `refreshed_at` as last read
+        self._read_at = -math.inf  # when that was asked for
+        self._still_since = math.inf  # when it last saw another's refresh
+        self._written_at = math.inf  # when it last saw that anyone's write had worked
+        self._lapsed_at = -math.inf  # the end of the last long gap between those
+        self.watching_since = math.inf  # by the bucket's clock
+        self.relieved_at = -math.inf  # after which one that has watched for longer was still alive
+
+    @property
+    def may_have_missed_an_outage(self) -> bool:
+        return self._is_lapsing or self._env.now() < self._lapsed_at + _LAPSE_KEPT_S
+
+    @property
+    def _is_lapsing(self) -> bool:
+        return self._env.now() > self._written_at + _LAPSE_S
+
+    def note_rest(self) -> None:
+        """Nobody refreshes a seat while no lease is open."""
+        self._written_at = math.inf
 
     @property
     def sweep_s(self) -> float | None:
         """How often to sweep, if at all. The next in line do so slowly, so as not to start from nothing."""
         if self.is_seated:
-            return _SWEEP_S
-        return self._place * _CHECK_S_PER_PLACE if self._place and self._place < _LAST_SWEEPING_PLACE else None
+            return SWEEP_S
+        return self._place * _SWEEP_S_PER_PLACE if self._place and self._place < _LAST_SWEEPING_PLACE else None
 
     @property
     def stands_aside(self) -> bool:
@@ -74,12 +114,16 @@ class SweeperElection:
         self.was_failing = self._retry.failures > 1
         if await self._update():
             self._retry.reset()
-        else:
-            pause_s = self._retry.next_pause_s(0.5, _REFRESH_S if self.is_seated else _VACANT_AFTER_S * 4)
-            if self._place is None:  # so that failures never quicken the checks of those in line
-                return pause_s
-        usual_s = _REFRESH_S if self._place is None else min(_LONGEST_CHECK_S, self._place * _CHECK_S_PER_PLACE)
-        return usual_s * self._env.random.uniform(0.8, 1.2)
+            return _REFRESH_S * self._env.random.uniform(0.8, 1.2) if self.is_seated else _CHECK_S
+        pause_s = self._retry.next_pause_s(0.5, _SEATED_RETRY_S if self.is_seated else _LONGEST_RETRY_S)
+        return pause_s if self._place is None else max(pause_s, _CHECK_S)  # failures never quicken those in line
+
+    async def resign(self) -> None:
+        """It tries once. A seat that is left falls vacant in the end."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_RESIGNING_S):
+                if self.is_seated and not isinstance(found := await self._read(), Unknown):
+                    await self._write([seat for seat in found[0] if seat.rank != self._rank], found[1])
 
     async def can_read(self) -> bool:
         if isinstance(found := await self._read(), Unknown):
@@ -107,21 +151,39 @@ class SweeperElection:
         return await self._checkout.bucket.put(WATCHERS, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
 
     async def _update(self) -> bool:
-        checkout = self._checkout
+        checkout, asked_at = self._checkout, self._env.now()
         if isinstance(found := await self._read(), Unknown):
             return False
         seats, etag = found
         now = checkout.clock.time()
+        own = _Seat(self._rank, now, self._where, min(self.watching_since, now))
+        self._note_others([seat for seat in seats if seat.rank != own.rank], own, asked_at)
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
-        seats = _seated([*others, own := _Seat(self._rank, now, self._where)])
+        seats = _seated([*others, own])
+        self._place = None if own in seats else _place(self._rank, seats[SEATS - 1].rank)
         if own not in seats:
-            self.is_seated, self._place = False, SEATS * self._rank / max(seats[SEATS - 1].rank, 1e-9)
-            return True
-        self._place = None
+            if asked_at < self._still_since + _CHECK_S - _TIMER_ERROR_S:
+                self.is_seated = False
+                return True
+            seats.append(own)
         if not isinstance(await self._write(seats, etag), Stored):
             return False
+        self._note_write()
         self.is_seated = True
         return True
+
+    def _note_others(self, others: list[_Seat], own: _Seat, asked_at: float) -> None:
+        if refreshed := [seat for seat in others if self._others.get(seat.rank) != seat.refreshed_at]:
+            self._still_since = self._env.now()
+            self._note_write()
+        if any(seat.seniority < own.seniority for seat in refreshed):
+            self.relieved_at = self._read_at
+        self._others, self._read_at = {seat.rank: seat.refreshed_at for seat in others}, asked_at
+
+    def _note_write(self) -> None:
+        if self._is_lapsing:
+            self._lapsed_at = self._env.now()
+        self._written_at = self._env.now()
 
     def _decode(self, body: bytes) -> list[_Seat]:
         try:
@@ -130,8 +192,13 @@ class SweeperElection:
             return []
 
 
+def _place(rank: float, last_seated_rank: float) -> float:
+    """About how many stand before it. A brief one's rank does not show that."""
+    return SEATS * rank / max(last_seated_rank, 1e-9) if rank < 1 else math.inf
+
+
 def _seated(candidates: Sequence[_Seat]) -> list[_Seat]:
-    ranked = sorted(candidates, key=lambda seat: seat.rank)
+    ranked = sorted(candidates, key=lambda seat: seat.order)
     seats = ranked[:SEATS]
     for depth in range(1, len(seats[0].where) + 1):
         if len(shared := {seat.where[:depth] for seat in seats}) > 1:

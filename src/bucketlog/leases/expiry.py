@@ -157,6 +157,7 @@ class Survey(Struct):
     grants: list[Grant]
     seem_revoked: list[Grant]  # by their size: only their bytes are evidence
     dead: list[str]  # heartbeats whose grant is not open and never can be
+    renewed_at: dict[str, float]  # by each grant's token. It is the bucket's date, and so only a reason to watch.
 
 
 async def survey(checkout: Checkout, observations: Observations) -> Survey:
@@ -167,6 +168,7 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
     view, grants = await checkout.read(lambda view: (view, open_grants(view)), None)
     sharers, seem_revoked = by_heartbeat(grants), []
     unread: list[Heartbeat] = []
+    written_at = {key: entry.modified for key, entry in listed.items() if entry.size != MARKER_BYTES}
     for key, its_grants in sharers.items():
         heartbeat, etags = Heartbeat(checkout, key), {observations.of(grant).etag for grant in its_grants}
         if not (entry := listed.pop(key, None)):
@@ -187,9 +189,14 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
             for grant in sharers[heartbeat.key]:
                 observations.note(grant, found if isinstance(found, Renewed) else Renewed(found.etag, 0))
 
+    def renewed_at(grant: Grant) -> float:
+        exclusion = observations.of(grant).exclusion
+        return exclusion.made_at if exclusion else written_at.get(grant.heartbeat, grant.granted_at)
+
     await run_each(unread, read_exclusions, min(len(unread), _READS_AT_ONCE))
     dead = [key for key in listed if (last_round := round_of(key)) is not None and last_round <= view.position.round]
-    return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [])
+    dates = {grant.token: renewed_at(grant) for grant in grants}
+    return Survey(view, grants, seem_revoked, dead if _was_confirmed_lately(checkout, view) else [], dates)
 
 
 def by_heartbeat(grants: list[Grant]) -> dict[str, list[Grant]]:

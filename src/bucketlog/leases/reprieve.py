@@ -36,9 +36,9 @@ class Reprieve:
     """
 
     def __init__(
-        self, checkout: Checkout, observations: Observations, election: SweeperElection, stood_aside: bool
+        self, checkout: Checkout, observations: Observations, election: SweeperElection, was_blind: bool
     ) -> None:
-        """A sweeper that `stood_aside` has not been testing the bucket, so an outage may have just ended."""
+        """A sweeper that `was_blind` has not seen that writes were working, so an outage may have just ended."""
         self._checkout = checkout
         self._env = checkout.env
         self._observations = observations
@@ -48,7 +48,7 @@ class Reprieve:
         self._testing_since = math.inf
         self._outages: list[tuple[float, float]] = []  # the end and length of each that no longer one has followed
         self._returned_at = -math.inf
-        if stood_aside or checkout.was_troubled() or election.was_failing:  # or it may have started during an outage
+        if was_blind or checkout.was_troubled() or election.was_failing:  # or it may have started during an outage
             self._note_outage(math.inf)
 
     async def notice_pauses(self) -> None:

@@ -11,8 +11,9 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.leases import grants
-from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.expiry import Liveness, by_heartbeat, examine, mark_absent, revoke, survey
+from bucketlog.leases.deadline import Timing
+from bucketlog.leases.election import SWEEP_S, SweeperElection
+from bucketlog.leases.expiry import Liveness, Survey, by_heartbeat, examine, mark_absent, revoke, survey
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.reprieve import Reprieve
@@ -26,6 +27,9 @@ ExpiryHook = Callable[[LocalView, Grant], Request | None]
 _SHORTEST_SWEEP_S = 0.5
 _IDLE_LOOK_S = 1.0
 _REVOCATIONS_AT_ONCE = 32
+_DATES_ERROR_S = 1.5
+_LAST_SURVEY_S = 5.0
+_PARTING_LOOK_S = 0.1
 
 
 async def delete_dead_heartbeats(checkout: Checkout) -> int:
@@ -39,7 +43,12 @@ class Sweeper:
     """Revokes silent heartbeats and closes their grants, while its `SweeperElection` tells it to watch."""
 
     def __init__(
-        self, checkout: Checkout, on_expiry: ExpiryHook | None = None, knows_of_leases: Callable[[], bool] = bool
+        self,
+        checkout: Checkout,
+        on_expiry: ExpiryHook | None = None,
+        knows_of_leases: Callable[[], bool] = bool,
+        *,
+        is_brief: bool = False,
     ) -> None:
         """`on_expiry` gives extra writes and preconditions for the commit that closes a revoked grant.
 
@@ -50,32 +59,92 @@ class Sweeper:
         self._on_expiry = on_expiry
         self._spares_jobs_until = checkout.env.now() + checkout.env.tuning.first_reprieve_s
         self._observations = Observations(checkout)
-        self.election = SweeperElection(checkout)
+        self.election = SweeperElection(checkout, is_brief)
         self._revocations = asyncio.Semaphore(_REVOCATIONS_AT_ONCE)
         self._expiring: dict[str, asyncio.Task[None]] = {}  # by `_watched_as`
         self._revoked: list[str] = []  # heartbeats to delete, unless they still have open grants
         self._work_at = -1, False  # a commit, and whether there is anything to watch at it
         self._watching: asyncio.Task[None] | None = None
         self._deleting: asyncio.Task[None] | None = None
+        self._stood_aside = False  # since it last began to watch
+        self._awaited: dict[str, float] = {}  # of `Survey.renewed_at`: it watches until these change, seated or not
+        self._last_in_turn: dict[str, float] = {}
+        self._is_parting = False
 
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
-        check_in_s, stood_aside = self.election.first_check_s, False
+        check_in_s = self.election.first_check_s
         try:
             while True:
                 if not self._has_work():
+                    self.election.note_rest()
                     await self._checkout.poller.rest(_IDLE_LOOK_S)
                     continue
-                if self.election.sweep_s and (self._watching is None or self._watching.done()):
-                    self._watching, stood_aside = asyncio.create_task(self._watch(stood_aside)), False
+                if self.election.sweep_s:
+                    self._start_watching()
                 if check_in_s > 0:
                     await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self.election.sweep_s else 5.0))
                     check_in_s -= step_s
                 else:
                     check_in_s = await self.election.check()
-                    stood_aside |= self.election.stands_aside
+                    self._stood_aside |= self.election.stands_aside
         finally:
             await stop(self._watching, self._deleting, *self._expiring.values())
+
+    async def finish(self, warn: Callable[[str], None]) -> None:
+        """Returns once no holder seems dead, or one that has watched for longer is seen to go on. It needs `run`.
+
+        What it has seen is no evidence for another. So if each left before a TTL was over, no lease would ever end.
+        """
+        self._is_parting, self._last_in_turn = True, {}
+        try:
+            if silent := await self._seem_silent():
+                grant = max(silent, key=lambda grant: grant.ttl_s)
+                warn(f"This runner stays to see whether {grant.holder} still renews {grants.describe(grant.name)}.")
+                await self._watch_out(2 * grant.ttl_s + DEFAULT_TTL_S)
+        finally:
+            self._is_parting = False
+
+    async def _watch_out(self, longest_s: float) -> None:
+        """Only an outage takes that long."""
+        began_at = (now := self._checkout.env.now)()
+        while self._awaited and self._has_work() and now() < began_at + longest_s:
+            self._start_watching()
+            if self.election.relieved_at >= began_at:
+                return
+            await asyncio.sleep(_PARTING_LOOK_S)
+
+    async def _seem_silent(self) -> list[Grant]:
+        """By the bucket's dates. It makes no request while every grant is too new for that."""
+        checkout = self._checkout
+        with suppress(Error, TimeoutError):
+            async with asyncio.timeout(_LAST_SURVEY_S):
+                known = await checkout.read(grants.open_grants, None)
+                if any(_is_overdue(grant, checkout.clock.time() - grant.granted_at) for grant in known):
+                    found, now = await survey(checkout, self._observations), checkout.clock.time()
+                    dated = ((grant, found.renewed_at[grant.token]) for grant in found.grants)
+                    self._awaited = {grant.token: at for grant, at in dated if _is_overdue(grant, now - at)}
+                    self._note_renewals(found)
+                    return [grant for grant in found.grants if grant.token in self._awaited]
+        return []
+
+    def _note_renewals(self, found: Survey) -> None:
+        """It also awaits those that are overdue by its own count."""
+        now, counts_from = self._checkout.env.now(), self._observations.counts_from
+        overdue = [grant for grant in found.grants if _is_overdue(grant, now - counts_from(grant))]
+        self._awaited = {token: at for token, at in self._awaited.items() if found.renewed_at.get(token) == at}
+        self._awaited |= {grant.token: found.renewed_at[grant.token] for grant in overdue + found.seem_revoked}
+
+    def _start_watching(self) -> None:
+        if self._watching is None or self._watching.done():
+            was_blind, self._stood_aside = self._stood_aside and self.election.may_have_missed_an_outage, False
+            self._watching = asyncio.create_task(self._watch(was_blind))
+
+    def _sweep_s(self) -> float | None:
+        """One that loses its turn finishes the counts that it has begun, since its successor's begin later."""
+        if not self.election.sweep_s:
+            self._awaited, self._last_in_turn = self._awaited | self._last_in_turn, {}
+        return SWEEP_S if self._awaited else self.election.sweep_s
 
     def _has_work(self) -> bool:
         if self._knows_of_leases():
@@ -88,11 +157,12 @@ class Sweeper:
         except Error:  # the follower reports it, and repairs what it can
             return False
 
-    async def _watch(self, stood_aside: bool) -> None:
-        reprieve = Reprieve(self._checkout, self._observations, self.election, stood_aside)
+    async def _watch(self, was_blind: bool) -> None:
+        self.election.watching_since = self._checkout.clock.time()
+        reprieve = Reprieve(self._checkout, self._observations, self.election, was_blind)
         noticing, was_failing = asyncio.create_task(reprieve.notice_pauses()), False
         try:
-            while (sweep_s := self.election.sweep_s) and self._has_work():
+            while (sweep_s := self._sweep_s()) and self._has_work():
                 began_at, wait_s = self._checkout.env.now(), sweep_s
                 try:
                     wait_s, was_failing = await self._sweep(reprieve), False
@@ -105,6 +175,7 @@ class Sweeper:
                 await asyncio.wait(self._expiring.values())
             await self._delete([])
         finally:
+            self.election.watching_since = math.inf
             await stop(noticing)
 
     async def _sweep(self, reprieve: Reprieve) -> float:
@@ -113,6 +184,9 @@ class Sweeper:
         with reprieve.timing():
             found = await survey(self._checkout, observations)
         observations.forget_closed(found.view)
+        self._note_renewals(found)
+        if self.election.sweep_s and not self._is_parting:
+            self._last_in_turn = found.renewed_at
         await reprieve.test(found.grants)
         revoked, waits_s = {grant.token for grant in found.seem_revoked}, [math.inf]
         due: dict[str, list[Grant]] = {}
@@ -189,3 +263,8 @@ class Sweeper:
                 logger.info("%s expired: %s stopped renewing it", grants.describe(grant.name), grant.holder)
         except Error as error:  # as when another sweeper closed it first
             logger.debug("could not close %s: %s", grants.describe(grant.name), error)
+
+
+def _is_overdue(grant: Grant, silent_s: float) -> bool:
+    """A renewal that is dated ahead says nothing of its age."""
+    return not -2 * _DATES_ERROR_S <= silent_s <= Timing(grant.ttl_s, grant.ttl_s).renewal_s + _DATES_ERROR_S

@@ -109,6 +109,7 @@ class LiveAttempt:
         self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
         self.is_last = False  # that its runner may claim, so its slot does not join the line again
+        self.was_handed_back = False  # with none of its code started
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
         self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
         self._is_in_line = may_stay_in_line and entry.stored.name in runner.brief_names
@@ -232,7 +233,7 @@ class LiveAttempt:
         has_run = not (self._runner.control.is_stopping or await self._is_paused()) and await self._run()
         self.phase = Phase.SAVING
         if not has_run:
-            self._find_next = None
+            self._find_next, self.was_handed_back = None, True
             await self._unless_stopped(self._hand_back())
             return
         verdict = self._verdict  # reading a result may add to the output

@@ -1,4 +1,4 @@
-"""What runners do for the whole fleet: submit slots, requeue orphans, release held jobs and prune the ledger.
+"""What runners do for the whole fleet: submit slots, requeue orphans, release held jobs, evict slots and prune.
 
 Any runner may do any of them, since each commit has preconditions. They take turns by their place in line.
 """
@@ -21,6 +21,8 @@ from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner.board import Board
+from bucketlog.jobs.runner.matching import ClaimTiming
+from bucketlog.jobs.runner.missed_turns import MissedTurns
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.runner.scheduler import Scheduler
 from bucketlog.local.view import LocalView
@@ -32,12 +34,15 @@ from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
 _DRAIN_KEPT_S: Final = DEFAULT_KEEP_DAYS * ledger.DAY_S
+_CLOCK_LAG_S: Final = 2.0  # by which a slot's time may have passed before the bucket's dates prove it
 
 
 class JobChore(Struct, frozen=True):
     do: Callable[[], Coroutine[Any, Any, None]]
     due_at: float  # by this process's clock
     marks: list[bytes] = []  # of the schedules that are due
+    notice_s: float = 0.0  # for so long before `due_at`, the need for it may be there already
+    absent: frozenset[bytes] = frozenset()  # runners that have no turn at it
 
     def suits(self, capabilities: Capabilities) -> bool:
         return all(key.removeprefix(keys.MARK).decode() in capabilities.jobs for key in self.marks)
@@ -62,11 +67,17 @@ class Chores:
         self._checkout = checkout
         self._board = board
         self._started_at = checkout.env.now()
+        self._turns = MissedTurns(board)
+        self._late_slots: list[bytes] = []
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
-    def upcoming(self, now: float) -> Iterator[JobChore]:
-        board, clock = self._board, self._checkout.clock
-        yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now))
+    def upcoming(self, timing: ClaimTiming, is_parting: bool) -> Iterator[JobChore]:
+        board, clock, now = self._board, self._checkout.clock, timing.now
+        yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now), notice_s=_CLOCK_LAG_S)
+        if (since := self._turns.first_since(now, must_look=is_parting)) < math.inf:
+            self._late_slots = self._turns.paired_by(now - timing.patience_s)
+            at, absent = max(since, timing.in_touch_since) + timing.patience_s, map(keys.runner_of, self._late_slots)
+            yield JobChore(self.evict_slots, at, notice_s=at - since, absent=frozenset(absent))
         if board.orphans:
             yield JobChore(self.requeue_orphans, min(board.orphans.values()))
         if (holds := board.holds).ended or holds.open_gates:
@@ -84,6 +95,11 @@ class Chores:
         if prune_at <= now and must_download(self._checkout, keys.JOB):  # then it is for one that has stayed a while
             prune_at = max(prune_at + interval_s, self._started_at + interval_s / 60)
         yield JobChore(self.prune, prune_at)
+
+    async def evict_slots(self) -> None:
+        """A runner that was only slow puts its own back."""
+        if slots := self._late_slots[:_BATCH_JOBS]:
+            await self._checkout.commit(Request(ledger.writes_of(dict.fromkeys(slots)), message="runner is silent"))
 
     async def requeue_orphans(self) -> None:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.clock.latest()

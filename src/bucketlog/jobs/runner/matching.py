@@ -22,7 +22,6 @@ from bucketlog.jobs.ledger.keys import runner_of
 from bucketlog.jobs.runner.board import Board, Waiting
 
 _MOST_EVICTIONS: Final = 500
-_OVERDUE_PATIENCES: Final = 8
 _NO_STAYING_S: Final = 30.0
 _LOOKOUT_FLEET: Final = 50  # idle runners that are alike. Fewer would notice its polls in their bill.
 
@@ -49,8 +48,8 @@ class ClaimTiming(Struct, frozen=True):
         return -math.inf
 
 
-def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: float) -> tuple[list[Offer], float]:
-    """What my slots in line should claim, and when to ask again if nothing changes. `luck` is uniform in [0, 1).
+def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming) -> tuple[list[Offer], float]:
+    """What my slots in line should claim, and when to ask again if nothing changes.
 
     The whole fleet asks this at each change. So until some slot may have let its turn pass, it looks no further down
     the line than the jobs reach.
@@ -60,12 +59,23 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming, luck: flo
     _, first_idle_since = next(iter(board.slots.values()))
     first_turn_at = max(first_idle_since, board.first_due_since, timing.in_touch_since) + timing.patience_s
     if timing.now >= first_turn_at:
-        return _walk_line(board, jobs, mine, timing, luck), math.inf
+        return _walk_line(board, jobs, mine, timing), math.inf
     front = list(islice(board.slots.values(), len(jobs)))
     if all(board.capabilities_of(hash) is board.capabilities for hash in set(map(itemgetter(0), front))):
         pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
         return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
-    return _walk_line(board, jobs, mine, timing, luck, is_early=True), first_turn_at
+    return _walk_line(board, jobs, mine, timing, is_early=True), first_turn_at
+
+
+def paired_slots(board: Board) -> list[bytes]:
+    """Those that should each be claiming a job now."""
+    jobs = list(islice(board.due_jobs(), len(board.slots)))
+    matched: dict[int, bytes] = {}
+    for slot, _, number in _assignments(board, jobs, matched):
+        matched.setdefault(number, slot)
+        if len(matched) == len(jobs):
+            break
+    return list(matched.values())
 
 
 def is_lookout(board: Board, mine: Collection[bytes]) -> bool:
@@ -83,30 +93,20 @@ def may_stay_in_line(board: Board, now: float) -> bool:
 
 
 def _walk_line(
-    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, luck: float, *, is_early: bool = False
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, *, is_early: bool = False
 ) -> list[Offer]:
     wanted = len(mine)
     found: list[Offer] = []
     matched: dict[int, tuple[bytes, float]] = {}  # by job: its slot, and since when it has been that slot's turn
     spares: dict[int, list[bytes]] = {}
-    overdue: list[bytes] = []
-    choices: dict[bytes, Iterator[int]] = {}
-    for slot, (capabilities, idle_since) in board.slots.items():
+    for slot, idle_since, number in _assignments(board, jobs, matched):
         if len(found) == wanted or (is_early and len(matched) == len(jobs)):
             break
-        if capabilities not in choices:
-            choices[capabilities] = _choices(board, capabilities, jobs, matched)
-        if (number := next(choices[capabilities], None)) is None:
-            continue
         key, (_, version, due_since) = jobs[number]
         if number not in matched:
-            matched[number] = slot, (since := max(idle_since, due_since, timing.in_touch_since))
+            matched[number] = slot, max(idle_since, due_since, timing.in_touch_since)
             if slot in mine:
-                # A backlog leaves no spares, so about one of the claims under way removes the dead slots.
-                evicts = overdue[:_MOST_EVICTIONS] if luck * (len(matched) - len(overdue)) < 1 else []
-                found.append(Offer(slot, key, version, -math.inf, evicts))
-            elif timing.now - since > _OVERDUE_PATIENCES * timing.patience_s:
-                overdue.append(slot)
+                found.append(Offer(slot, key, version, -math.inf, []))
             continue
         column = spares.setdefault(number, [matched[number][0]])
         if slot in mine:
@@ -117,6 +117,16 @@ def _walk_line(
                 found.append(Offer(slot, key, version, at, column[:_MOST_EVICTIONS]))
         column.append(slot)
     return found
+
+
+def _assignments(board: Board, jobs: _Jobs, matched: Collection[int]) -> Iterator[tuple[bytes, float, int]]:
+    """Each slot that can do one of the jobs, since when it is idle, and its job. The caller adds that to `matched`."""
+    choices: dict[bytes, Iterator[int]] = {}
+    for slot, (capabilities, idle_since) in board.slots.items():
+        if capabilities not in choices:
+            choices[capabilities] = _choices(board, capabilities, jobs, matched)
+        if (number := next(choices[capabilities], None)) is not None:
+            yield slot, idle_since, number
 
 
 def _choices(board: Board, hash: bytes, jobs: _Jobs, matched: Collection[int]) -> Iterator[int]:

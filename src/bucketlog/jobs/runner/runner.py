@@ -11,7 +11,7 @@ from typing import Any, Final, TypeVarTuple
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry
-from bucketlog.bucket.timekeeping import STAMP_KEPT_S
+from bucketlog.bucket.timekeeping import SETTLE_S, STAMP_KEPT_S
 from bucketlog.checkout import CLOSED, Checkout, Interest, turnaround_s
 from bucketlog.config_file import CONFIG_NAME
 from bucketlog.errors import (
@@ -45,7 +45,7 @@ from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.parents import require_text_path
-from bucketlog.leases.sweeper import ExpiryHook, Sweeper
+from bucketlog.leases.sweeper import Sweeper
 from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
@@ -65,7 +65,11 @@ _MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
-_FETCHING: Final = b"fetching"
+_FETCHING, _WATCHING = b"fetching", b"watching"
+_LONGEST_PARTING_S: Final = 2 * SETTLE_S  # for a chore that it cannot do. A slot may have to wait for the clock.
+_BRIEF_RETURN_S: Final = (
+    10.0  # to work, which does not restart its parting. A frequent schedule would never let it end.
+)
 _LASTING_TROUBLES: Final = NotLive, Diverged, NotRestored, JoinRefused  # only a person can mend these
 _MOST_JOBS: Final = 1_000_000_000
 _FILES_PER_CHILD: Final = 4  # both ends of its pipe, its keeper's socket and a connection for its output
@@ -122,8 +126,10 @@ async def work(
     if concurrency > (most := _most_children()) and has_children:
         reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
         concurrency = most
-    runner = Runner(parts, concurrency, max_jobs or math.inf)
-    sweeping = checkout.in_background(runner.keep_sweeping(on_expiry))
+    is_brief = until_idle or max_jobs is not None
+    sweeper = Sweeper(checkout, on_expiry, lambda: len(board.running) > len(board.orphans), is_brief=is_brief)
+    runner = Runner(parts, sweeper, concurrency, max_jobs or math.inf)
+    sweeping = checkout.in_background(runner.keep_sweeping())
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
     watching = checkout.in_background(cancels.run())
     running = checkout.in_background(runner.run(until_idle))
@@ -135,6 +141,7 @@ async def work(
     finally:
         await stop(running, sweeping, deleting, watching)
         executor.close()
+    await sweeper.election.resign()
     await executor.echo.flush(control)
     return await reporter.finish()
 
@@ -164,11 +171,13 @@ def _most_children() -> int:
 class Runner:
     """Keeps its free slots in line, and starts each claim and chore when its turn comes."""
 
-    def __init__(self, parts: RunnerParts, concurrency: int, max_jobs: float) -> None:
+    def __init__(self, parts: RunnerParts, sweeper: Sweeper, concurrency: int, max_jobs: float) -> None:
         self._parts, self._checkout, self._env = parts, parts.checkout, parts.checkout.env
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
         self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency) if number < max_jobs]
         self._claims_left = max_jobs
+        self._sweeper = sweeper
+        self._parting_since = math.inf  # when it first had nothing left to do for itself
         self._route_keys = list(map(routes.route_key, parts.definitions))
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
@@ -184,15 +193,12 @@ class Runner:
         self._marked: set[str] = set()  # waiting jobs whose last attempts' code runs on
         self._answered = self._checkout.position.commit  # roll calls up to here
 
-    async def keep_sweeping(self, on_expiry: ExpiryHook) -> None:
+    async def keep_sweeping(self) -> None:
         while True:
             try:
-                await Sweeper(self._checkout, on_expiry, self._sees_running_jobs).run()
+                await self._sweeper.run()
             except Exception as error:
                 await self._back_off(error)
-
-    def _sees_running_jobs(self) -> bool:
-        return len(self._board.running) > len(self._board.orphans)
 
     async def run(self, until_idle: bool) -> None:
         waits_for_threads.set(True)  # giving up would drop a job's result
@@ -236,7 +242,7 @@ class Runner:
             return self._step(until_idle)
         except (OSError, DiskError) as error:
             self._start(_WARNING, self._back_off, error)
-            return None if self._has_left() else math.inf
+            return None if self._has_finished() else math.inf
 
     def _step(self, until_idle: bool) -> float | None:
         """Start whatever is due. Returns when to look again, or None to end."""
@@ -254,18 +260,33 @@ class Runner:
         with self._checkout.noting_damage(), self._fetching_misses():
             timing = self._catch_up()
             self._heed_orders()
-        if self._has_left():
-            return None
-        if self._is_leaving:
-            if timing and any(slot in self._board.slots for slot in self._slots):  # jobs must not wait for those
-                self._start(_LEAVING, self._leave_line)
-            return math.inf
+        has_finished = self._has_finished()
         if timing is None:
-            return math.inf
-        chores = list(self._chores.upcoming(timing.now))
-        if until_idle and all(chore.due_at > timing.now for chore in chores) and self._is_idle():
+            return None if has_finished else math.inf
+        chores = list(self._chores.upcoming(timing, has_finished))
+        has_due_chore = any(chore.due_at <= timing.now for chore in chores)
+        if (has_finished or (until_idle and not has_due_chore and self._is_idle())) and self._may_end(chores, timing):
             return None
-        self._awaits_turn = self._board.due_count > 0 or any(chore.due_at <= timing.now for chore in chores)
+        self._awaits_turn = self._board.due_count > 0 or has_due_chore
+        if not self._is_leaving:
+            return min(self._start_claims(timing), self._start_chores(chores, timing))
+        if any(slot in self._board.slots for slot in self._slots):  # jobs must not wait for those
+            self._start(_LEAVING, self._leave_line)
+        return self._start_chores(chores, timing)
+
+    def _may_end(self, chores: list[JobChore], timing: ClaimTiming) -> bool:
+        """It first sees through what the fleet needed by now, since the next runner would begin each wait afresh."""
+        is_pruning = self._chores.prune in self._tasks  # its mark keeps others from that for an hour
+        if self._control.is_draining or self._readiness.is_outdated:
+            return self._control.is_stopping or not is_pruning
+        if self._parting_since == math.inf:
+            self._start(_WATCHING, self._sweeper.finish, self._reporter.warn)
+        since = self._parting_since = min(self._parting_since, timing.now)
+        is_needed = any(chore.due_at <= since + chore.notice_s for chore in chores)
+        return not (is_pruning or _WATCHING in self._tasks or (is_needed and timing.now < since + _LONGEST_PARTING_S))
+
+    def _start_claims(self, timing: ClaimTiming) -> float:
+        """Returns when to look again."""
         in_line, absent = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
@@ -274,7 +295,7 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
-        found, ask_again_at = offers(self._board, in_line, timing, self._env.random.random())
+        found, ask_again_at = offers(self._board, in_line, timing)
         wake_at = min(wake_at, ask_again_at)
         for offer in found:
             if self._has_come(offer.at, timing):
@@ -286,7 +307,11 @@ class Runner:
                 self._start(_POLLING, self._checkout.sync)
             else:
                 wake_at = min(wake_at, poll_at)
-        wake_at = min(wake_at, self._prepare_for_slots(chores[0], timing))
+        return wake_at
+
+    def _start_chores(self, chores: list[JobChore], timing: ClaimTiming) -> float:
+        """Returns when to look again."""
+        wake_at = self._prepare_for_slots(chores[0], timing)
         for chore in chores:
             at = chore.due_at if chore.due_at > timing.now else self._turn_at(chore, timing)
             if at > timing.now:
@@ -318,9 +343,9 @@ class Runner:
 
     @property
     def _is_leaving(self) -> bool:
-        return self._control.is_draining or self._claims_left <= 0
+        return self._control.is_draining or self._readiness.is_outdated or self._claims_left <= 0
 
-    def _has_left(self) -> bool:
+    def _has_finished(self) -> bool:
         return self._is_leaving and self._tasks.keys().isdisjoint(self._slots)
 
     def _is_idle(self) -> bool:
@@ -352,8 +377,11 @@ class Runner:
         await attempt.claim()
         while True:
             self._claims_left -= 1
-            attempt.is_last = self._claims_left <= 0
+            attempt.is_last = self._is_leaving
             await attempt.see_through(self._prepare_next)
+            self._claims_left += attempt.was_handed_back
+            if self._is_leaving or self._env.now() > self._parting_since + _BRIEF_RETURN_S:
+                self._parting_since = math.inf
             if attempt.successor is None:
                 return
             attempt = attempt.successor
@@ -371,7 +399,7 @@ class Runner:
         round, until, found = self._matched
         if round != self._checkout.position.round or self._env.now() >= until:
             timing, in_line = self._catch_up(), set(filter(self._is_in_line, self._slots))
-            offered, _ = offers(self._board, in_line, timing, self._env.random.random())
+            offered, _ = offers(self._board, in_line, timing)
             found = {offer.slot: offer for offer in offered if self._has_come(offer.at, timing)}
             self._matched = self._checkout.position.round, timing.now + _MATCH_KEPT_S, found
         return found
@@ -381,7 +409,7 @@ class Runner:
         board, released = self._board, () if self._board.due_count else holds.released_by(completion)
         open_here = [(key, entry) for key, entry in released if board.is_open(entry.stored.lane)]
         for key, entry in sorted(open_here, key=lambda each: -self._priority_of(each[1].stored)):
-            if await self._can_start(name := entry.stored.name):
+            if await self._readiness.allows(name := entry.stored.name):
                 waiting = replace(entry, version=version_of(self._checkout.local.view(), keys.job_key(entry.id)))
                 leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
                 return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
@@ -393,21 +421,16 @@ class Runner:
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())
         waiting, entry = await self._checkout.read(lambda view: (view.get(offer.job), ledger.load(view, id)), None)
-        if not (waiting and waiting[1] == offer.version and entry and await self._can_start(entry.stored.name)):
+        if not (waiting and waiting[1] == offer.version and entry and await self._readiness.allows(entry.stored.name)):
             raise Conflict(f"The job {id!r} is no longer waiting for this runner.")
         expect = await self._checkout.read(lambda view: holds.leave_to_run(view, id), None)
         return self._begin(offer, entry, expect, may_stay)
 
-    async def _can_start(self, name: str) -> bool:
-        is_allowed = await self._readiness.allows(name)
-        if self._readiness.is_outdated:
-            self._claims_left = 0
-        return is_allowed
-
     def _begin(self, offer: Offer, entry: JobEntry, leave: list[Expectation] | None, may_stay: bool) -> LiveAttempt:
         """`leave` is what the claim expects of the job's gates, or None if one of them is shut."""
         id, name, definition = entry.id, entry.stored.name, self._parts.definitions[entry.stored.name]
-        if self._claims_left <= sum(attempt.phase is Phase.CLAIMING for attempt in self._attempts):
+        claiming = sum(attempt.phase is Phase.CLAIMING for attempt in self._attempts)
+        if self._readiness.is_outdated or self._claims_left <= claiming:
             raise Conflict("This runner may claim no more jobs.")
         route = self._board.marks.get(routes.route_key(name))
         queue = entry.stored.queue or routes.decode(route)
@@ -485,11 +508,11 @@ class Runner:
             if hash not in is_able:
                 other = self._board.capabilities_of(hash)
                 is_able[hash] = other is not None and (other is self._board.capabilities or chore.suits(other))
-            if is_able[hash]:
+            if is_able[hash] and keys.runner_of(slot) not in chore.absent:
                 if not ahead and timing.now < (second_turn_at := timing.turn_at(chore.due_at, [slot])):
                     return second_turn_at  # nobody else's comes sooner, so the rest of the line can wait till then
                 ahead.append(slot)
-        return math.inf
+        return timing.turn_at(chore.due_at, ahead) if self._is_leaving else math.inf
 
     def _places(self) -> Iterator[tuple[bytes, bytes]]:
         """Idle runners come first for chores, and then busy ones."""
