@@ -93,3 +93,32 @@ def test_a_password_inside_any_variable_is_masked(value, printed, shown):
 def test_a_message_that_cuts_a_secret_short_shows_none_of_it():
     secrets = Secrets({"API_TOKEN": "hunter2-hunter3-hunter4"}, [])
     assert secrets.masked_in_part("The key 'a/hunter2-hunt'... is long") == "The key 'a/***'... is long"
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        '{\n  "user" : "app",\n  "password" :\t"%s"\n}',
+        "{'password': '%s'}",
+        "host = db user = app password = %s",
+        "host=db password='it\\'s %s'",
+        "Server=db;User Id=app;Password=x7&%s;",
+        "Server=db;Password=x7 %s;User Id=app",
+        'Server=db;Password="x7""%s"',
+        "Driver={SQL Server};UID=app;PWD={x7;}}%s};",
+        "app:%s@tcp(db:3306)/shop",
+        "app:x7@%s@/shop",
+        "jdbc:oracle:thin:app/%s@//db:1521/shop",
+        "app/%s@//db:1521/shop",
+    ],
+)
+def test_a_password_is_masked_in_each_kind_of_connection_string(form):
+    value = form % "hunter22"
+    assert b"hunter22" not in Masker(secrets_in({"DB": value}, [])).feed(value.encode(), is_last=True)
+
+
+@pytest.mark.parametrize(
+    "value", ["team/project@sha256:0a1b", "git@example.com:team/project", "app:stable@sha256:0a1b"]
+)
+def test_a_name_with_an_at_sign_is_no_password(value):
+    assert secrets_in({"SOURCE": value}, []) == set()

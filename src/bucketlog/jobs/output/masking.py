@@ -18,9 +18,15 @@ _LEAST_GUESSED_BYTES: Final = 6  # or a setting such as USE_TOKEN=1 would mask e
 _LEAST_TOKEN_AS_USER: Final = 16  # as in https://TOKEN@host
 _LEAST_FRAGMENT_BYTES: Final = 8
 _USER_IN_URL: Final = re.compile(r"://([^\s/:]*)(?::((?:(?!://)\S)*))?@")
-_SETTING: Final = re.compile(
-    r"""(?<![\w-])(?=([\w-]+)(?:=|": ?)(?:"((?:[^"\\]|\\.)*)"|'([^']*)'|([^\s;&"']{1,999})))"""
-)
+_PASSWORDS_BEFORE_HOSTS: Final = [
+    re.compile(r"^[^\s:/]*:(\S{1,999})@(?:\w+\(|/)"),  # of Go's MySQL driver
+    re.compile(r"jdbc:oracle:\w+:[^\s/@]+/(\S{1,999})@"),
+    re.compile(r"^\w+/(\S{1,999})@//"),  # of Oracle's own tools
+]
+_SETTING: Final = re.compile(r"""(?<![\w-])([\w-]+)(?:[ \t]*=[ \t]*|["']\s*:\s*)""")
+_QUOTED: Final = re.compile(r""""((?:[^"\\]|\\.|"")*)"|'((?:[^'\\]|\\.|'')*)'|'([^']*)'|\{((?:[^}]|}})*)}""")
+# Nothing says which kind of string it is, so a value is read to where a URL, libpq and ADO.NET would each end it.
+_UNQUOTED: Final = [re.compile(f"[^{ends}]{{1,999}}") for ends in (r"""\s;&"'""", r"\s", r";\n")]
 
 
 def secrets_in(variables: Mapping[str, str], names: Collection[str]) -> set[bytes]:
@@ -45,10 +51,17 @@ def _passwords_in(text: str) -> list[str]:
         if 0 < len(password) < _LEAST_GUESSED_BYTES:
             found.append(f"//{user}:{password}@")
         found += password, user if len(user) >= _LEAST_TOKEN_AS_USER else ""
-    for name, *values in _SETTING.findall(text):
-        if _SECRET_NAME.search(name) or _SECRET_SETTING.search(name):
-            found += "".join(values).split("\\n")
+    found += (password for pattern in _PASSWORDS_BEFORE_HOSTS for password in pattern.findall(text))
+    for setting in _SETTING.finditer(text):
+        if _SECRET_NAME.search(setting[1]) or _SECRET_SETTING.search(setting[1]):
+            found += _values_at(text, setting.end())
     return found + list(map(unquote, found))
+
+
+def _values_at(text: str, start: int) -> list[str]:
+    if quoted := _QUOTED.match(text, start):
+        return "".join(quoted.groups("")).split("\\n")
+    return [value[0] for pattern in _UNQUOTED if (value := pattern.match(text, start))]
 
 
 def _backslashed(characters: str, text: str) -> str:
