@@ -8,7 +8,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 from bucketlog import DiskError, JobDefinition
-from bucketlog.local.folder import require_owner
+from bucketlog.local.folder import make_folder, require_owner
 from bucketlog.local.staging import StagedCopy
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -20,7 +20,7 @@ def umask(request, tmp_path):
     try:
         if request.param != 0o002 and not has_acls(tmp_path):
             pytest.skip("this file system has no ACLs")
-        yield
+        yield request.param
     finally:
         os.umask(before)
 
@@ -114,3 +114,9 @@ async def test_a_part_from_a_members_other_checkout_is_open_to_the_group():
         assert [part.chmod(0o600) for part in (own.cache / "bucketlog-parts").iterdir()]
         await (await world.start("shared")).db.sync()
         assert all(part.stat().st_mode & stat.S_IRGRP for part in folder.glob("shelves/*/*"))
+
+
+def test_a_setgid_folder_shares_a_checkout_only_under_a_umask_that_lets_the_group_write(umask, tmp_path):
+    tmp_path.chmod(0o2755)
+    make_folder(folder := tmp_path / ".bucketlog")
+    assert folder.stat().st_mode & 0o777 == (0o770 if umask == 0o002 else 0o700)

@@ -139,11 +139,14 @@ def keep_checkout(folder: Path, copy: Path, name: str) -> Path:
 
 
 def make_folder(folder: Path) -> None:
-    """For its owner alone, unless it is inside a folder that hands its group down. Nothing else may create it."""
+    """For its owner alone, unless a setgid folder and the umask give it to a group. Nothing else may create it."""
     with disk_errors(folder):
         if not folder.is_dir():
             folder.parent.mkdir(parents=True, exist_ok=True)
             folder.mkdir(0o770 if folder.parent.stat().st_mode & stat.S_ISGID else 0o700, exist_ok=True)
+            if (mode := folder.stat().st_mode) & stat.S_IRWXG and not mode & stat.S_IWGRP:
+                with suppress(OSError):  # some file systems have no modes
+                    folder.chmod(0o700)
         hand_group_down(folder)
         keep_from_git(folder)
     keep_from_time_machine(folder)

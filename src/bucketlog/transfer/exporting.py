@@ -73,8 +73,10 @@ def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
         draft = target if is_special else target.with_name(f".{env.random.randbytes(8).hex()}.partial")
         try:
             with ExitStack() as files:
+                if is_replacing := not is_special and target.exists():
+                    draft.touch(0o600)  # or others could open it before it has the target's mode
                 stream: IO[bytes] = files.enter_context(draft.open("ab" if is_special else "wb"))
-                if not is_special and target.exists():
+                if is_replacing:
                     os.chmod(draft, target.stat().st_mode)
                 if path.suffix.lower() == ".gz":
                     stream = cast(IO[bytes], files.enter_context(gzip.GzipFile("", "wb", _GZIP_LEVEL, stream, mtime=0)))
