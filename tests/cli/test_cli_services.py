@@ -135,6 +135,25 @@ def test_watch_streams_and_says_how_to_resume(cli, teammate):
     assert re.search(rb"--after [23]`", watcher.communicate()[1]) and watcher.returncode == 130
 
 
+def test_watch_advises_no_command_that_lacks_its_prefix(cli):
+    watcher = cli.start("watch", "builds/")
+    watcher.stderr.readline()
+    watcher.terminate()
+    assert b"The same command with `--after 0`" in watcher.communicate()[1]
+
+
+def test_follow_repairs_a_damaged_log_as_it_starts(cli):
+    for value in "first", "damaged", "last":
+        cli("put", value, "1")
+    log = cli.folder / ".bucketlog/state/log"
+    log.write_bytes(log.read_bytes().replace(b"damaged", b"DAMAGED"))
+    follower = cli.start("follow")
+    said = b""
+    while b"event=following" not in said and (line := follower.stderr.readline()):
+        said += line
+    assert b"repaired" in said and b"commit=3" in said
+
+
 def test_watch_on_a_quiet_prefix_advises_a_commit_that_history_still_has(cli, teammate):
     watcher = cli.start("watch", "quiet/")
     assert b"after commit 0" in watcher.stderr.readline()

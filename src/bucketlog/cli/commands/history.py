@@ -136,9 +136,9 @@ async def watch(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open(follow=True) as db:
         feed = await db.watch(args.prefix, _after(args), through=args.to)
-        console.note(f"Watching from after commit {feed.commit}.")
         printed_through, is_printing = feed.commit, False
         try:
+            console.note(f"Watching from after commit {feed.commit}.")
             with console.while_read():
                 async for event in feed:
                     is_printing = True
@@ -150,7 +150,7 @@ async def watch(session: Session) -> None:
         except BaseException:
             if not is_printing:  # the feed goes on past commits to other keys, and history may pass the last event
                 printed_through = feed.commit
-            session.advice = f"`bucketlog watch --after {printed_through}` resumes."
+            session.advice = f"The same command with `--after {printed_through}` as its start resumes."
             raise
         finally:
             await feed.aclose()

@@ -33,7 +33,8 @@ async def follow(session: Session) -> None:
 
     session.on_signal = on_signal
     async with session.open(follow=True, max_staleness=None) as db:
-        checkout, start = checkout_of(db), db.position
+        checkout = checkout_of(db)
+        start = await checkout.read_as_is(lambda _: db.position)
         with suppress(OSError):
             (checkout.folder / LAST_READ).touch()
         checking = checkout.in_background(_keep_checking(checkout, _last_read_ns(checkout)))
