@@ -1,5 +1,6 @@
 """Reads a workspace's bucketlog.toml. Each section's own package checks what is in it."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final, Literal, get_args
 
@@ -11,13 +12,14 @@ MAX_CONFIG_BYTES: Final = 16 << 20
 Section = Literal["jobs", "indexes", "prefixes"]
 
 
-def read_tables(path: Path, section: Section) -> dict[str, Any]:
+def read_tables(path: Path, section: Section, parse_float: Callable[[str], float] = float) -> dict[str, Any]:
     """What each [section.NAME] holds, by name."""
     import tomllib
 
+    text = read_text(path, MAX_CONFIG_BYTES)
     try:
-        document = tomllib.loads(read_text(path, MAX_CONFIG_BYTES))
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        document = tomllib.loads(text, parse_float=parse_float)
+    except (ValueError, RecursionError) as error:
         raise InvalidInput(f"{path} is not valid TOML: {error}.") from None
     for name, tables in document.items():
         if name not in get_args(Section) or not isinstance(tables, dict):

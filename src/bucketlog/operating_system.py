@@ -14,6 +14,7 @@ _MOUNT_COMMAND = ["/sbin/mount"]
 _MOUNT_TIMEOUT_S = 10.0  # it can hang on a share that has gone
 _NOT_BACKED_UP = b"com.apple.metadata:com_apple_backup_excludeItem"  # the attribute that `tmutil addexclusion` sets
 _OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
+_PYTHON_NAME = r"(?i)(platform-)?python[\d.]*[dt]*(-dbg|-intel64)?"
 _OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
 
@@ -97,6 +98,20 @@ def _cpu_quotas() -> Iterator[float]:
                     quota, period = map(int, " ".join(texts).split())
                     if quota > 0:
                         yield quota / period
+
+
+def find_python() -> str | None:
+    """The interpreter to start a child with. In a packaged or embedding program, `sys.executable` is that program."""
+    is_packaged = getattr(sys, "frozen", False) or "__compiled__" in globals()  # the second is Nuitka's mark
+    is_python = re.fullmatch(_PYTHON_NAME, os.path.basename(sys.executable or ""))
+    return sys.executable if is_python and not is_packaged else None
+
+
+def require_python() -> str:
+    """Raises what starting a missing program would."""
+    if python := find_python():
+        return python
+    raise FileNotFoundError("this program is packaged or embeds Python, so there is no Python to start")
 
 
 def with_python_path(environ: Mapping[str, str]) -> dict[str, str]:

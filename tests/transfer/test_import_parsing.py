@@ -292,3 +292,15 @@ def test_with_no_header_the_rows_show_the_delimiter(data, options, rows, tuning)
 def test_with_no_header_a_doubtful_file_is_refused(data, key, message):
     with pytest.raises(InvalidInput, match=message):
         imported(data, header=False, key=key)
+
+
+@pytest.mark.parametrize("again", [b"id,name", b'"ID", Name'])
+def test_a_repeated_header_is_no_record(again, tuning):
+    with pytest.raises(InvalidInput, match="Line 3: This is a second header"):
+        imported(b"id,name\n1,Ann\n%b\n2,Bob\n" % again, tuning, key="id")
+
+
+@pytest.mark.parametrize("data", ["\ufeffa,1\n".encode(), "a,1\n\ufeffb,2\n".encode(), "a,1".encode("utf-16")])
+def test_a_byte_order_mark_of_another_encoding_is_refused(data, tuning):
+    with pytest.raises(InvalidInput, match="byte-order mark"):
+        imported(data, tuning, key="column_1", header=False, encoding="cp1252")

@@ -12,6 +12,7 @@ from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, decode_value, encode_key
 from bucketlog.protocol.numbers import read_fraction
 from bucketlog.protocol.records import Entry
+from bucketlog.protocol.typed_numbers import rounded_number
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
@@ -27,7 +28,10 @@ def _decoder_of(type: Any) -> msgspec.json.Decoder[Any]:
 
 def decode_as(type: Any, key: str, value: bytes) -> Any:
     try:
-        return _decoder_of(type).decode(value)
+        typed = _decoder_of(type).decode(value)
+        if (number := rounded_number(value, typed)) is not None:
+            raise msgspec.ValidationError(f"`float` would round {repr(number)[:40]}, so read it as a `Decimal`")
+        return typed
     except msgspec.ValidationError as error:
         raise InvalidInput(f"The value of {key!r} does not fit {getattr(type, '__name__', type)}: {error}.") from None
 

@@ -14,6 +14,7 @@ from bucketlog.api.results import Group, Record
 from bucketlog.errors import Error
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value
+from bucketlog.questions.endings import all_of
 
 if TYPE_CHECKING:
     from bucketlog.questions.search import Source
@@ -34,7 +35,7 @@ class _Lookahead:
         self.was_taken_from = False
         self.records: Iterator[Record] = iter(())  # what is left of the last batch
         # A batch is kept inside the generator, so an interruption that would lose one also ends the scan.
-        self._steps = _all_of([None] for _ in map(self.found.extend, ([it] if it[0] else [] for it in batches)))
+        self._steps = all_of([None] for _ in map(self.found.extend, ([it] if it[0] else [] for it in batches)))
         self._lock = threading.RLock()
 
     @property
@@ -90,8 +91,8 @@ class Scan:
         self._ahead = _Lookahead(batches)
         if not may_be_slow:
             self._ahead.has_more()  # so that damage in a short range is met here, where the read can be retried
-        self._batches = _all_of(self._ahead.batches())
-        self._records = _all_of(map(partial(self._ahead.records_of, commit, lineage, type), self._batches))
+        self._batches = all_of(self._ahead.batches())
+        self._records = all_of(map(partial(self._ahead.records_of, commit, lineage, type), self._batches))
         self._until_pause = _RECORDS_BETWEEN_PAUSES
         self._reader: object = None
 
@@ -141,7 +142,7 @@ class Scan:
 
     def keys(self) -> Iterator[str]:
         """The keys alone."""
-        return self._read_by(_all_of(map(bytes.decode, keys) for keys, _, _ in self._batches))
+        return self._read_by(all_of(map(bytes.decode, keys) for keys, _, _ in self._batches))
 
     def count(self) -> int:
         """How many records there are."""
@@ -164,9 +165,9 @@ class Scan:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """The records as a table, for DuckDB, Polars and pyarrow. Each call gives them all, as DuckDB asks twice."""
-        from bucketlog.questions.arrow import arrow_reader
+        from bucketlog.questions.arrow import arrow_stream
 
-        return arrow_reader(self._repeatable_source).__arrow_c_stream__(requested_schema)
+        return arrow_stream(self._repeatable_source, requested_schema)
 
     @cached_property
     def _repeatable_source(self) -> Source:
@@ -210,19 +211,3 @@ class Scan:
 def _take_steps(steps: Iterator[object], count: int = _STEPS_IN_A_TURN) -> bool:
     """False once they have run out."""
     return len(list(islice(steps, count))) == count
-
-
-def _all_of(groups: Iterable[Iterable[T]]) -> Iterator[T]:
-    """Flattens. An exception, such as Ctrl-C, ends a generator for good, which must not pass for the last record."""
-    has_ended = False
-
-    def each() -> Iterator[Iterable[T]]:
-        nonlocal has_ended
-        yield from groups
-        has_ended = True
-
-    def require_end() -> None:
-        if not has_ended:
-            raise Error("This scan was interrupted, and cannot go on. Scan again, starting after its last key.")
-
-    return chain(chain.from_iterable(each()), iter(require_end, None))

@@ -20,7 +20,7 @@ _TRANSIENT = (exceptions.ConnectionError, exceptions.HTTPClientError, exceptions
 _TRANSIENT_CODES = "Throttling", "ThrottlingException", "RequestLimitExceeded", "IDPCommunicationError"
 _CACHED_PROVIDERS = "assume-role", "assume-role-with-web-identity", "sso"
 _CACHE_FOLDER = os.path.expanduser("~/.aws/cli/cache")
-_METADATA_TRIES = "3"
+_METADATA_TRIES = 3
 _STAMP = "BucketlogIdentity"
 
 
@@ -56,11 +56,7 @@ def look_up(
     were_rejected: bool,
     identity: str,
     profile: str | None,
-    python_path: str | None,
 ) -> object:
-    del os.environ["PYTHONPATH"]  # it was set for this program, and a `credential_process` is to have the user's
-    if python_path is not None:
-        os.environ["PYTHONPATH"] = python_path
     found: dict[str, object] = {}
     session = botocore.session.Session(profile=profile)
     if os.environ.get("AWS_REGION"):  # the CLI reads this variable, but botocore does not
@@ -104,12 +100,11 @@ def _keys(session: Any, were_rejected: bool, identity: str, runs_a_program: bool
         is_own = stamp == identity != "" and not runs_a_program
         return not were_rejected and (is_own or _chain_has(session, "mfa_serial"))
 
-    if "metadata_service_num_attempts" not in session.get_scoped_config():  # one miss would look like no credentials
-        os.environ.setdefault("AWS_METADATA_SERVICE_NUM_ATTEMPTS", _METADATA_TRIES)
+    tries = "metadata_service_num_attempts"
+    if tries not in session.get_scoped_config() and f"AWS_{tries.upper()}" not in os.environ:
+        session.set_config_variable(tries, _METADATA_TRIES)  # one miss would look like no credentials
     for name in _CACHED_PROVIDERS if os.path.isabs(_CACHE_FOLDER) else ():  # with no home, it would be made here
         session.get_component("credential_provider").get_provider(name).cache = _Cache(identity, is_trusted)
-    # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
-    RefreshableCredentials._is_expired = lambda _: False  # botocore has no setting for it
     found = session.get_credentials()
     if found is None:
         return {"problem": _NONE_FOUND}
@@ -149,5 +144,16 @@ def _is_transient(error: Exception) -> bool:
     return isinstance(error, _TRANSIENT)
 
 
+def _main(*question: Any, python_path: str | None) -> None:
+    """It changes what the whole process shares, which `look_up` must leave alone."""
+    del os.environ["PYTHONPATH"]  # it was set for this program, and a `credential_process` is to have the user's
+    if python_path is not None:
+        os.environ["PYTHONPATH"] = python_path
+    # Only the bucket can say that keys have expired, since this machine's clock may be wrong.
+    RefreshableCredentials._is_expired = lambda _: False  # botocore has no setting for it
+    print(json.dumps(look_up(*question)))
+
+
 if __name__ == "__main__":
-    print(json.dumps(look_up(*json.loads(sys.argv[1]))))
+    *question, python_path = json.loads(sys.argv[1])
+    _main(*question, python_path=python_path)

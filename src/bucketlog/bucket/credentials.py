@@ -8,10 +8,9 @@ import os
 import re
 import shlex
 import subprocess
-import sys
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import ClassVar, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -31,7 +30,7 @@ from bucketlog.bucket.settings import (
 )
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
-from bucketlog.operating_system import with_python_path
+from bucketlog.operating_system import find_python, with_python_path
 from bucketlog.tasks import stop
 
 AWAITING_KEYS = "AwaitingKeys"  # the code of a failure that is neither a denial nor evidence against one
@@ -329,13 +328,30 @@ class Resolver:
     async def _ask_botocore(self, *question: object) -> _Found:
         """In a child, which takes its memory with it and can be stopped if it hangs."""
         script = os.path.join(os.path.dirname(__file__), "ask_botocore.py")
-        question += self._environ.get(NAMED_PROFILE), self._environ.get("PYTHONPATH")
-        command = [sys.executable, "-P", script, msgspec.json.encode(question).decode()]
+        question += (self._environ.get(NAMED_PROFILE),)
         try:
+            if not (python := find_python()):
+                return await self._ask_botocore_here(question)
+            command = [python, "-P", script, msgspec.json.encode([*question, self._environ.get("PYTHONPATH")]).decode()]
             return msgspec.json.decode(await self._output_of(command, with_python_path(self._environ)), type=_Found)
         except (OSError, subprocess.SubprocessError, msgspec.DecodeError) as error:
             problem = f"the look-up of AWS credentials failed ({type(error).__name__}); try `aws configure list`"
             return _Found(problem=problem, is_transient=True)
+
+    async def _ask_botocore_here(self, question: tuple[Any, ...]) -> _Found:
+        """It reads the process's own variables, which must not give this database another identity."""
+
+        def ask() -> object:
+            from bucketlog.bucket.ask_botocore import look_up
+
+            return look_up(*question)
+
+        names = {name for name in (*os.environ, *self._environ) if name.startswith(("AWS_", "BOTO_", "HOME"))}
+        if any(os.environ.get(name) != self._environ.get(name) for name in names):
+            problem = "with no Python to start, they can be looked up only for the present AWS variables and profile"
+            return _Found(problem=f"no AWS credentials: {problem}")
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            return msgspec.convert(await self._env.offload(lambda: contextvars.Context().run(ask)), _Found)
 
     async def _ask_program(self, command: str) -> _Found:
         """Nothing that it prints is quoted, since that may hold a secret."""

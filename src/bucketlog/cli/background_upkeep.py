@@ -12,7 +12,7 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.machine_cache import PartPool, PoolClaim, SharedFiles
-from bucketlog.operating_system import with_python_path
+from bucketlog.operating_system import find_python, with_python_path
 from bucketlog.tasks import stop
 
 _FOLDER_CHECK_S = 0.5
@@ -22,10 +22,10 @@ def start_background_upkeep(checkout: Checkout) -> bool:
     """It shares no file or terminal with the command, so nobody waits for it. None may outlive a lease's command."""
     from subprocess import DEVNULL, Popen  # few commands need it
 
-    if ambient_fences(checkout) or not (claim := _claim_upkeep(checkout)):
+    if not (python := find_python()) or ambient_fences(checkout) or not (claim := _claim_upkeep(checkout)):
         return False
     claim.close()
-    command, environ = [sys.executable, "-P", "-m", __name__, str(checkout.folder)], with_python_path(os.environ)
+    command, environ = [python, "-P", "-m", __name__, str(checkout.folder)], with_python_path(os.environ)
     try:
         process = Popen(command, stdin=DEVNULL, stdout=DEVNULL, stderr=DEVNULL, env=environ, start_new_session=True)
     except OSError:

@@ -19,6 +19,7 @@ from bucketlog.jobs.model import (
     require_label,
     require_number,
 )
+from bucketlog.protocol.numbers import ExactFloat, read_fraction
 
 MAX_TRIES: Final = 100
 MAX_LIMIT: Final = 1_000_000
@@ -139,7 +140,11 @@ def difference_warning(setting: str, names: Sequence[str]) -> str:
 
 
 def read_config(path: Path) -> dict[str, JobDefinition]:
-    return {name: _define(path, name, table) for name, table in read_tables(path, "jobs").items()}
+    return {name: _define(path, name, table) for name, table in read_tables(path, "jobs", _fraction).items()}
+
+
+def _fraction(text: str) -> float:
+    return float(text) if text.endswith(("inf", "nan")) else read_fraction(text.replace("_", ""))
 
 
 def _define(path: Path, name: str, table: Any) -> JobDefinition:
@@ -152,6 +157,7 @@ def _define(path: Path, name: str, table: Any) -> JobDefinition:
                 hint = f' Quote a name that has a dot: [jobs."{name}.{setting}"].' if isinstance(value, dict) else ""
                 known = ", ".join(JobDefinition.__struct_fields__)
                 raise InvalidInput(f"There is no setting {setting!r}. The settings are: {known}.{hint}")
+        table |= {name: float(it) for name, it in table.items() if isinstance(it, ExactFloat) and name != "args"}
         return JobDefinition(**table)
     except InvalidInput as error:
         raise InvalidInput(f"{path}, [jobs.{name}]: {error}") from None

@@ -38,6 +38,7 @@ from bucketlog.local.table_writer import write_run
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Level, Tables, levels_of, require_digest
 from bucketlog.local.workers import Stopped, in_workers, raise_if_stopped, serve, until
+from bucketlog.operating_system import find_python
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.records import END, SYSTEM, Changes, digest_bytes
@@ -104,6 +105,7 @@ class Compactor:
 
     def compact(self, quick: bool, is_indexed: bool, aside_from: float) -> None:
         files = self._files
+        aside_from = aside_from if find_python() else math.inf
         self._look_at = files.env.now() + _LOOK_AGAIN_S
         with disk_errors(files.folder):
             lock = try_lock(files.folder / "tidy.lock", create=True)

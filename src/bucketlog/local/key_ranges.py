@@ -17,6 +17,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.view import Tables
 from bucketlog.local.workers import in_workers, serve, worker_count
+from bucketlog.operating_system import find_python
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.tuning import Tuning
@@ -60,7 +61,7 @@ def over_ranges(
     records: int,
 ) -> list[T]:
     """All that `work` gives for the ranges, in no order. If there are few `records`, this thread does it."""
-    if records < table_set.env.tuning.worker_records:
+    if records < table_set.env.tuning.worker_records or not find_python():
         return [each for keys in ranges for each in work(table_set, sources, keys, stop)]
     count, name = min(worker_count(), len(ranges)), (work.__module__, work.__name__)
     located = [(_located(tables.parts), _located(tables.runs)) for tables in sources]

@@ -5,8 +5,8 @@ Workers use several cores, and leave the caller's GIL free.
 """
 
 import os
+import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
@@ -18,7 +18,7 @@ from msgspec import Struct
 from bucketlog.errors import Corrupt, DiskError, Error
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.merge import Stream
-from bucketlog.operating_system import usable_cores, with_python_path
+from bucketlog.operating_system import require_python, usable_cores, with_python_path
 from bucketlog.protocol.encoding import pack, unpack
 
 _MAX_WORKERS: Final = 8
@@ -51,17 +51,30 @@ def worker_count() -> int:
     return min(_MAX_WORKERS, usable_cores())
 
 
+class Worker(subprocess.Popen[bytes]):
+    """Its input is a socket, since writing to a dead one's pipe raises SIGPIPE, which a program may not ignore."""
+
+    def __init__(self, command: list[str], cleanup: ExitStack, stdout: int | None, stderr: int | None) -> None:
+        ours, theirs = socket.socketpair()
+        self._socket = cleanup.enter_context(ours)
+        with theirs:
+            ours.settimeout(None)
+            os.set_blocking(stdin := theirs.fileno(), True)  # whatever the program has made the default
+            environ = with_python_path(os.environ)
+            super().__init__(command, stdin=stdin, stdout=stdout, stderr=stderr, env=environ, start_new_session=True)
+
+    def send(self, data: bytes) -> None:
+        self._socket.sendall(data, getattr(socket, "MSG_NOSIGNAL", 0))
+
+
 def start_worker(
     module: str, path: Path, cleanup: ExitStack, stdout: int | None = None, stderr: int | None = None
-) -> "subprocess.Popen[bytes]":
+) -> Worker:
     """Runs the module's `_main(path)` until `cleanup` kills it, in a session that Ctrl-C does not reach."""
     # -P, so that no file in the user's working directory can stand in for a module.
     program = f"import pathlib, sys, {module} as worker; worker._main(pathlib.Path(sys.argv[1]))"
-    command = [sys.executable, "-P", "-c", program, str(path)]
-    environ = with_python_path(os.environ)
-    worker = subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=stdout, stderr=stderr, env=environ, start_new_session=True
-    )
+    command = [require_python(), "-P", "-c", program, str(path)]
+    worker = Worker(command, cleanup, stdout, stderr)
     cleanup.enter_context(worker)
     cleanup.callback(worker.kill)
     return worker
@@ -79,7 +92,7 @@ def in_workers(module: str, folder: Path, jobs: Sequence[bytes], stop: threading
         return [_answer(worker, path, stop) for worker, path in workers]
 
 
-def _answer(worker: "subprocess.Popen[bytes]", path: Path, stop: threading.Event) -> bytes:
+def _answer(worker: Worker, path: Path, stop: threading.Event) -> bytes:
     while worker.poll() is None:
         if stop.wait(_POLL_S):
             raise Stopped

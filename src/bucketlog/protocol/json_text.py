@@ -7,6 +7,7 @@ import json
 import re
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -72,7 +73,11 @@ def encode_input(value: object) -> bytes:
 def as_builtins(value: object) -> object:
     """Only a dataclass or struct changes. A date or a set in one has msgspec's form, which its field's type undoes."""
     if isinstance(value, msgspec.Struct) or hasattr(value, "__dataclass_fields__"):
-        return msgspec.to_builtins(value, builtin_types=[Decimal], enc_hook=_as_decimal)
+        plain = msgspec.to_builtins(value, builtin_types=[Decimal], enc_hook=_as_decimal)
+        with suppress(TypeError):  # from a key that only `_written_out` can spell
+            if len(text := encode_decoded(value)) != len(encode_decoded(plain)):  # two keys may have become one
+                _require_distinct_fields(text)
+        return plain
     return value
 
 
@@ -120,7 +125,11 @@ def _require_every_field(text: bytes, decoded: object) -> None:
     """A parser keeps the last of a repeated field. Each field has a colon, so a lost one shows in their count."""
     can_count = len(text) <= _MAX_RECODED_BYTES and not (b"\\" in text and _ESCAPED_COLON.search(text))
     if not can_count or encode_decoded(decoded).count(b":") != text.count(b":"):
-        json.loads(text, object_pairs_hook=lambda fields: _require_distinct(name for name, _ in fields), parse_int=str)
+        _require_distinct_fields(text)
+
+
+def _require_distinct_fields(text: bytes) -> None:
+    json.loads(text, object_pairs_hook=lambda fields: _require_distinct(name for name, _ in fields), parse_int=str)
 
 
 def _require_distinct(names: Iterable[str]) -> None:

@@ -60,6 +60,12 @@ class ExactFloat(float):
     def __neg__(self) -> "ExactFloat":
         return ExactFloat(self.decimal.copy_negate())
 
+    def __pos__(self) -> "ExactFloat":
+        return self
+
+    def __abs__(self) -> "ExactFloat":
+        return ExactFloat(self.decimal.copy_abs())
+
     def __add__(self, other: float | Decimal) -> float:
         if not isinstance(other, int | float | Decimal):
             return NotImplemented
@@ -72,6 +78,11 @@ class ExactFloat(float):
 
     def __rsub__(self, other: float | Decimal) -> float:
         return -self + other
+
+
+def fits_a_float(number: Decimal) -> bool:
+    """Whether the nearest float is written as the same number."""
+    return Decimal(repr(float(number))) == number
 
 
 def read_fraction(text: str) -> float:

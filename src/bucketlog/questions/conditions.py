@@ -69,6 +69,8 @@ def hashable(value: Any) -> tuple[str, Any]:
 def require_conditions(where: object) -> list[Condition]:
     if isinstance(where, Iterable) and not isinstance(where, str | bytes | Mapping):
         given = list(where)
+        if all(isinstance(each, Condition) for each in given):
+            return given
         if all(isinstance(each, list | tuple) and len(each) == 3 for each in given):
             return [Condition(*each) for each in given]
     raise InvalidInput('`where` must be a list of conditions, such as [("owner", "==", "ann"), ("ms", ">", 100)].')

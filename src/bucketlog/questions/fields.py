@@ -36,8 +36,16 @@ EXACT: Final = Context(prec=3 * MAX_NUMBER_BYTES, Emin=MIN_EMIN, Emax=MAX_EMAX, 
 
 _NEEDS_ESCAPE: Final = re.compile(r'[\x00-\x1f"\\]')  # no struct's field can have such a name
 
-# A `Decimal` keeps every digit, compares exactly with an `int`, and is made with no Python step.
-decode_decimally = msgspec.json.Decoder(float_hook=EXACT.create_decimal).decode
+_ONE, _TENTH = Decimal(1), Decimal("0.1")
+
+
+def _fraction(text: str) -> Decimal:
+    """It keeps every digit, and compares exactly with an `int`. Without a point, 1.5e1 would be written as one."""
+    number = EXACT.create_decimal(text)
+    return EXACT.quantize(number, _TENTH) if number.same_quantum(_ONE) else number
+
+
+decode_decimally = msgspec.json.Decoder(float_hook=_fraction).decode
 encode_decimally = encoding_with(msgspec.json.Encoder(decimal_format="number"))
 
 
@@ -82,7 +90,7 @@ class _Reader:
         if WHOLE_VALUE not in fields and not any(map(_NEEDS_ESCAPE.search, names)):
             renames = {attribute: name for name, attribute in self._attributes.items()}
             row = msgspec.defstruct("Row", [(each, Any, UNSET) for each in renames], rename=renames, gc=False)
-            self._decode_only_those = msgspec.json.Decoder(list[row], float_hook=EXACT.create_decimal).decode  # type: ignore[valid-type]
+            self._decode_only_those = msgspec.json.Decoder(list[row], float_hook=_fraction).decode  # type: ignore[valid-type]
 
     def columns(self, values: list[bytes]) -> list[list[Any]]:
         top = self._top_level(b"[%b]" % b",".join(values))

@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any, Final, TypeVar, cast
 
-from bucketlog.local.workers import give_way, start_worker, worker_count
+from bucketlog.local.workers import Worker, give_way, start_worker, worker_count
 
 A = TypeVar("A")
 T = TypeVar("T")
@@ -26,7 +26,7 @@ _REPLY: Final = b"bucketlog reply\n"  # a program's own start-up hooks may have 
 @contextmanager
 def side_by_side(function: Callable[[A], T], arguments: Iterable[A], count: int) -> Iterator[Iterator[T | None]]:
     """The result for each of the `count` arguments, or None if no worker gave it. Everything must pickle."""
-    workers: list[subprocess.Popen[bytes]] = []
+    workers: list[Worker] = []
     cleanup = ExitStack()
     try:
         with suppress(OSError):
@@ -41,7 +41,7 @@ def side_by_side(function: Callable[[A], T], arguments: Iterable[A], count: int)
 
 
 def _results(
-    workers: "list[subprocess.Popen[bytes]]", function: Callable[[A], T], arguments: Iterator[A], count: int
+    workers: list[Worker], function: Callable[[A], T], arguments: Iterator[A], count: int
 ) -> Iterator[T | None]:
     idle, busy, parent = list(workers), selectors.PollSelector(), os.getpid()
     results: dict[int, T | None] = {}
@@ -51,7 +51,7 @@ def _results(
             while idle and sent < min(count, number + _CALLS_AHEAD * len(workers)):
                 worker, call = idle.pop(), (function, next(arguments))
                 with suppress(OSError):  # it has died, which reading will show
-                    _send(cast(IO[bytes], worker.stdin), call)
+                    worker.send(pickle.dumps(call, pickle.HIGHEST_PROTOCOL))
                 busy.register(cast(IO[bytes], worker.stdout), selectors.EVENT_READ, (worker, sent))
                 sent += 1
             if not (ready := busy.get_map() and busy.select(0 if number in results else None)):
@@ -63,11 +63,6 @@ def _results(
                     results[done] = _receive(cast(IO[bytes], worker.stdout))
                     idle.append(worker)
         yield results.pop(number, None)
-
-
-def _send(pipe: IO[bytes], message: object, mark: bytes = b"") -> None:
-    pipe.write(mark + pickle.dumps(message, pickle.HIGHEST_PROTOCOL))
-    pipe.flush()
 
 
 def _receive(pipe: IO[bytes]) -> Any:
@@ -83,4 +78,5 @@ def _main(_: Path) -> None:
     with suppress(Exception), open(0, "rb") as calls, open(1, "wb") as replies:
         while True:  # until a call fails, or the caller has gone
             function, argument = pickle.load(calls)
-            _send(replies, function(argument), _REPLY)
+            replies.write(_REPLY + pickle.dumps(function(argument), pickle.HIGHEST_PROTOCOL))
+            replies.flush()

@@ -10,6 +10,7 @@ from msgspec import UNSET
 
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
+from bucketlog.protocol.numbers import fits_a_float
 from bucketlog.questions.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
 from bucketlog.questions.search import Source
 
@@ -17,7 +18,7 @@ ColumnType = Literal["text", "bool", "int", "float", "json"]
 _Field = str | None  # None stands for a value that is not an object
 
 _MOST_COLUMNS: Final = 2000
-_SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "a longer one", "a fraction"
+_SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
     "text": {"text"},
     "bool": {"true or false"},
@@ -72,8 +73,8 @@ def _kinds(column: list[Any]) -> set[str]:
     if integers := [each for each in column if type(each) is int]:
         bits = max(max(integers), ~min(integers)).bit_length()
         kinds.add(_SHORT if bits <= 53 else _LONG if bits <= 63 else _HUGE)
-    if len(integers) < len(column) and Decimal in map(type, column):
-        kinds.add(_FRACTION)
+    if len(integers) < len(column) and (fractions := [each for each in column if type(each) is Decimal]):
+        kinds.add(_FRACTION if all(map(fits_a_float, fractions)) else _HUGE)
     return kinds - {"a number"}
 
 

@@ -2,15 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
-from decimal import Decimal, localcontext
+from contextlib import contextmanager
+from decimal import Decimal, Inexact, localcontext
 from functools import partial
 from operator import add
 from typing import Any
 
 from msgspec import UNSET
 
+from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
-from bucketlog.protocol.numbers import ExactFloat
+from bucketlog.protocol.numbers import ExactFloat, fits_a_float
 from bucketlog.questions.conditions import hashable
 from bucketlog.questions.fields import EXACT, TYPE_NAMES, read_columns, require_fields, type_names
 from bucketlog.questions.filters import mismatch
@@ -62,7 +64,7 @@ def _totals_of(by: Sequence[str], summed: Sequence[str], batch: Columns) -> tupl
     met = dict(zip(fields, map(type_names, columns), strict=True))
     grouping = columns[: len(by)]
     amounts = [_as_numbers(column, met[field]) for field, column in zip(summed, columns[len(by) :], strict=True)]
-    with localcontext(EXACT):
+    with _exactly():
         if not by:
             return {(): (len(keys), *map(sum, amounts))}, met
         labels = list(map(_labels, grouping, map(met.__getitem__, by)))
@@ -74,12 +76,22 @@ def _totals_of(by: Sequence[str], summed: Sequence[str], batch: Columns) -> tupl
 
 
 def _add(groups: _Groups, met: _Types, more: tuple[_Groups, _Types]) -> None:
-    with localcontext(EXACT):
+    with _exactly():
         for label, group in more[0].items():
             if (known := groups.setdefault(label, group)) is not group:
                 groups[label] = tuple(map(add, known, group))
     for field, types in more[1].items():
         met[field] |= types
+
+
+@contextmanager
+def _exactly() -> Iterator[None]:
+    try:
+        with localcontext(EXACT) as context:
+            context.traps[Inexact] = True
+            yield
+    except Inexact:
+        raise InvalidInput(f"A sum needs over {EXACT.prec:,} digits. Filter out its smallest numbers.") from None
 
 
 def _as_numbers(column: list[Any], types: set[str]) -> list[Any]:
@@ -106,5 +118,5 @@ def _value_of(label: Any) -> Any:
         if kind == TYPE_NAMES[list]:
             return list(map(_value_of, label))
     if type(label) is Decimal:
-        return rounded if Decimal(repr(rounded := float(label))) == label else ExactFloat(label)
+        return float(label) if fits_a_float(label) else ExactFloat(label)
     return label

@@ -17,7 +17,7 @@ from weakref import WeakSet
 from bucketlog.environment import UPTIME_CLOCK
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.leases.notes import marker_of
-from bucketlog.operating_system import inherited_files
+from bucketlog.operating_system import inherited_files, require_python
 from bucketlog.standard_streams import is_open_stream
 from bucketlog.supervisor.strays import mark_of
 from bucketlog.supervisor.watchdog.messages import (
@@ -67,7 +67,7 @@ class _Watchdog:
                 self.dismiss()
             if not self._running:
                 ours, theirs = _socket_pair()
-                argv = [sys.executable, "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(UPTIME_CLOCK)]
+                argv = [require_python(), "-I", "-S", "-c", _SERVE, str(Path(__file__).parent), str(UPTIME_CLOCK)]
                 with theirs, theirs.dup() as stdin:  # gevent's `Popen` forks in Python, and so runs `disown`
                     null = subprocess.DEVNULL
                     process = subprocess.Popen(argv, stdin=stdin.fileno(), stdout=null, stderr=null, process_group=0)

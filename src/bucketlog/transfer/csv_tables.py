@@ -105,7 +105,7 @@ class CsvRows(Struct, frozen=True, tag=True):
                 if not (key := row.get(self.key)):
                     raise InvalidInput(f"A key must not be empty, and this row has nothing in {self.key!r}")
                 if _bare(key).casefold() in header_cells:
-                    self._require_no_new_order(cells)
+                    self._require_no_header(cells)
                 keys.append(encode_text(self.prefix + key, "key"))
                 for column, type in self.types.items():
                     is_null = (cell := row.get(column, "").strip()) == "null" and self.dialect.quoting == "export"
@@ -118,12 +118,13 @@ class CsvRows(Struct, frozen=True, tag=True):
                 keys, values = [], []
         yield keys, values
 
-    def _require_no_new_order(self, cells: list[str]) -> None:
+    def _require_no_header(self, cells: list[str]) -> None:
         for header, folds in product((self.header, self.columns), (False, True)):  # case may tell two names apart
             pairs = zip_longest(header, cells, fillvalue="")  # only one may have a spreadsheet's spare columns
             first, second = ([_bare(it.casefold() if folds else it) for it in row] for row in zip(*pairs, strict=True))
-            if first != second and sorted(first) == sorted(second):
-                raise InvalidInput("This is a second header, with the columns in another order. Import each file apart")
+            if sorted(first) == sorted(second):
+                order = ", with the columns in another order" * (first != second)
+                raise InvalidInput(f"This is a second header{order}. Import each file apart")
 
     def _by_name(self, cells: list[str]) -> dict[str, Any]:
         columns = self.columns

@@ -9,8 +9,9 @@ import subprocess
 import sys
 import threading
 from collections import Counter, deque
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import chain, pairwise
 from pathlib import Path
 from typing import IO, Final, cast
@@ -25,6 +26,7 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.local.table_writer import write_run
 from bucketlog.local.workers import give_way, raise_if_stopped, start_worker, until, worker_died
+from bucketlog.operating_system import find_python
 from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import END, Changes
@@ -177,11 +179,11 @@ class _Worker:
         self._folder = table_set.path
         with disk_errors(table_set.path):
             self._process = start_worker(__name__, table_set.path, cleanup, stdout=subprocess.PIPE)
-        self._input, self._output = cast(IO[bytes], self._process.stdin), cast(IO[bytes], self._process.stdout)
+        self._output = cast(IO[bytes], self._process.stdout)
 
     def give(self, order: bytes) -> None:
-        with suppress(BrokenPipeError):  # `result` reports it
-            _send(self._input.fileno(), order)
+        with suppress(ConnectionError):  # `result` reports it
+            _send(self._process.send, order)
 
     def result(self, stop: threading.Event) -> Run:
         poll = select.poll()
@@ -224,7 +226,7 @@ def do_jobs(
                 name = name_of(order)
                 if (run := workspace.recall(name, Run)) and workspace.holds(refs_of([run])):
                     started.append(run)
-                elif job.size < tuning.import_worker_bytes:
+                elif job.size < tuning.import_worker_bytes or not find_python():
                     started.append(_do(workspace, job, name, stop))
                 else:
                     yield from finish(leaving=most_workers - 1)
@@ -244,9 +246,9 @@ def _do(workspace: Workspace, job: Job, name: str, stop: threading.Event) -> Run
     return run
 
 
-def _send(descriptor: int, message: bytes) -> None:
-    write_all(descriptor, len(message).to_bytes(_LENGTH_BYTES))
-    write_all(descriptor, message)
+def _send(write: Callable[[bytes], None], message: bytes) -> None:
+    write(len(message).to_bytes(_LENGTH_BYTES))
+    write(message)
 
 
 def _receive(stream: IO[bytes]) -> bytes:
@@ -271,4 +273,4 @@ def _main(folder: Path) -> None:
             reply = _Reply(failure=str(error), is_damage=isinstance(error, Corrupt))
         del order
         with suppress(BrokenPipeError):
-            _send(sys.stdout.fileno(), pack(reply))
+            _send(partial(write_all, sys.stdout.fileno()), pack(reply))

@@ -7,7 +7,7 @@ import re
 import stat
 import threading
 import zlib
-from codecs import BOM_UTF8, getincrementaldecoder
+from codecs import BOM_UTF8, BOM_UTF16_BE, BOM_UTF16_LE, getincrementaldecoder, lookup
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -125,7 +125,7 @@ class Source(io.RawIOBase):
             blocks: Iterator[bytes] = iter(partial(reader.read, _BLOCK_BYTES), b"")
             blocks = chain([_require_no_parquet(next(blocks, b""))], blocks)
             if self._encoding:
-                blocks = _recoded(blocks, self._encoding)
+                blocks = _recoded(_without_foreign_marks(blocks, self._encoding), self._encoding)
             first = next(blocks, b"").removeprefix(BOM_UTF8)
             yield from _with_line_feeds(chain([first], blocks))
         except (EOFError, zlib.error, gzip.BadGzipFile) as error:
@@ -138,6 +138,22 @@ def _require_no_parquet(start: bytes) -> bytes:
     if start.startswith(_PARQUET_START):
         raise InvalidInput("`import` cannot read Parquet, so nothing was imported. Export as JSON Lines or CSV.")
     return start
+
+
+def _without_foreign_marks(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:
+    """An encoding such as cp1252 would read a byte-order mark as letters, and misread the text after it."""
+    if lookup(encoding).name.startswith("utf"):
+        yield from blocks
+        return
+    before, line = b"\n", 0
+    for block in blocks:
+        at = (text := before + block).find(b"\n" + BOM_UTF8)
+        if at >= 0 or (not line and block.startswith((BOM_UTF16_LE, BOM_UTF16_BE))):
+            line += text.count(b"\n", 0, max(at, 0) + 1)
+            raise BadLine(line, f"This starts with a byte-order mark, so it is UTF-8 or UTF-16, and not {encoding}")
+        before = text[-len(BOM_UTF8) :]
+        line += text.count(b"\n") - before.count(b"\n")
+        yield block
 
 
 def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:

@@ -5,7 +5,6 @@ import inspect
 import os
 import signal
 import subprocess
-import sys
 import traceback
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, Final
@@ -28,6 +27,7 @@ from bucketlog.leases.fences import inside, new_block
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
+from bucketlog.operating_system import require_python
 from bucketlog.protocol.documents import encode_value
 
 if TYPE_CHECKING:
@@ -108,6 +108,7 @@ class Executor:
         with ExitStack() as cleanup:
             cleanup.callback(result_file.remove)
             try:
+                python = require_python()
                 result_file.prepare(job.id)
                 if definition.function:
                     unstarted.touch()
@@ -116,7 +117,7 @@ class Executor:
             except OSError as error:
                 raise CannotStart(f"Could not prepare its process: {error}.") from error
             child = [
-                sys.executable,
+                python,
                 "-Pum",
                 "bucketlog.jobs.runner.function_child",
                 definition.function,

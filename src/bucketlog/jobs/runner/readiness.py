@@ -11,7 +11,6 @@ import os
 import re
 import shutil
 import subprocess
-import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -29,6 +28,7 @@ from bucketlog.jobs.runner import installation
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.notes import leases_folder
+from bucketlog.operating_system import require_python
 
 _OUTDATED: Final = "bucketlog has changed on disk since this runner started. It takes no more jobs: start it again."
 _ALLOWED_S: Final = 0.25  # about as long as a claim takes, in which the disk could change anyway
@@ -146,7 +146,7 @@ async def require_startable(checkout: Checkout, definition: JobDefinition) -> No
 
 def require_function(reference: str, workspace: Path) -> None:
     """Checks for `doctor` that the function's module exists. A runner learns that from the child that imports it."""
-    _require_module([sys.executable], reference.partition(":")[0], workspace)
+    _require_module([require_python()], reference.partition(":")[0], workspace)
 
 
 def _require_for_child(checkout: Checkout, command: Sequence[str] | None) -> None:

@@ -23,6 +23,7 @@ from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
+from bucketlog.operating_system import find_python
 from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.tasks import call_on
@@ -65,8 +66,7 @@ def hand_over(heartbeat: HeldHeartbeat[HeldLease]) -> None:
 
 def _renewer_for(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer | None":
     global _current
-    is_python = os.path.basename(sys.executable or "").startswith("python")  # and no program that embeds it
-    if not (sys.platform == "linux" and is_python and _is_real(checkout)):
+    if not (sys.platform == "linux" and find_python() and _is_real(checkout)):
         return None
     _current = _current or Renewer(may_start)
     Holdings.delegate = _current.take

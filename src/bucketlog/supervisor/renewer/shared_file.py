@@ -22,6 +22,7 @@ from bucketlog.bucket.interface import Bucket
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.heartbeat import Exclusions
+from bucketlog.operating_system import require_python
 
 T = TypeVar("T")
 
@@ -177,7 +178,7 @@ def command_for(module: str, *arguments: object) -> list[str]:
     """The command line that calls that module's `main` in a new interpreter."""
     path = ":".join(folder for folder in sys.path if folder and isinstance(folder, str))
     return [
-        sys.executable,
+        require_python(),
         "-Xno_debug_ranges",
         "-Pc",
         _RUN_MAIN,

@@ -1,0 +1,130 @@
+"""No way of reading or writing a value changes it without an error."""
+
+import io
+from dataclasses import dataclass
+from datetime import date
+from decimal import Decimal
+from typing import Any, NamedTuple, TypedDict
+
+import msgspec
+import pyarrow
+import pytest
+from upkeep_helpers import ON_REQUEST
+
+from bucketlog import ExactFloat, InvalidInput
+from bucketlog.jobs.definitions import read_config
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+LONG = Decimal("1.234567890123456789")
+
+
+@dataclass
+class Box:
+    x: float
+
+
+class Renamed(msgspec.Struct, rename={"inner": "x"}):
+    inner: float | None
+
+
+class Typed(TypedDict):
+    x: float
+
+
+class Pair(NamedTuple):
+    x: float
+
+
+@dataclass
+class Both:
+    exact: Decimal
+    rough: float
+    id: int
+    other: Any
+
+
+@pytest.fixture
+def world():
+    with World(tuning=ON_REQUEST) as world:
+        yield world
+
+
+@pytest.mark.parametrize("number", [LONG, 2**53 + 1, 2**60, Decimal("1E-400")])
+@virtual
+async def test_a_typed_read_that_would_round_is_refused(world, number):
+    db = (await world.start("a")).db
+    for value, types in [
+        (number, [float]),
+        ([number], [list[float], set[float], tuple[float], Pair]),
+        ({"x": number}, [Box, Renamed, Typed, dict[str, float]]),
+        ({"1": [{"x": number}]}, [dict[int, list[Box]]]),
+    ]:
+        await db.put("a", value)
+        for type in types:
+            with pytest.raises(InvalidInput, match="would round"):
+                await db.get("a", type=type)
+            with pytest.raises(InvalidInput, match="would round"):
+                list(await db.scan(type=type))
+
+
+@virtual
+async def test_a_typed_read_that_rounds_nothing_is_given(world):
+    db, value = (await world.start("a")).db, Both(LONG, float(LONG), 2**53 + 1, ExactFloat(LONG))
+    await db.put("a", vars(value) | {"left out": LONG})
+    assert (await db.get("a", type=Both)).value == value
+
+
+@virtual
+async def test_keys_in_a_dataclass_that_become_the_same_text_are_refused(world):
+    db = (await world.start("a")).db
+    with pytest.raises(InvalidInput, match="twice"):
+        await db.put("a", [Box({date(2027, 1, 31): 1, "2027-01-31": 2})])
+
+
+def test_the_sign_of_a_long_number_changes_exactly():
+    assert abs(ExactFloat(-LONG)).decimal == (+ExactFloat(LONG)).decimal == LONG
+
+
+def test_a_schedules_arguments_keep_every_digit(tmp_path):
+    path, job = tmp_path / "bucketlog.toml", f'[jobs.j]\ncommand = ["true"]\nschedule = "@daily"\ntimeout = {LONG}\n'
+    path.write_text(f"{job}args = [{LONG}, +1_0.5]")
+    assert repr(read_config(path)["j"].args) == f"[{LONG}, 10.5]" and type(read_config(path)["j"].timeout) is float
+    for refused in "nan", "inf", "1e999":
+        path.write_text(f"{job}args = {refused}")
+        with pytest.raises(InvalidInput):
+            read_config(path)
+
+
+@virtual
+async def test_a_float_whose_exponent_uses_up_its_fraction_stays_a_float(world):
+    db, value = (await world.start("a")).db, {"x": 1.2345678901234568e16, "in": [1.2345678901234568e16, 5]}
+    await db.put("a", value)
+    [chosen] = await db.scan(fields=["x", "in"])
+    await db.export(file := io.BytesIO(), format="csv")
+    await db.import_file(io.BytesIO(file.getvalue()), prefix="back/")
+    assert repr(chosen.value) == repr((await db.get("back/a")).value) == repr(value)
+
+
+@virtual
+async def test_a_sum_that_would_be_rounded_is_refused(world):
+    db = (await world.start("a")).db
+    await db.commit(put={"a": {"n": 1}, "b": {"n": Decimal("1e-99999999")}})
+    with pytest.raises(InvalidInput, match="digits"):
+        await db.scan().sum("n")
+
+
+@virtual
+async def test_arrow_has_a_long_fraction_as_text(world):
+    db = (await world.start("a")).db
+    await db.commit(put={"a": {"long": LONG, "plain": 0.1 + 0.2}, "b": {"long": 0.5, "plain": Decimal("1.50")}})
+    columns = {"key": ["a", "b"], "long": [str(LONG), "0.5"], "plain": [0.1 + 0.2, 1.5]}
+    assert pyarrow.table(await db.scan()).to_pydict() == columns
+
+
+@virtual
+async def test_an_arrow_stream_refuses_a_name_that_it_would_cut(world):
+    db = (await world.start("a")).db
+    await db.put("a", {"key\0x": 1})
+    with pytest.raises(InvalidInput, match="NUL"):
+        pyarrow.table(await db.scan())

@@ -1,0 +1,61 @@
+"""A scan that must fetch, try again or fail gives the whole answer or an error."""
+
+import gc
+import io
+import json
+import weakref
+
+import pyarrow
+import pytest
+from upkeep_helpers import ON_REQUEST, bulk_import
+
+import bucketlog
+from bucketlog import Corrupt
+from bucketlog.questions import arrow
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+RECORDS = {f"k/{n:03}": {"n": n} for n in range(400)}
+
+
+@virtual
+async def test_an_iterator_in_a_filter_serves_every_try():
+    with World(tuning=ON_REQUEST) as world:
+        await bulk_import(db := (await world.start("a")).db, RECORDS)
+        await db.snapshot()
+        await (thin := world.machine("thin").new_node()).join(on_demand=True)
+        await thin.open()
+        assert await thin.db.scan(where=[("n", "in", iter([1, 300]))]).count() == 2
+
+
+@virtual
+async def test_an_arrow_stream_that_has_failed_keeps_failing(monkeypatch):
+    def fail_late(shape, batch, convert=arrow.buffers_of):
+        if b"k/150" in batch[0]:
+            raise Corrupt("planted")
+        return convert(shape, batch)
+
+    monkeypatch.setattr(arrow, "buffers_of", fail_late)
+    with World(tuning=ON_REQUEST) as world:
+        await bulk_import(db := (await world.start("a")).db, RECORDS)
+        reader = pyarrow.RecordBatchReader.from_stream(await db.scan())
+        for words in "planted", "Scan again", "Scan again":
+            with pytest.raises(pyarrow.ArrowException, match=words):
+                list(reader)
+
+
+def test_a_view_or_scan_on_demand_keeps_its_database_open(url, tmp_path):
+    bucketlog.init(url, tmp_path / "full")
+    with bucketlog.open(tmp_path / "full", follow=False) as db:
+        lines = "".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in RECORDS.items())
+        db.import_file(io.BytesIO(lines.encode()))
+        db.snapshot()
+    bucketlog.join(url, tmp_path / "thin", on_demand=True)
+    for begin in lambda db: db.view().scan(), lambda db: iter(db.scan(fields=["n"])), lambda db: db.scan().keys():
+        records, thread = begin(db := bucketlog.open(tmp_path / "thin")), weakref.ref(db._thread)
+        del db
+        gc.collect()
+        assert thread() and len(list(records)) == len(RECORDS)
+        del records
+        gc.collect()
+        assert not thread()
