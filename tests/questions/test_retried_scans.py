@@ -25,7 +25,7 @@ async def test_an_iterator_in_a_filter_serves_every_try():
         await db.snapshot()
         await (thin := world.machine("thin").new_node()).join(on_demand=True)
         await thin.open()
-        assert await thin.db.scan(where=[("n", "in", iter([1, 300]))]).count() == 2
+        assert len(list(await thin.db.scan(where=[("n", "in", iter([1, 300]))]))) == 2
 
 
 @virtual

@@ -183,6 +183,7 @@ class Database(Writes):
         super().__init__(inner, thread)
         inner._owns_loop = True
         # Feeds and leases refer to the thread, and may outlive this object.
+        inner._keeper = weakref.ref(thread)
         self._stop_watching = when_dropped(thread, thread.loop, partial(_close_and_stop, inner))
         _opened_by[self] = os.getpid()
 

@@ -89,6 +89,7 @@ class AsyncDatabase(AsyncAdministration):
         super().__init__(checkout, max_staleness)
         self._opened_at = opened_at  # in or below the workspace
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
+        self._keeper: Callable[[], object] = weakref.ref(self)  # it closes once nothing refers to that
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
         if follow:
             checkout.follow()
@@ -160,8 +161,12 @@ class AsyncDatabase(AsyncAdministration):
         `at` names an earlier commit, for which it fetches only what the scan needs.
         """
         require_limit(limit)
-        where = list(where) if isinstance(where, Iterator) else where  # since a read may be tried again
-        fields = list(fields) if isinstance(fields, Iterator) else fields
+        conditions: Any = None
+        if where is not None or fields is not None:  # read once, since the scan may be tried again
+            from bucketlog.questions.search import Question
+
+            question = Question.of(key_range(prefix, start, end), reverse, limit, where, fields)
+            conditions, fields = question.conditions, question.fields
         scan = partial(
             View.scan,
             prefix=prefix,
@@ -169,11 +174,11 @@ class AsyncDatabase(AsyncAdministration):
             end=end,
             reverse=reverse,
             limit=limit,
-            where=where,
+            where=conditions,
             fields=fields,
             type=type,
         )
-        reach = *key_range(prefix, start, end), reverse, None if where else limit
+        reach = *key_range(prefix, start, end), reverse, None if conditions else limit
         return PendingScan(lambda view: scan(self._view_of(view, at)), at, partial(self._read_at, reach))
 
     async def ls(self, prefix: str = "", *, limit: int | None = None, at: At | None = None) -> Names:
@@ -201,7 +206,8 @@ class AsyncDatabase(AsyncAdministration):
     def _view_of(self, view: LocalView, at: At | None = None) -> View:
         """The past has no indexes, since its tables are not kept for long enough to repay them."""
         checkout = self._checkout
-        return View(view, checkout.note_damage, checkout.env, checkout.folder if at is None else None)
+        keeper = None if view.always_holds(*key_range()) else self._keeper()
+        return View(view, checkout.note_damage, checkout.env, checkout.folder if at is None else None, keeper)
 
     async def _read_at(
         self, reach: tuple[bytes, bytes, bool, int | None], read: Callable[[LocalView], T], at: At | None

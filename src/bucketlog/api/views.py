@@ -37,6 +37,7 @@ class View:
         note_damage: Callable[[Corrupt], None],
         env: Environment | None = None,
         folder: Path | None = None,
+        keeper: object = None,
     ) -> None:
         """It uses indexes only if it is given its checkout's `folder`."""
         self.commit = view.position.commit
@@ -45,6 +46,7 @@ class View:
         self._note_damage = note_damage
         self._env = env or Environment()
         self._folder = folder
+        self._keeper = keeper  # keeps the database open, for its fetches
 
     def get(self, key: str, *, type: Any = None) -> Record:
         """The key's record. An absent key has version 0."""
