@@ -365,3 +365,12 @@ async def test_a_call_that_is_nested_too_deeply_is_refused_under_its_id(client, 
         line = b'{"jsonrpc": "2.0", "method": "commit", "params": {"delete": %b}, "id": 7}' % deep
         reply = await asyncio.wait_for(client.exchange(line), 60)
         assert (reply["id"], reply["error"]["data"]["error"]) == (7, "InvalidInput"), depth
+
+
+@with_a_client
+async def test_a_few_large_writes_hold_up_no_renewal(client, node, other):
+    generation = (await client.call("lease", name="x", ttl=6))["generation"]
+    node.machine.world.bucket.inject("hold", "PUT", "lineages/", client="server")
+    for n in range(6):
+        client.send("put", key=f"k{n}", value="x" * (MOST_BYTES // 5))
+    assert "left_s" in await client.call("lease.renew", name="x", generation=generation)

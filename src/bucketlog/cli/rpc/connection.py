@@ -75,8 +75,14 @@ class Connection:
                 if len(self._calls) > 1:
                     await asyncio.sleep(0)  # for other clients, since the next line may be here already
                 await self._room_to_send()
-                while len(self._calls) >= _MOST_CALLS or sum(self._calls.values()) > MOST_BYTES:
-                    await asyncio.wait(self._calls, return_when=asyncio.FIRST_COMPLETED)
+                while self._is_full():
+                    await asyncio.wait([*self._calls, *self._waits], return_when=asyncio.FIRST_COMPLETED)
+
+    def _is_full(self) -> bool:
+        """A lease's holder is held up only by its number of calls, since its renewals come behind the large ones."""
+        if len(self._calls) >= _MOST_CALLS:
+            return True
+        return sum(self._calls.values()) > MOST_BYTES and not self._client.leases.holds_any()
 
     def _start(self, message: object, size: int) -> None:
         is_batch = isinstance(message, list) and 0 < len(message) <= _MOST_IN_BATCH

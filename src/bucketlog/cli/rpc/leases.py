@@ -50,6 +50,9 @@ class ClientLeases:
             raise InvalidInput("A fenced write needs both `lease` and `generation`. Nothing was written.")
         return AsyncLease(self._checkout, self._named(name, generation))
 
+    def holds_any(self) -> bool:
+        return any(not lease.is_lost for lease, _ in self._held.values())
+
     def stop_renewing(self) -> None:
         for lease, timer in self._held.values():
             timer.cancel()
