@@ -1,16 +1,19 @@
 """A scan that must fetch, try again or fail gives the whole answer or an error."""
 
+import asyncio
 import gc
 import io
 import json
 import weakref
+from dataclasses import dataclass
+from enum import Enum
 
 import pyarrow
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 import bucketlog
-from bucketlog import Corrupt
+from bucketlog import Corrupt, InvalidInput
 from bucketlog.questions import arrow
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -59,3 +62,39 @@ def test_a_view_or_scan_on_demand_keeps_its_database_open(url, tmp_path):
         del records
         gc.collect()
         assert not thread()
+
+
+@virtual
+async def test_tasks_that_share_a_scan_get_each_record_once():
+    async def keys_of(records):
+        return [record.key async for record in records]
+
+    with World(tuning=ON_REQUEST) as world:
+        await bulk_import(db := (await world.start("a", max_staleness=0)).db, RECORDS)
+        shares = await asyncio.gather(*map(keys_of, [aiter(db.scan())] * 8))
+        assert sorted(key for share in shares for key in share) == list(RECORDS)
+
+
+@virtual
+async def test_an_operator_may_be_a_member_of_an_enum():
+    with World(tuning=ON_REQUEST) as world:
+        await bulk_import(db := (await world.start("a")).db, RECORDS)
+        for operator in Enum("Operator", {"GT": ">", "NE": "!="}, type=str):
+            assert await db.scan(where=[("n", operator, 0)]).count() == len(RECORDS) - 1
+
+
+@pytest.mark.parametrize("stop", [StopIteration, StopAsyncIteration])
+@virtual
+async def test_a_type_cannot_end_a_scan_early(stop):
+    @dataclass
+    class Stopping:
+        n: int
+
+        def __post_init__(self):
+            if self.n == 300:
+                raise stop
+
+    with World(tuning=ON_REQUEST) as world:
+        await bulk_import(db := (await world.start("a")).db, RECORDS)
+        with pytest.raises(InvalidInput, match="k/300"):
+            [record async for record in db.scan(type=Stopping)]

@@ -32,6 +32,8 @@ def decode_as(type: Any, key: str, value: bytes) -> Any:
         if (number := rounded_number(value, typed)) is not None:
             raise msgspec.ValidationError(f"`float` would round {repr(number)[:40]}, so read it as a `Decimal`")
         return typed
+    except (StopIteration, StopAsyncIteration) as error:  # from the type's own code. It would pass for a scan's end
+        raise InvalidInput(f"Reading the value of {key!r} as its type raised {error!r}.") from error
     except msgspec.ValidationError as error:
         raise InvalidInput(f"The value of {key!r} does not fit {getattr(type, '__name__', type)}: {error}.") from None
 

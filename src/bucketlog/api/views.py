@@ -234,7 +234,8 @@ class _ScanOnceRead(AsyncIterator[Record]):
 
     async def __anext__(self) -> Record:
         if self._scan is None:
-            self._scan = await self._pending._begun()
+            begun = await self._pending._begun()
+            self._scan = begun if self._scan is None else self._scan  # another task may have begun it, or closed it
         return await anext(self._scan)
 
     async def aclose(self) -> None:

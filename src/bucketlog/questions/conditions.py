@@ -7,7 +7,7 @@ from itertools import repeat
 from typing import Any, Final
 
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.documents import encode_value
+from bucketlog.protocol.documents import encode_text, encode_value
 from bucketlog.protocol.json_text import decode_input
 from bucketlog.questions.fields import TYPE_NAMES, decode_decimally, require_field, type_names
 
@@ -31,7 +31,7 @@ class Condition:
         self.field = require_field(field)
         if operator not in (*_COMPARISONS, "in"):
             raise InvalidInput(f"There is no operator {operator!r}. Choose {', '.join(_COMPARISONS)} or in.")
-        self.operator = str(operator)
+        self.operator = encode_text(operator, "operator").decode()  # `str` of an enum's member is its name
         if operator != "in":
             value = [value]
         elif isinstance(value, str | bytes | Mapping) or not isinstance(value, Iterable):
