@@ -286,3 +286,23 @@ def test_an_open_database_reads_new_traits_at_its_next_denial(store, url, folder
         store.write(f"{url}/traits", b'{"sse":"AES256"}')
         db.put("k", 2)
         assert db.get("k").value == 2
+
+
+@pytest.mark.parametrize("is_note_old", [False, True])
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_a_checkout_that_only_followed_a_move_recovers_with_its_encryption(
+    store, url, tmp_path, is_elsewhere, is_note_old
+):
+    bucketlog.init(url, tmp_path / "mover", sse="AES256")
+    bucketlog.join(url, standby := tmp_path / "standby")
+    noted = (note := standby / ".bucketlog" / "traits").read_bytes()
+    with bucketlog.open(tmp_path / "mover", follow=False) as db:
+        db.move(moved := f"{url}-moved")
+    with bucketlog.open(standby, follow=False) as db:
+        db.sync()
+    if is_note_old:  # as when that read failed, or an older release followed
+        note.write_bytes(noted)
+    for key in store.list(f"{moved}/"):
+        store.delete(key)
+    bucketlog.recover(standby, to=(to := f"{url}-third" if is_elsewhere else None))
+    assert b"AES256" in (store.read(f"{to or moved}/traits") or b"")

@@ -1,11 +1,11 @@
-"""A backup that wakes after its target has gone live leaves the store there as it is."""
+"""A backup does no harm if its store or its target changes while it runs."""
 
 import asyncio
 
 import pytest
-from places import NEW, contents
+from places import NEW, contents, recover_to
 from test_left_out import idle
-from upkeep_helpers import ON_REQUEST
+from upkeep_helpers import ON_REQUEST, head_of
 
 from bucketlog import JoinRefused
 from bucketlog.protocol import names
@@ -19,7 +19,7 @@ async def erase(db):
 
 
 @virtual
-async def test_it_puts_back_no_erased_value_and_no_older_trail():
+async def test_a_target_that_has_gone_live_gets_no_erased_value_and_no_older_trail():
     with World(tuning=ON_REQUEST) as world:
         a, b = await idle(world, "a", "b")
         await a.db.put("x", 1)
@@ -40,3 +40,43 @@ async def test_it_puts_back_no_erased_value_and_no_older_trail():
         with pytest.raises(JoinRefused):
             await backup
         assert contents(world.bucket.place(NEW)) == before
+
+
+@virtual
+async def test_a_recovery_meanwhile_costs_the_backup_no_history():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await a.db.put("k", "precious")
+        await b.db.backup(NEW)
+        await a.db.delete("k")
+        await a.db.snapshot()
+        await b.db.sync()
+        before = contents(world.bucket.place(NEW))
+        read = world.bucket.inject("hold", "GET", head_of(world).index.snapshots[-1].key, client="b")
+        backup = b.spawn(b.db.backup(NEW))
+        await read.reached()
+        b.pause()
+        world.bucket.objects.clear()
+        world.bucket.heal(read)
+        await recover_to(a, None)
+        b.resume()
+        with pytest.raises(JoinRefused, match="was recovered"):
+            await backup
+        assert before.items() <= contents(world.bucket.place(NEW)).items()
+
+
+@virtual
+async def test_a_target_that_is_emptied_under_the_last_swap_is_filled_again():
+    with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_like_minio = True
+        [a] = await idle(world, "a")
+        await a.db.put("k", 1)
+        await a.db.snapshot()
+        swap = world.bucket.inject("hold", "PUT", names.HEAD, skip=1)
+        backup = a.spawn(a.db.backup(NEW))
+        await swap.reached()
+        sent = set(world.bucket.place(NEW).keys(names.LINEAGES))
+        world.bucket.place(NEW).objects.clear()
+        world.bucket.heal(swap)
+        await backup
+        assert set(world.bucket.place(NEW).keys(names.LINEAGES)) == sent != set()

@@ -61,6 +61,7 @@ class TraitSource:
         self.known: Traits | None = None
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
+        self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
         self._reading_ahead: asyncio.Task[None] | None = None
 
@@ -81,7 +82,7 @@ class TraitSource:
         self._note = folder / TRAITS
         with suppress(OSError, msgspec.DecodeError):
             url, traits = msgspec.json.decode(self._note.read_bytes(), type=tuple[str, Traits])
-            self.known = traits if url == self._bucket.url else None
+            self.known, self._before_move = (traits, None) if url == self._bucket.url else (None, traits)
 
     def note_in(self, folder: Path) -> None:
         """If they are not known, the note says nothing, and the checkout's next write reads them."""
@@ -144,7 +145,7 @@ class TraitSource:
             found = found if isinstance(found, Unknown) else replace(found, bare_etags=False)  # it is another server's
         if isinstance(found, Unknown):
             return found
-        self.known, self._is_doubted = found or self.known or Traits(), False
+        self.known, self._is_doubted = found or self.known or self._before_move or Traits(), False
         if self._note is not None:
             self.note_in(self._note.parent)
         return self.known

@@ -4,6 +4,7 @@ Objects never change, so only new or damaged ones are sent, and `head` goes last
 which spares whatever a later `head` can need. So backups may be killed, or race one another, at any step.
 """
 
+import math
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
@@ -100,6 +101,7 @@ class Copier:
         self._sound: set[str] = set()
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
+        self._checked_at = math.inf  # the store's commit when the target was compared with it
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
         self._outputs: set[str] = set()  # that the store lists
@@ -128,6 +130,7 @@ class Copier:
         """With `reopens` the target may be a place that this store has left, whose forwarding address stays."""
         retry, to = Retry(self._to.env), self._to
         while True:
+            self._checked_at = (await self._checkout.head()).position.commit
             found = await self._reserve(reopens)
             self._reserved = found.replaces
             await self.survey()
@@ -137,15 +140,35 @@ class Copier:
             home = replace(head.index.home or here, is_backup=True)
             kept = replace(head, index=replace(head.index, home=home), combining=CombinerInfo())  # with no name key
             body = backup_head(self._store_id, kept.encode())
-            if found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces):
+            is_published = found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces)
+            if is_published and not await self._forget_if_deleted():
                 return head
             if retry.failures == _VAIN_PASSES:
                 raise to.unavailable(f"replace the head of {to.bucket.url}, since other backups keep coming first")
             await retry.pause()
 
+    async def _forget_if_deleted(self) -> bool:
+        """Whether a copied object has gone. MinIO accepts the swap of `head` even at a place that was emptied."""
+        listed = {entry.key for entry in await self._list_target()}
+        for key in sorted(self._sound - listed):
+            if not isinstance(await self._to.get_start(key, 1), Fetched):
+                self._sound, self._trail_round = set(), -1
+                return True
+        return False
+
+    def require_not_recovered(self, head: Head) -> None:
+        """Since the target was checked. It may now hold the last copy of the history."""
+        if any(each.cause == "recover" and each.commit > self._checked_at for each in head.index.lineages):
+            raise JoinRefused(
+                f"The store was recovered during the copy, so {self._to.bucket.url} keeps the earlier history",
+                advice="Choose a new prefix, or empty that one if you do not need its history.",
+            )
+
     async def survey(self) -> None:
-        entries = [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
-        self._listed = {entry.key: entry for entry in entries}
+        self._listed = {entry.key: entry for entry in await self._list_target()}
+
+    async def _list_target(self) -> list[Listed]:
+        return [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
 
     def has_found(self, key: str) -> bool:
         """Whether the last survey listed that key at the target."""
@@ -157,6 +180,7 @@ class Copier:
 
     async def copy(self, head: Head) -> Head:
         """Raises `Missing` if upkeep has replaced something that `head` refers to."""
+        self.require_not_recovered(head)
         index = head.index
         snapshots = [ref for ref in index.snapshots if ref.key and ref.key not in self._sound]
         parts: dict[str, PartRef] = {}

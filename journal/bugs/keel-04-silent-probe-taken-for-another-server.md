@@ -1,11 +1,11 @@
-# names-01: `recover --to` takes an unanswered probe for another server
+# keel-04: `recover --to` takes an unanswered probe for another server
 
 State: fixed
 
-Found by: a tester, a model, by reading.
+Found by: a tester, a model.
 
-Showed: On the virtual bucket, with 503s for the probe alone, `recover --to` under a second name for its own server went
-on, and took the place that it was to open for one to close.
+Showed: With 503s for the probe alone, `recover --to` under a second name for its own server left the store forwarding
+to itself.
 
 Cause: `require_another_server` refused only if the probe was read back.
 

@@ -1,8 +1,8 @@
-# versions-01: `recover` reads only the first page of old versions of `head`
+# keel-08: `recover` reads only the first page of old versions of `head`
 
 State: fixed
 
-Found by: a tester, a model, by reading.
+Found by: a tester, a model.
 
 Showed: With a page of versions that were all damaged, `recover` succeeded without the write that the next page held. It
 was shown with pages of one version, on the test store and MinIO.
