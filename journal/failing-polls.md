@@ -12,7 +12,7 @@ One estimate was doing two jobs, so now there are two.
 
 | | Evidence | Effect |
 |---|---|---|
-| Overload | The share that fail, over about 25 polls. Only the first three of a run count. | The gap grows as (1.05 − share)⁻³: by 1.6 at a fifth, and by 6 at a half. |
+| Overload | The share that fail, over about 25 polls, and [later 50](waiting-by-default.md#what-the-fault-tests-showed). Only the first three of a run count. | The gap grows as (1.05 − share)⁻³: by 1.6 at a fifth, and by 6 at a half. |
 | An outage | Three failures in a row | It adds (age / 13 s)³ seconds, up to 7. The first answer ends it. |
 
 A machine cannot tell scattered 503s from a mild overload. It could slow down and see whether they stop, but at three polls

@@ -25,8 +25,9 @@ Keys that only read cannot store a spare. If a maker dies between its two PUTs, 
 - **A store that does not wait** has passed a test of the server.
 - **A recovery's round** has no spare at first, and no other round can have its number.
 - **A copy under another URL,** or a store in an old format, takes no swaps from this release.
-- **At an endpoint that the store does not list,** nothing may be written, and a clone may never get the spare. A reader there
-  refuses a round whose spare is another's, but shows one whose spare is still missing after 0.5 s.
+
+At an endpoint that the store does not list, a missing spare once passed ([wrong-55](bugs/wrong-55-false-404-shows-a-rival.md)). Now a reader
+there stores it too, but never replaces `head`.
 
 ## Cost
 

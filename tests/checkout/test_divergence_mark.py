@@ -4,6 +4,7 @@ import asyncio
 from contextlib import nullcontext
 
 import pytest
+from spare_helpers import roll_back_unnoticed
 
 from bucketlog import Diverged, JoinRefused, aio
 from bucketlog_lab.simulation import virtual
@@ -102,7 +103,7 @@ async def test_a_process_that_outlives_a_copy_set_aside_does_not_mark_the_new_on
         earlier = world.bucket.read("head")
         for n in range(3):
             await a.db.put("k", n)
-        world.bucket.write("head", earlier)
+        roll_back_unnoticed(world.bucket, earlier)
         await a.machine.new_node().join(set_aside=True)
         for n in range(later_writes):
             await (await world.start("a", follow=False)).db.put("later", n)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from spare_helpers import roll_back_unnoticed
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
 from bucketlog import DiskError, Diverged, Error, JoinRefused
@@ -172,6 +173,7 @@ async def test_a_repair_does_not_replace_the_last_copy_of_writes_that_the_bucket
         await fill(b.db, 10, prefix="lost")
         await b.db.close()
         world.bucket.objects.update(earlier)
+        roll_back_unnoticed(world.bucket, earlier["head"].body)
         await fill(a.db, later_writes)
         data = bytearray((log := folder / "state/log").read_bytes())
         data[int(len(data) * damaged_share)] ^= 1

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from spare_helpers import roll_back_unnoticed
 from upkeep_helpers import ON_REQUEST, fill, lose_spares, recover
 
 from bucketlog import DiskError, Diverged, HistoryGone, OutcomeUnknown
@@ -94,7 +95,7 @@ async def test_a_saved_write_that_both_the_disk_and_the_bucket_lost_is_not_read_
         a, b = await with_old_value(world), await world.start("b", follow=False)
         earlier = world.bucket.read("head")
         await put_as_the_disk_fills(world, a)
-        world.bucket.write("head", earlier)
+        roll_back_unnoticed(world.bucket, earlier)
         await fill(b.db, later_writes, prefix="later")
         a.env.free_bytes = 1 << 40
         offline = (await world.start("a", **OFFLINE)).db

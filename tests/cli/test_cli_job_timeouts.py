@@ -53,7 +53,7 @@ def test_a_command_does_not_count_a_pause_of_its_whole_service(cli, teammate):
 
 def test_a_command_that_alone_cannot_reach_the_bucket_gives_up(cli, teammate, store, url):
     runner = start_gated(cli, teammate, f"put a '\"{'x' * 70_000}\"'", 60)
-    store.set_faults([Fault("outage", prefix=f"{url}/lineages/")])
+    store.set_faults([Fault("outage", prefix=f"{url}/lineages/{teammate.position.lineage}/attachments/")])
     (cli.folder / "go").touch()
     runner.communicate(timeout=PATIENCE_S)
     assert outcomes(teammate.jobs.show("one")) == ["failed"]

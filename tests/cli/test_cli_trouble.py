@@ -72,7 +72,10 @@ def test_a_diverged_checkout_can_be_exported_and_set_aside(diverged, url):
 
 
 @pytest.mark.parametrize("agreed_by", ["the option", "the prompt"])
-def test_recover_discards_writes_since_a_rollback_only_by_agreement(diverged, url, tmp_path_factory, agreed_by):
+def test_recover_discards_writes_since_a_rollback_only_by_agreement(diverged, url, tmp_path_factory, agreed_by, store):
+    for spare in store.list(f"{url}/lineages/"):  # or it would stop the next write
+        if "/segments/" in spare:
+            store.delete(spare)
     bucketlog.join(url, other := tmp_path_factory.mktemp("other"))
     with bucketlog.open(other, follow=False) as db:
         db.put("since", 3)

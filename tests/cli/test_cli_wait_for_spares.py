@@ -2,11 +2,12 @@
 
 
 def test_the_setting_shows_in_log_and_status(cli):
-    assert "wait for spares off" in " ".join(cli("status").out.split())
+    assert "wait for spares on" in " ".join(cli("status").out.split())
     cli("wait-for-spares", "on")
     assert cli.json("status")["bucket"]["waits_for_spares"]
     assert "Start waiting for spares" in cli("log", "--system").out
     assert "saved writes may be lost" in cli("wait-for-spares", "off").err
+    assert "wait for spares off" in " ".join(cli("status").out.split())
     assert not cli.json("status")["bucket"]["waits_for_spares"]
 
 

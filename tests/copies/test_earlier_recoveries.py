@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from places import BACKUP, recover_to, start_at
+from spare_helpers import roll_back_unnoticed, with_and_without_the_wait
 from test_left_out import forked, idle
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
@@ -14,18 +15,27 @@ from bucketlog_lab.simulation.world import World
 
 async def fail_to_recover(world, node, at="notice"):
     await asyncio.sleep(5)
-    world.bucket.inject("internal", "PUT", "head", when=lambda _: at == "notice" or "head" in world.bucket.objects)
+    world.bucket.inject(
+        "internal",
+        "PUT",
+        "head",
+        when=lambda _: at == "notice" or world.waits_for_spares or "head" in world.bucket.objects,
+    )
     with pytest.raises(OutcomeUnknown):
         await recover_to(node, None, timeout=3)
     world.bucket.heal()
 
 
+@with_and_without_the_wait
 @pytest.mark.parametrize("lead, deletes", [(1, False), (1, True), (60, False)])
 @pytest.mark.parametrize("loss", ["head", "everything", "rollback"])
 @pytest.mark.parametrize("at", ["notice", "swap"])
 @virtual
-async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(at, loss, lead, deletes):
+async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(
+    at, loss, lead, deletes, waits
+):
     with World(tuning=ON_REQUEST) as world:
+        world.waits_for_spares = waits
         a, behind = await idle(world, "a", "behind")
         earlier = dict(world.bucket.objects)
         await behind.db.put("first", 1)
@@ -150,9 +160,11 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(s
             await c.db.sync(to=kept)
 
 
+@with_and_without_the_wait
 @virtual
-async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_dropped_unasked():
+async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_dropped_unasked(waits):
     with World(tuning=ON_REQUEST) as world:
+        world.waits_for_spares = waits
         a, x = await idle(world, "a", "x")
         await a.db.put("k", 1)
         await x.db.sync()
@@ -161,7 +173,7 @@ async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_
         await recover_to(x, None)
         await x.db.put("saved", 1)
         await asyncio.sleep(5)
-        world.bucket.write("head", earlier)
+        roll_back_unnoticed(world.bucket, earlier)
         await fill(a.db, 40)
         world.bucket.delete("head")
         with pytest.raises(Diverged):
@@ -239,10 +251,12 @@ async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
         assert "gc --keep-history 0" in report.finding
 
 
+@with_and_without_the_wait
 @pytest.mark.parametrize("is_ahead", [True, False])
 @virtual
-async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes(is_ahead):
+async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes(is_ahead, waits):
     with World(tuning=ON_REQUEST) as world:
+        world.waits_for_spares = waits
         a, undone, behind = await idle(world, "a", "undone", "behind")
         await a.db.put("first", 1)
         await behind.db.sync()
@@ -250,7 +264,7 @@ async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_w
         head = world.bucket.read("head")
         world.bucket.delete("head")
         await recover_to(undone, None)
-        world.bucket.write("head", head)
+        roll_back_unnoticed(world.bucket, head)
         await a.db.put("later", 1)
         await asyncio.sleep(5)
         world.bucket.delete("head")

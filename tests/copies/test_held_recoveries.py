@@ -131,7 +131,7 @@ async def test_a_spare_that_comes_after_a_finished_recovery_does_not_stop_the_st
 @pytest.mark.parametrize("held", ["snapshot", "first PUT of head", "last PUT of head"])
 @virtual
 async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains):
-    with World() as world:
+    with World(waits_for_spares=False) as world:
         world.bucket.is_versioned = remains == "old version"
         (saver, operator), head = await in_step(world, "saver", "operator")
         await asyncio.sleep(5)

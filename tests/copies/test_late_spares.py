@@ -161,7 +161,7 @@ async def test_a_late_spare_is_not_saved_by_a_head_that_only_has_a_higher_round(
 @pytest.mark.parametrize("is_left_out", [True, False])
 @virtual
 async def test_a_late_spare_stays_only_if_the_recovery_lacked_its_round(is_left_out):
-    with World() as world:
+    with World(waits_for_spares=False) as world:  # or the write would not be saved
         a, b, writing, spare = await lose_head_during_a_write(world, "slow_down")
         await writing
         await recover_to(b if is_left_out else a, None)

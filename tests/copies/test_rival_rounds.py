@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
-from copies.places import recover_to
+from copies.places import FAR, HOME, recover_to, start_at
 from copies.test_left_out import idle
 from upkeep_helpers import joined_records
 
@@ -203,3 +203,25 @@ def test_a_simulated_store_keeps_its_promises_when_a_stale_swap_makes_head_again
     results = [simulate(seed, only=list(records.ACTIVITIES), fault_phase_s=8, **disaster) for seed in range(8)]
     assert [violation for result in results for violation in result.violations] == []
     assert any(result.reached["rival stopped"] for result in results)
+
+
+@virtual
+async def test_a_false_404_shows_no_rival_round_at_an_unlisted_endpoint(world):
+    (saver, rival), head = await in_step(world, "saver", "rival")
+    unlisted = world.bucket.place(HOME, FAR)
+    unlisted.objects, unlisted.is_like_minio = world.bucket.objects, True
+    await saver.db.put("saved", 1)
+    await swap_and_die(world, head, rival, rival.db.put("unsaved", 1))
+    world.bucket.inject("missing", "GET", "lineages/", client="reader")
+    with pytest.raises(Unavailable):
+        await start_at(world, "reader", HOME, FAR)
+
+
+@virtual
+async def test_a_clone_that_was_taken_before_its_last_spare_is_read(world):
+    [maker], head = await in_step(world, "maker")
+    await swap_and_die(world, head, maker, maker.db.put("k", 1))
+    clone = world.bucket.place(HOME, FAR)
+    clone.objects, clone.is_like_minio = dict(world.bucket.objects), True
+    assert await (await start_at(world, "reader", HOME, FAR)).db.get("k")
+    assert clone.read("head") == world.bucket.read("head")

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from job_world import outcomes, start_runner
+from spare_helpers import with_and_without_the_wait
 
 from bucketlog_lab.simulation import virtual
 
@@ -14,9 +15,27 @@ def slow_head(world, seconds, client=None):
     return world.bucket.inject("latency", "GET,PUT", "head", client=client, seconds=seconds)
 
 
+async def slow_claims(world):
+    """With the wait, a slow writer reads `head` before each claim, so one leaves only while reads are quick."""
+    if not world.waits_for_spares:
+        return slow_head(world, 4, "slow")
+    await asyncio.sleep(5)
+    fault = slow_head(world, 4, "slow")
+    fault.when = lambda _: is_claiming
+
+    def note(*request):
+        nonlocal is_claiming
+        is_claiming |= request == ("slow", "PUT", "head")
+
+    is_claiming, world.bucket.on_request = False, note
+    return fault
+
+
+@with_and_without_the_wait
 @pytest.mark.parametrize("seconds", [1.8, 2, 2.5, 3, 4])
 @virtual
-async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(world, starts, seconds):
+async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(world, starts, seconds, waits):
+    world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     for name in "ab":
         await start_runner(world, name, starts.definition(attempts=1), ttl=TTL)
@@ -30,11 +49,13 @@ async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(worl
     assert len(starts) == 2
 
 
+@with_and_without_the_wait
 @virtual
-async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, starts):
+async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, starts, waits):
+    world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(attempts=1), ttl=TTL)
-    slow_head(world, 4, "slow")
+    await slow_claims(world)
     await db.jobs.submit("job", "one", {"seconds": 0})
     while (await db.jobs.show("one")).state != "running":
         await asyncio.sleep(0.1)
@@ -43,11 +64,13 @@ async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, 
     assert len(starts) == 1
 
 
+@with_and_without_the_wait
 @virtual
-async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(world, starts):
+async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(world, starts, waits):
+    world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(), ttl=TTL)
-    fault = slow_head(world, 4, "slow")
+    fault = await slow_claims(world)
     await db.jobs.submit("job", "one", {"seconds": 0})
     while (await db.jobs.show("one")).state != "running":
         await asyncio.sleep(0.1)

@@ -5,6 +5,7 @@ from contextlib import suppress
 from itertools import count
 
 import pytest
+from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of
 
 from bucketlog import Error, LeaseLost, Unavailable, Unfinished, write_ids
@@ -67,12 +68,14 @@ async def test_a_lease_that_ends_while_the_collection_is_on_its_way_stops_it():
         assert head_of(world).index.snapshots[0].commit == 0
 
 
+@with_and_without_the_wait
 @pytest.mark.parametrize("method", ["LIST", "GET", "PUT", "DELETE"])
 @virtual
-async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_history(method):
+async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_history(method, waits):
     endings = []
     while "done" not in endings:
         with World(tuning=ON_REQUEST) as world:
+            world.waits_for_spares = waits
             a = await with_history_to_drop(world)
             failing = world.bucket.inject("slow_down", method, skip=len(endings))
             try:
@@ -82,7 +85,7 @@ async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_hi
                 ending, message = type(error).__name__, str(error)
             world.bucket.heal(failing)
             endings.append(ending)
-            if ending != "OutcomeUnknown":
+            if ending != "OutcomeUnknown" and not (waits and "log, and then stopped at a step that may" in message):
                 is_dropped = head_of(world).index.snapshots[0].commit == 30
                 assert is_dropped == ("dropped the history before commit 30" in message), message
             assert (await a.db.gc(keep_history=0)).oldest_commit == 30

@@ -22,6 +22,7 @@ from upkeep_helpers import (
 from bucketlog import Conflict, Corrupt, Diverged, JoinRefused, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.maintenance.merging import merge_segments
 from bucketlog.protocol import names
+from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -187,7 +188,7 @@ async def test_wal3_collectors_delete_nothing_unless_their_floor_is_committed(fa
         await b.db.verify(bucket=True)
         await a.db.gc(keep_history=0)
         spares = [key for key in spares_in(world.bucket) if names.named_from(key, head_of(world).index.floor)]
-        assert len(world.bucket.keys("lineages/")) - len(spares) < 8
+        assert len(set(world.bucket.keys("lineages/")) - {*spares, *spares_of_unsealed(head_of(world))}) < 8
         assert await joined_records(world) == await records(a.db)
 
 

@@ -7,7 +7,7 @@ import asyncio
 import io
 import os
 import shutil
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from random import Random
 
 import pytest
@@ -151,6 +151,12 @@ async def restored(stored):
         yield world, None
 
 
+async def was_saved(machine, id):
+    with suppress(OutcomeUnknown, NotLive):  # there is no store to ask until the command has done its work
+        async with await machine.new_node().open(follow=False) as db:
+            return (await db.outcome(id)).saved
+
+
 @virtual
 async def attempt(stored, name, fault=None):
     """What a newcomer finds afterwards, what the checkout has once it has written again, and the requests."""
@@ -162,11 +168,12 @@ async def attempt(stored, name, fault=None):
         try:
             async with asyncio.timeout(1200):
                 await node.run(command(node))
-        except (Unavailable, Unfinished, OutcomeUnknown, NotLive):  # the last if the old place cannot be checked
+        except (Unavailable, Unfinished, OutcomeUnknown, NotLive) as error:  # the last if a place cannot be checked
             assert fault
             world.bucket.heal()
             await asyncio.sleep(60)  # for its lease
-            await (node := node.machine.new_node()).run(command(node))
+            if not (isinstance(error, OutcomeUnknown) and await was_saved(node.machine, error.id)):
+                await (node := node.machine.new_node()).run(command(node))
         assert not fault or struck.fired
         requests = list(world.bucket.requests)
         world.bucket.heal()

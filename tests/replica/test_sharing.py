@@ -11,6 +11,7 @@ import pytest
 from bucketlog import Diverged, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.local import compaction
+from bucketlog.protocol import names
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.loop import true_time
@@ -281,12 +282,13 @@ async def test_a_checkout_that_turns_to_another_bucket_takes_no_more_news_of_the
 async def test_a_slow_neighbour_is_overtaken_but_not_by_all_who_are_as_slow(own_s, most_downloads):
     with World(tuning=Tuning(attachment_bytes=100, upkeep_check_s=1e6)) as world:
         writer, nodes = await neighbours(world, 8)
-        world.bucket.inject("slow_reply", "GET", "lineages/", seconds=4, count=1)
-        world.bucket.inject("slow_reply", "GET", "lineages/", seconds=own_s)
+        world.bucket.inject("slow_reply", "GET", "lineages/", when=lambda key: key != names.ANCHOR, seconds=4, count=1)
+        world.bucket.inject("slow_reply", "GET", "lineages/", when=lambda key: key != names.ANCHOR, seconds=own_s)
         before, commit = world.bucket.count("GET", "lineages/"), (await writer.db.put("k", "x" * 200)).commit
         await asyncio.sleep(2 if own_s == 0 else 6)
         assert sum(node.db.position.commit == commit for node in nodes) >= 7
-        assert world.bucket.count("GET", "lineages/") - before <= most_downloads
+        anchors = 1  # the writer reads it with its spare
+        assert world.bucket.count("GET", "lineages/") - before - anchors <= most_downloads
 
 
 @virtual

@@ -9,6 +9,7 @@ from random import Random
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
 import bucketlog
@@ -16,18 +17,29 @@ from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
+from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import Fault
 
-either_server = pytest.mark.parametrize("is_like_minio", [False, True])
+either_server = pytest.mark.parametrize("world", ["S3 with no wait", "S3", "MinIO"], indirect=True)
+on_s3 = pytest.mark.parametrize("world", ["S3 with no wait", "S3"], indirect=True)
+with_no_wait = pytest.mark.parametrize("world", ["S3 with no wait"], indirect=True)  # so a spare follows its verdict
 
 
 @pytest.fixture
-def world():
-    with World() as world:
-        world.bucket.is_like_minio = True
+def world(request):
+    kind = getattr(request, "param", "MinIO")
+    with World(waits_for_spares=kind != "S3 with no wait") as world:
+        world.bucket.is_like_minio = kind == "MinIO"
         yield world
+
+
+def init_with_no_wait(store, url, folder):
+    """It has no spare yet."""
+    bucketlog.init(url, folder)
+    head = HeadBytes(store.read(f"{url}/head")).whole()
+    store.write(f"{url}/head", replace(head, index=replace(head.index, waits_for_spares=False)).encode())
 
 
 async def start(world, names):
@@ -37,8 +49,7 @@ async def start(world, names):
 @either_server
 @pytest.mark.parametrize("ending", ["closes", "stays open"])
 @virtual
-async def test_saved_writes_outlive_head_and_their_checkout(world, is_like_minio, ending):
-    world.bucket.is_like_minio = is_like_minio
+async def test_saved_writes_outlive_head_and_their_checkout(world, ending):
     a, b = await start(world, "ab")
     await a.run(fill(a.db, 50))
     await (a.run(a.db.close()) if ending == "closes" else asyncio.sleep(0.1))
@@ -47,9 +58,9 @@ async def test_saved_writes_outlive_head_and_their_checkout(world, is_like_minio
     assert len(await joined_records(world)) == 50
 
 
+@with_no_wait
 @virtual
 async def test_the_next_writer_makes_up_for_a_spare_that_never_came(world):
-    world.bucket.is_like_minio = False
     a, b, c = await start(world, "abc")
     world.bucket.inject("hang", "PUT", "lineages/", client="a")
     await a.run(a.db.put("first", 1))
@@ -61,8 +72,9 @@ async def test_the_next_writer_makes_up_for_a_spare_that_never_came(world):
     assert list(await joined_records(world)) == ["first", "second"]
 
 
+@pytest.mark.parametrize("world", ["S3", "MinIO"], indirect=True)
 @virtual
-async def test_on_minio_no_write_is_reported_before_its_round_has_a_spare(world):
+async def test_by_default_no_write_is_reported_before_its_round_has_a_spare(world):
     a, b = await start(world, "ab")
     world.bucket.inject("internal", "PUT", "lineages/")
     for node in a, b:
@@ -73,6 +85,7 @@ async def test_on_minio_no_write_is_reported_before_its_round_has_a_spare(world)
     await b.run(b.db.put("later", 1))
 
 
+@pytest.mark.parametrize("world", ["S3", "MinIO"], indirect=True)
 @virtual
 async def test_a_write_waits_for_its_spare_for_as_long_as_its_own_timeout(world):
     a = await world.start("a", follow=False, timeout=10)
@@ -229,8 +242,8 @@ async def test_contending_writers_under_faults_find_no_rival(world):
 
 @either_server
 @virtual
-async def test_an_erasure_leaves_no_value_in_a_spare(world, is_like_minio):
-    world.tuning, world.bucket.is_like_minio = ON_REQUEST, is_like_minio
+async def test_an_erasure_leaves_no_value_in_a_spare(world):
+    world.tuning = ON_REQUEST
     a, b = await start(world, "ab")
     await a.run(a.db.put("secret", 1))
     deleted = await b.run(b.db.delete("secret"))
@@ -246,8 +259,7 @@ async def test_an_erasure_leaves_no_value_in_a_spare(world, is_like_minio):
 @either_server
 @pytest.mark.parametrize("keep_history", [0, 2])
 @virtual
-async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, is_like_minio, keep_history):
-    world.bucket.is_like_minio = is_like_minio
+async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, keep_history):
     a, b = await start(world, "ab")
     await a.run(a.db.put("before", 1))
     await a.run(a.db.snapshot())
@@ -261,10 +273,10 @@ async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, is_like
     assert len(await joined_records(world)) == 11
 
 
+@with_no_wait
 @pytest.mark.parametrize("collector", ["sees another server", "stores no spare"])
 @virtual
 async def test_any_collector_leaves_a_spare_of_each_unsealed_round(world, collector):
-    world.bucket.is_like_minio = False
     a, b, c = await start(world, "abc")
     await a.run(fill(a.db, 10))
     await asyncio.sleep(7200)
@@ -280,8 +292,7 @@ async def test_any_collector_leaves_a_spare_of_each_unsealed_round(world, collec
 
 @either_server
 @virtual
-async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world, is_like_minio):
-    world.bucket.is_like_minio = is_like_minio
+async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world):
     a, b = await world.start("a", follow=False, timeout=60), await world.start("b", follow=False)
     cut_off = world.bucket.inject("internal", "PUT", "lineages/", client="a")
     writing = a.spawn(a.db.put("secret", 1))
@@ -314,6 +325,7 @@ async def test_a_round_that_an_older_release_reported_is_not_lost_unasked_with_i
         await recover(a)
 
 
+@pytest.mark.parametrize("world", ["S3", "MinIO"], indirect=True)
 @virtual
 async def test_an_outcome_is_not_called_saved_before_its_round_has_a_spare(world):
     a, b = await start(world, "ab")
@@ -364,13 +376,13 @@ async def test_a_spare_that_is_slow_to_read_stops_no_write(world):
     assert (await b.run(b.db.put("second", 2))).commit == 2
 
 
+@with_no_wait
 @pytest.mark.parametrize("ending", ["closes", "stays open"])
 @pytest.mark.parametrize(
     ("fault", "prefix"), [("lost_reply", "head"), ("slow_down", "lineages/")], ids=["lost reply", "throttled spare"]
 )
 @virtual
 async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, fault, prefix, ending):
-    world.bucket.is_like_minio = False
     a, b = await start(world, "ab")
     world.bucket.inject(fault, "PUT", prefix)
     await a.run(a.db.put("saved", 1))
@@ -382,10 +394,10 @@ async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, faul
     assert list(await joined_records(world)) == ["saved"]
 
 
+@on_s3
 @pytest.mark.parametrize("ending", ["closes", "stays open"])
 @virtual
 async def test_on_s3_a_round_that_a_poll_shows_before_its_swap_times_out_has_a_spare(world, ending):
-    world.bucket.is_like_minio = False
     a, b = await start(world, "ab")
     swapping = world.bucket.inject("hang_reply", "PUT", "head", count=1)
     writing = a.spawn(a.db.put("saved", 1))
@@ -399,10 +411,10 @@ async def test_on_s3_a_round_that_a_poll_shows_before_its_swap_times_out_has_a_s
     assert list(await joined_records(world)) == ["saved"]
 
 
+@with_no_wait
 @pytest.mark.parametrize("fault", ["hang", "slow_down"])
 @virtual
 async def test_on_s3_closing_outlasts_a_hung_request_or_seconds_of_throttling(world, fault):
-    world.bucket.is_like_minio = False
     a, b = await start(world, "ab")
     world.bucket.inject(fault, "PUT", "lineages/", count=1 if fault == "hang" else None)
     await a.run(a.db.put("saved", 1))
@@ -438,7 +450,7 @@ ENDINGS = {
 def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write(store, url, tmp_path, ending):
     """Its spare is refused until the script is about to end. A later exit handler may still write."""
     prefix = url.split("/", 3)[3]
-    bucketlog.init(url, tmp_path)
+    init_with_no_wait(store, url, tmp_path)
     store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
     command = [sys.executable, "-c", UNCLOSED + ending, tmp_path]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
@@ -480,7 +492,7 @@ LATE_WRITES = {
 @pytest.mark.parametrize("ending", LATE_WRITES.values(), ids=LATE_WRITES)
 def test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare(store, url, tmp_path, ending):
     prefix = url.split("/", 3)[3]
-    bucketlog.init(url, tmp_path)
+    init_with_no_wait(store, url, tmp_path)
     store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/", count=4)])
     subprocess.run([sys.executable, "-c", LATE + ending, tmp_path], check=True)
     assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
@@ -488,7 +500,7 @@ def test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare(store, url, tm
 
 def test_a_threads_last_write_has_a_spare_though_an_earlier_wait_at_exit_gave_up(store, url, tmp_path):
     prefix = url.split("/", 3)[3]
-    bucketlog.init(url, tmp_path)
+    init_with_no_wait(store, url, tmp_path)
     store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
     ending = """
 open_and(save)
@@ -507,10 +519,10 @@ threading.Thread(target=lambda: (threading.main_thread().join(), save(), print(f
 
 @pytest.fixture
 def late_in_the_exit(world, monkeypatch):
-    world.bucket.is_like_minio = False
     monkeypatch.setattr("bucketlog.replica.spares.is_too_late_to_hold_exit", lambda: True)
 
 
+@with_no_wait
 @pytest.mark.usefixtures("late_in_the_exit")
 @virtual
 async def test_late_writes_are_saved_though_their_spare_outlasts_their_timeout_and_wait_only_once(world):
@@ -522,6 +534,7 @@ async def test_late_writes_are_saved_though_their_spare_outlasts_their_timeout_a
     assert asyncio.get_running_loop().time() - began_at < 10
 
 
+@on_s3
 @pytest.mark.usefixtures("late_in_the_exit")
 @virtual
 async def test_a_late_write_whose_swap_has_no_reply_waits_for_its_spare(world):

@@ -43,16 +43,17 @@ async def is_held_up_by_its_spare(world, node):
 
 @pytest.mark.parametrize("is_behind_proxy", [False, True])
 @virtual
-async def test_a_client_follows_what_init_chose_whatever_its_server_is_called(world, is_behind_proxy):
+async def test_a_new_store_waits_whatever_its_server_is_called(world, is_behind_proxy):
     world.bucket.is_behind_proxy = is_behind_proxy
     await world.start("founder")
     world.bucket.is_behind_proxy = not is_behind_proxy
     other = await world.start("other", timeout=5)
-    assert await waits(other) == await is_held_up_by_its_spare(world, other) == is_behind_proxy
+    assert await waits(other) == await is_held_up_by_its_spare(world, other) is True
 
 
 @virtual
 async def test_an_index_that_states_nothing_waits(world):
+    world.waits_for_spares = False
     await world.start("a")
     index = head_of(world).index
     assert not index.waits_for_spares
@@ -70,6 +71,7 @@ async def test_a_change_binds_a_process_that_has_not_heard_of_it(world):
 
 @virtual
 async def test_a_write_outlives_head_and_its_writer_though_earlier_rounds_had_no_spare(world):
+    world.waits_for_spares = False
     a, b = await world.start("a", follow=False), await world.start("b", follow=False)
     await a.run(fill(a.db, 5))
     await lose_spares(world)
@@ -175,11 +177,11 @@ async def test_only_true_or_false_will_do(world):
 
 @pytest.mark.parametrize("errand", ["move", "recover"])
 @pytest.mark.parametrize(
-    ("waited", "endpoint", "is_like_minio", "expected"),
-    [(False, None, False, False), (True, None, False, True), (True, FAR, False, False), (False, FAR, True, True)],
+    ("waited", "endpoint", "is_like_minio"),
+    [(False, None, False), (True, None, False), (True, FAR, False), (False, FAR, True)],
 )
 @virtual
-async def test_another_server_gives_its_own_default(world, errand, waited, endpoint, is_like_minio, expected):
+async def test_a_store_waits_at_its_new_place(world, errand, waited, endpoint, is_like_minio):
     world.bucket.place(NEW, endpoint).is_like_minio = is_like_minio
     a = await world.start("a", follow=False)
     await a.db.set_wait_for_spares(waited)
@@ -188,7 +190,7 @@ async def test_another_server_gives_its_own_default(world, errand, waited, endpo
     else:
         world.bucket.delete("head")
         await recover_to(a, NEW, endpoint=endpoint)
-    assert await waits(await start_at(world, "b", NEW, endpoint)) == expected
+    assert await waits(await start_at(world, "b", NEW, endpoint))
 
 
 @virtual
@@ -295,3 +297,8 @@ async def test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice()
         assert (await a.db.upgrade()).starts_waiting and await is_held_up_by_its_spare(world, a)
         await a.db.set_wait_for_spares(False)
         assert not (await a.db.upgrade()).starts_waiting and not await waits(a)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_simulated_store_keeps_its_promises_with_the_wait_off(seed):
+    assert simulate(seed, waits_for_spares=False).violations == []

@@ -168,6 +168,7 @@ async def test_a_layered_reset_that_is_killed_at_any_upload_is_all_there_or_not_
                 break
             a.crash()
             world.bucket.heal()
+            await asyncio.sleep(1)  # a swap may be on its way
             after = before | {"k/0500": (1, commit)} if reset == "import" else first
             again = await world.start("a")
             expected = after if head_of(world).position.commit == commit else before

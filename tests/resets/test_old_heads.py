@@ -27,6 +27,7 @@ def world():
 
 async def save_with_no_spare(world):
     """Gives a checkout that lacks the write."""
+    world.waits_for_spares = False
     a, b = await world.start("a", follow=False), await world.start("b", follow=False)
     await b.db.put("first", 1)
     world.bucket.inject("hang", "PUT", "lineages/", client="a")

@@ -115,7 +115,7 @@ async def test_a_recovery_keeps_the_history_setting(loss, set_by):
 @virtual
 async def test_a_recovery_that_loses_a_race_deletes_its_snapshot(raced):
     with World(tuning=ON_REQUEST) as world:
-        world.bucket.is_behind_proxy = raced == "swap"  # a store that waits stores no notice
+        world.waits_for_spares = raced == "swap"  # a store that waits stores no notice
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
         await fill(a.db, 3)
         await b.db.sync()
@@ -177,7 +177,7 @@ def blind(client):
 @virtual
 async def test_two_recoveries_in_doubt_make_one_lineage(fault, struck):
     with World(tuning=ON_REQUEST) as world:
-        world.bucket.is_behind_proxy = struck == "swap of nothing"  # a store that waits stores no notice
+        world.waits_for_spares = struck == "swap of nothing"  # a store that waits stores no notice
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
         await fill(a.db, 3)
         await b.db.sync()

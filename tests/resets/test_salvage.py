@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
+from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, lose_spares, records, recover
 
 import bucketlog
@@ -67,13 +68,15 @@ async def test_the_rounds_of_a_segment_outlive_its_checksum():
         assert await joined_records(world) == expected
 
 
+@with_and_without_the_wait
 @virtual
-async def test_an_interrupted_recovery_names_its_id():
+async def test_an_interrupted_recovery_names_its_id(waits):
     with World(tuning=ON_REQUEST) as world:
+        world.waits_for_spares = waits
         a = await world.start("a", follow=False)
         await fill(a.db, 3)
         world.bucket.delete("head")
-        world.bucket.inject("hold_reply", "PUT", "head", count=1, when=lambda _: "head" in world.bucket.objects)
+        world.bucket.inject("hold_reply", "PUT", "head", count=1, when=lambda _: waits or world.bucket.read("head"))
         with pytest.raises(TimeoutError) as interrupted:
             async with asyncio.timeout(5):
                 await bucketlog.aio.recover(a.machine.path, environment=a.env, bucket=a.bucket)

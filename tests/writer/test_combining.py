@@ -46,9 +46,11 @@ async def total(world):
     return (await (await world.start("reader", max_staleness=0)).db.get("n")).value
 
 
+@pytest.mark.parametrize(("waits", "most_requests"), [(False, 15), (True, 30)])
 @virtual
-async def test_delta_rs_many_writers_are_each_saved_once_with_few_requests():
+async def test_delta_rs_many_writers_are_each_saved_once_with_few_requests(waits, most_requests):
     with s3_world() as world:
+        world.waits_for_spares = waits
         ahead = await world.start("ahead")
         nodes = [await world.start(f"m{n}", follow=False) for n in range(200)]
         for _ in range(10):
@@ -57,7 +59,7 @@ async def test_delta_rs_many_writers_are_each_saved_once_with_few_requests():
         requests, rounds = world.bucket.count(), front(world).position.round
         saved = await asyncio.gather(*(node.db.put(node.name, 1) for node in nodes))
         assert sorted(write.commit for write in saved) == list(range(1001, 1201))
-        assert world.bucket.count() - requests < 15 * len(nodes)
+        assert world.bucket.count() - requests < most_requests * len(nodes)
         assert front(world).position.round - rounds < 25
 
 
@@ -266,9 +268,11 @@ async def test_a_writer_that_never_pauses_starves_nobody_on_a_link_with_steady_l
             assert (await other.db.put("j", 1)).commit - before < 60
 
 
+@pytest.mark.parametrize(("waits", "least_commits"), [(False, 10), (True, 5)])
 @virtual
-async def test_the_combiner_steps_down_when_only_one_writer_is_left():
+async def test_the_combiner_steps_down_when_only_one_writer_is_left(waits, least_commits):
     with s3_world() as world:
+        world.waits_for_spares = waits
         nodes, writing = await start_writers(world, 6, 200)
         combiner = await the_combiner(nodes)
         last = next(task for node, task in zip(nodes, writing, strict=True) if node is not combiner)
@@ -279,7 +283,7 @@ async def test_the_combiner_steps_down_when_only_one_writer_is_left():
         posts, commit = world.bucket.count("PUT", names.INBOX), front(world).position.commit
         await asyncio.sleep(1)
         assert not checkout_of(combiner.db).health.has_role and world.bucket.count("PUT", names.INBOX) == posts
-        assert front(world).position.commit - commit > 10 and not last.done()
+        assert front(world).position.commit - commit > least_commits and not last.done()
 
 
 @virtual

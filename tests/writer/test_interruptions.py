@@ -9,6 +9,7 @@ from contextlib import nullcontext, suppress
 from random import Random
 
 import pytest
+from waiting import until_async
 from writer.held_swap import PLACES, value_after_ctrl_c
 
 import bucketlog
@@ -39,7 +40,7 @@ async def beside_a_combiner(world):
     for other in others:
         other.spawn(write(other.db))
     await asyncio.sleep(2)
-    assert any(other.db.is_combining for other in others)
+    await until_async(lambda: any(other.db.is_combining for other in others), limit_s=1, every_s=0.01)
     return node
 
 

@@ -25,16 +25,18 @@ async def beside_a_combiner(world, key=None):
     return waits
 
 
+@pytest.mark.parametrize(("waits", "most_s"), [(False, 3 + 12 * 0.25), (True, 8)])
 @pytest.mark.parametrize("keys", ["{name}/{n}", "same/{n}"])
 @virtual
-async def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys):
+async def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys, waits, most_s):
     async def write(node):
         return await timed(node.db.commit(put={keys.format(name=node.name, n=n): n for n in range(2500)}))
 
     with s3_world() as world:
+        world.waits_for_spares = waits
         nodes = [await start(world, f"far{n}", 0.2) for n in range(16)]
         heads = heads_of(world)
-        assert max(await asyncio.gather(*(node.spawn(write(node)) for node in nodes))) < 3 + 12 * 0.25
+        assert max(await asyncio.gather(*(node.spawn(write(node)) for node in nodes))) < most_s
         assert max(len(head.frames[-1].attachment_keys()) for head in heads) > 1
         await nodes[0].db.verify()
 
@@ -75,8 +77,9 @@ async def test_a_commit_that_the_combiner_cannot_finish_gets_a_turn(trouble, mon
         await far.db.verify()
 
 
+@pytest.mark.parametrize(("waits", "most_s"), [(False, 4), (True, 6)])
 @virtual
-async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_stay_to_fetch_it():
+async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_stay_to_fetch_it(waits, most_s):
     async def run_commands(machine):
         while True:
             node = await world.start(machine, follow=False)
@@ -84,10 +87,11 @@ async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_s
             await node.run(node.db.close())
 
     with s3_world(Tuning(large_keys=20)) as world:
+        world.waits_for_spares = waits
         far = await start(world, "far", 0.2, follow=False)
         commands = [asyncio.create_task(run_commands(f"near{n}")) for n in range(2)]
         for _ in range(10):
             await asyncio.sleep(3)
-            assert await timed(far.db.commit(put={f"k/{n}": n for n in range(300)})) < 4
+            assert await timed(far.db.commit(put={f"k/{n}": n for n in range(300)})) < most_s
         for task in commands:
             task.cancel()

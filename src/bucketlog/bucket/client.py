@@ -321,15 +321,20 @@ class BucketClient:
     def tries_at_range(self, key: str, start: int, length: int) -> OverlappingTries[Fetched | NotModified]:
         return self._tries(Action.READ, lambda s: self.bucket.get(key, start=start, length=length, timeout_s=s))
 
+    def tries_at_start(self, key: str, length: int) -> OverlappingTries[Fetched]:
+        """The first has a short timeout."""
+        get = partial(self.get_start, key, length)
+        return OverlappingTries(get, lambda: self.bucket.traffic, HEAD_TIMEOUT_S, self.patience_s, _left_s)
+
     async def get(self, key: str, timeout_s: float | None = None) -> Fetched | Unknown:
         """One try at a whole object."""
         reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s)
         return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
 
-    async def get_start(self, key: str, length: int) -> Fetched | Unknown:
+    async def get_start(self, key: str, length: int, least_timeout_s: float = HEAD_TIMEOUT_S) -> Fetched | Unknown:
         """One try at an object's first bytes, with a short timeout."""
         reply = await self.with_short_timeout(
-            HEAD_TIMEOUT_S, lambda timeout_s: self.bucket.get(key, length=length, timeout_s=timeout_s)
+            least_timeout_s, lambda timeout_s: self.bucket.get(key, length=length, timeout_s=timeout_s)
         )
         return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 

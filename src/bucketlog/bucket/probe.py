@@ -30,16 +30,6 @@ def may_swap_twice(bucket: Bucket) -> bool:
     return bucket.server not in _EXACT_SERVERS
 
 
-def waits_by_default(bucket: Bucket) -> bool:
-    """Whether a store that is put there waits for its spares. Ask only then, since a proxy may rename a server."""
-    return may_swap_twice(bucket)
-
-
-def waits_after_moving(old: Bucket, new: Bucket, waited: bool) -> bool:
-    """A store that stays on its server never stops waiting unasked."""
-    return waits_by_default(new) or (waited and old.endpoint == new.endpoint)
-
-
 async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> str:
     """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time.
 

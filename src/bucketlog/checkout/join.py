@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, logger
 from bucketlog.bucket.interface import CREATE, Hint, Stored, Unknown
-from bucketlog.bucket.probe import require_conditional_writes, waits_by_default
+from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
@@ -45,7 +45,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
         raise _store_exists(url)
     await require_conditional_writes(client.bucket, env, client.patience_s)
     start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.time())
-    body, may_have_landed = first_head(start, await new_home(client), waits_by_default(client.bucket)).encode(), False
+    body, may_have_landed = first_head(start, await new_home(client)).encode(), False
 
     async def attempt() -> Stored | Unknown:
         nonlocal may_have_landed

@@ -17,7 +17,6 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
-from bucketlog.bucket.probe import waits_after_moving
 from bucketlog.checkout import Checkout, Fence, LargeWrite
 from bucketlog.copies.backup import Copier
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
@@ -336,9 +335,8 @@ class _Mover:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
         at, to = last.position, self._to
         found, index = await self._hand_over(last, handover.heartbeats)
-        waits = waits_after_moving(self._old.bucket, to.bucket, index.waits_for_spares)
         id = new_id(at.round, 1, self._env.random)
-        index = replace(index, home=home, floor=at.round + 1, waits_for_spares=waits)
+        index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
         stored_at = self._checkout.head_stored_at()
         opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, stored_at)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):

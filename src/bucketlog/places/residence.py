@@ -14,7 +14,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.places import Home, show_endpoint
+from bucketlog.protocol.places import FIRST_ANCHOR, Home, show_endpoint
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -31,7 +31,7 @@ async def has_remains(client: BucketClient) -> bool:
 async def new_home(client: BucketClient, endpoints: Sequence[str] = ()) -> Home:
     """The client's place, ready to be named in `head`, with these names for its server or else the client's own."""
     if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
-        await client.swap(names.ANCHOR, b"bucketlog: every store has this object\n", CREATE)
+        await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
     id = -client.clock.fine_time()  # older releases take a place whose anchor has this date for the home
     return Home(client.bucket.url, "", id).listing(endpoints or [client.bucket.endpoint])
 

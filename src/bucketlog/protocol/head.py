@@ -194,9 +194,9 @@ class Head(Struct, frozen=True):
         return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 
 
-def first_head(start: Position, home: Home | None = None, waits_for_spares: bool = True) -> Head:
+def first_head(start: Position, home: Home | None = None) -> Head:
     index = Index([Lineage(start.lineage, None, "init")], [SnapshotRef("", start, 0)], [], 0, 0, home=home)
-    return Head(start, CombinerInfo(), [], replace(index, waits_for_spares=waits_for_spares))
+    return Head(start, CombinerInfo(), [], index)
 
 
 def _front_bytes(packed_index: bytes) -> int:

@@ -18,6 +18,7 @@ from bucketlog.protocol.records import SYSTEM
 STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in for `head` after a double swap
 RECOVERING_NOTICE: Final = STOP_NOTICE + b"0 is missing, and is being recovered by "
 OVERTAKEN: Final = "was a recovery's, which a write overtook"  # a cause in a stop notice
+FIRST_ANCHOR: Final = b"bucketlog: every store has this object\n"  # until a collection replaces it
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
 HOME_KEY: Final = SYSTEM + b"home"  # the record that has a copy of the home
 AMAZON: Final = "AWS"  # how the empty endpoint is shown and given

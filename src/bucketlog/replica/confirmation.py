@@ -5,7 +5,8 @@ enough. If so, it also takes three facts:
 
 1. **The round owns its spare.** That is named for the round before, so only one successor can have it. This shows up a
    server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
-2. **The store is still there.** Such a swap also succeeds once the whole prefix, with the rival's spare, is deleted.
+2. **No rival's spare has been deleted.** The anchor shows that: it goes with the whole prefix, and a collection first
+   states in it how far the log has come.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
    `head` that is sent afterwards must still descend from the round.
@@ -18,7 +19,7 @@ Where the server may accept two swaps, a round needs the first fact before it en
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -37,6 +38,7 @@ from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.replica.replica import Replica, RivalRound
+from bucketlog.stored_log.anchor import find_reached, read_anchor, went_back
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
 from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
@@ -109,15 +111,15 @@ class Confirmer:
             lineage_before = frames[-2].lineage if len(frames) > 1 else held.position.lineage
         if home and not home.is_live_at(client.bucket.url):  # a copy takes no swaps
             return
-        may_store = not original_of(client.bucket, home, self._folder)
+        may_stop = not original_of(client.bucket, home, self._folder)
         makers_until = client.env.now() + _READERS_PATIENCE_S
         may_swap = head is not None or not found.header.combining.combiner
         needs_anchor = is_writing and (may_swap or self._replica.tag in frame.id_bytes())
         async with AsyncExitStack() as checks:
-            anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES)) if needs_anchor else None
+            anchor = asyncio.create_task(read_anchor(client, self._replica.store_id)) if needs_anchor else None
             checks.push_async_callback(stop, anchor)
-            await self._require_spare(frame, lineage_before, etag, checks, makers_until, may_store=may_store)
-            if anchor and isinstance(await anchor, Fetched) and frame.chain == self._spared:
+            await self._require_spare(frame, lineage_before, etag, checks, makers_until, may_stop=may_stop)
+            if anchor and (reached := await anchor) and reached.round <= frame.round:
                 self._secured = frame.chain
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
@@ -138,16 +140,27 @@ class Confirmer:
         if frame.is_reset and not is_own:
             await self._settle_recovery(frame)
         client, makers_until = self._client, self._replica.known.advanced_at + _MAKERS_TIME_S
-        anchor = asyncio.create_task(client.get_start(names.ANCHOR, _START_BYTES))
+        anchor = asyncio.create_task(read_anchor(client, self._replica.store_id))
         try:
             await self._require_spare(frame, lineage_before, etag, checks, makers_until, is_own=is_own)
-            if isinstance(await anchor, Unknown) and await _answered(self._is_emptied()):
+            reached = await anchor
+        finally:
+            await stop(anchor)
+        if reached is None:
+            if await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-        finally:
-            await stop(anchor)
+            reached = await _answered(find_reached(client, frame.position(self._replica.store_id)))
+        if reached.round > frame.round and await _answered(went_back(client, reached)):
+            await self._stop_store(frame, etag, is_own, stop_notice(frame.round, "came back after a collection"))
+            if is_own:  # or a recovery would follow it, away from the saved rounds
+                await _answered(client.delete([names.spare(lineage_before, frame.round, frame.previous)]))
+            raise RivalRound(
+                f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
+                advice="Run `bucketlog recover`, which finds them.",
+            )
         self._secured = frame.chain
 
     async def _require_spare(
@@ -159,24 +172,23 @@ class Confirmer:
         makers_until: float,
         *,
         is_own: bool = False,
-        may_store: bool = True,
+        may_stop: bool = True,
     ) -> None:
-        """Unless it `may_store`, a missing spare passes: the place may be a clone, where none will ever come."""
+        """Unless it `may_stop`, a rival leaves `head` as it is: the place may be a clone."""
         if frame.chain == self._spared:
             return
         key = names.spare(lineage_before, frame.round, frame.previous)
-        if other := await _answered(self._claim_spare(key, frame, is_own, checks, makers_until, may_store)):
+        if other := await _answered(self._claim_spare(key, frame, is_own, checks, makers_until)):
             is_round = not is_end_mark(other)
             notice = stop_notice(frame.round, f"({frame.chain.hex()}) had a rival") if is_round else other
-            if may_store and await self._stop_store(frame, etag, is_own, notice) and is_own and is_round:
+            if may_stop and await self._stop_store(frame, etag, is_own, notice) and is_own and is_round:
                 raise Unconfirmed(f"The log has gone on without round {frame.round}")
             raise RivalRound(
                 f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
                 "put back, so `head` may lack saved writes",
                 advice="Run `bucketlog recover`, which finds them.",
             )
-        if may_store:
-            self._spared = frame.chain
+        self._spared = frame.chain
 
     async def _settle_recovery(self, frame: Frame) -> None:
         """Before its round has a spare, which would tell a later recovery that the store went on from it."""
@@ -191,7 +203,7 @@ class Confirmer:
             )
 
     async def _claim_spare(
-        self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack, makers_until: float, may_store: bool
+        self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack, makers_until: float
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name."""
         client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
@@ -201,7 +213,7 @@ class Confirmer:
             """False if the spare seems to be another round's."""
             nonlocal is_absent, gap_s, may_have_stored
             if not is_absent:
-                if not isinstance(found := await client.get_start(key, _START_BYTES), Unknown):
+                if not isinstance(found := await looks.next(), Unknown):
                     return frame.chain in found.body
                 if found.is_timeout:
                     spares.note_outage()
@@ -212,8 +224,6 @@ class Confirmer:
                     await asyncio.sleep(gap_s)
                     gap_s *= 1.5
                     return await attempt()
-                if not may_store:
-                    return found.may_be_missing or found
             stored = await spares.put(key, [frame])
             may_have_stored |= isinstance(stored, Stored) or stored.hint not in (Hint.RACED, Hint.DENIED)
             if isinstance(stored, Stored):
@@ -223,8 +233,9 @@ class Confirmer:
 
         rival = None
         while rival is None:  # a reply that seemed to be another's was garbled, and there is no spare
-            is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-            rival, is_absent = b"" if is_ours else await read_rival(client, key, store_id, frame), may_store
+            async with aclosing(client.tries_at_start(key, _START_BYTES)) as looks:
+                is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
+            rival, is_absent = b"" if is_ours else await read_rival(client, key, store_id, frame), True
         if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 GREATEST_SLOWDOWN: Final = 8.0
 
-_POLL_WEIGHT: Final = 0.04  # in the share
+_POLL_WEIGHT: Final = 0.02  # in the share
 _IGNORED_SHARE: Final = 0.05
 _OVERLOAD_FACTOR: Final = 3.0  # which a share of 36% gives
 _OUTAGE_POLLS: Final = 3  # in a row

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
 from bucketlog.bucket.interface import CREATE, WHATEVER
-from bucketlog.bucket.probe import require_conditional_writes, waits_after_moving
+from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
@@ -142,9 +142,8 @@ class _Recovery:
         id, time = new_id(start.round, 1, env.random), client.time()
         home = await new_home(client, self._endpoints())
         recent, noted = checkout.local.recent_frames(), last_noted_in(view)
-        waits = waited = self._survey.next_writer.may_wait
-        if self._survey.is_elsewhere:
-            waits = waits_after_moving(self._origin.bucket, client.bucket, waits)
+        waited = self._survey.next_writer.may_wait
+        waits = waited or self._survey.is_elsewhere
 
         is_end_free = False
 

@@ -127,7 +127,8 @@ class Posting:
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
         resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
-        if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
+        rounds = _CARRIED_ROUNDS / (1 + facts.known.waits_for_spares)  # which are then twice as long
+        if write.left_in_round is not None and facts.known.round >= write.left_in_round + rounds:
             resend_s = _CARRIED_S
         resend_s += _WAKES_A_ROUND * self._overload_s(facts)
         if write.may_be_at_mirror and not facts.known.combining.hears_mirror:

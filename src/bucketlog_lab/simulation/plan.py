@@ -120,7 +120,8 @@ class Plan:
     backlog: int  # of proposals, beyond which writes wait in line at their writers
     distances_s: list[float]  # of the machines in turn: added to each round trip
     relocates: bool = False  # the store is backed up and moved
-    waits_for_spares: bool = False
+    waits_for_spares: bool = True
+    is_behind_proxy: bool = False
     is_versioned: bool = False
     mirror_copies: int = 0  # none if the store has no mirror
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
@@ -178,7 +179,7 @@ class Plan:
             activities=self.activities | doing,
             faults=self.faults | fearing,
             mirror_copies=rng.choice((1, 1, 2)),
-            waits_for_spares=rng.random() < 0.3,
+            is_behind_proxy=rng.random() < 0.3,
             tuning=msgspec.structs.replace(self.tuning, mirror_check_s=rng.choice((1.0, 3.0))),  # as in a larger fleet
             stalenesses_s=(0, 0.5, 2.0, 5.0, None),
         )

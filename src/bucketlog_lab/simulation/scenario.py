@@ -66,11 +66,11 @@ def simulate(
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
     bucket.page_keys, bucket.denies_missing = plan.page_keys, plan.denies_missing
-    bucket.is_behind_proxy, bucket.is_versioned = plan.waits_for_spares, plan.is_versioned
+    bucket.is_behind_proxy, bucket.is_versioned = plan.is_behind_proxy, plan.is_versioned
     bucket.is_like_minio = plan.is_like_minio
     with (
         _without_cycle_collection(),
-        World(seed, plan.tuning, bucket) as world,
+        World(seed, plan.tuning, bucket, plan.waits_for_spares) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),
     ):

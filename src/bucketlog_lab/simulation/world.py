@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Coroutine
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -15,8 +15,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from bucketlog import aio
-from bucketlog.protocol import names
-from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.head import Head, first_head
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.environment import Clock, VirtualEnvironment
@@ -27,6 +26,12 @@ T = TypeVar("T")
 _AMPLE_BYTES = 1 << 40
 _flock = fcntl.flock  # the real one, which each world replaces
 _MEMORY_FOLDER = Path("/dev/shm")
+_FIRST_HEAD = "bucketlog.checkout.join.first_head"
+
+
+def _first_head_with_no_wait(*args: Any) -> Head:
+    head = first_head(*args)
+    return replace(head, index=replace(head.index, waits_for_spares=False))
 
 
 class Node(Process):
@@ -47,10 +52,10 @@ class Node(Process):
         return await self.spawn(work)
 
     async def init(self, **options: Any) -> None:
-        await aio.init(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
-        if not (world := self.machine.world).waits_for_spares:
-            head = HeadBytes(world.bucket.objects[names.HEAD].body).whole()
-            world.bucket.write(names.HEAD, replace(head, index=replace(head.index, waits_for_spares=False)).encode())
+        with (
+            nullcontext() if self.machine.world.waits_for_spares else mock.patch(_FIRST_HEAD, _first_head_with_no_wait)
+        ):
+            await aio.init(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
 
     async def join(self, **options: Any) -> None:
         await aio.join(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)

@@ -738,7 +738,7 @@ def kept_records_take_in_a_swap_that_failed(records, builder, view, head):
     operations=300,
     fault_gap_s=1,
     fault_phase_s=35,
-    latency_s=0.05,
+    latency_s=0.02,
     attachment_bytes=100,
     collect_grace_s=0,
     collect_least_bytes=0,

@@ -1,0 +1,21 @@
+# loss-79: a `head` from before a collection takes a write
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: In a store that waits, `head` was put back after `gc`. `put --if-absent` of a key that was taken was saved, under a
+used commit number.
+
+Cause: The spare that would have shown it up had been collected, and writers read nothing else.
+
+Fix: A collection first states its floor in the anchor, which a writer already reads beside each spare. A `head` that is
+short of it stops the store. If the anchor is lost or unreadable, later segments and the trail stand in.
+
+Comparing the trail before a process's first write was not built. The trail covers only dropped history, while spares go
+after an hour. It can have 16 MB, and a process that has written before would not look again.
+
+Cost: One LIST, one PUT and two GETs for a collection. None for a write. A collection by release 0.3.0 states nothing, so the
+spares that it deletes are covered only from this release's next collection.
+
+Test: `tests/copies/test_head_from_before_a_collection.py`.

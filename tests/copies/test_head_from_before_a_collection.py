@@ -1,0 +1,95 @@
+"""The spare that would show up an old `head` has been collected."""
+
+import asyncio
+
+import pytest
+from copies.places import NEW, recover_to, start_at
+from copies.test_rival_rounds import in_step
+from upkeep_helpers import joined_records
+
+from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture(params=["like S3", "like MinIO"])
+def world(request):
+    with World() as world:
+        world.bucket.is_like_minio = request.param == "like MinIO"
+        yield world
+
+
+async def go_on(node):
+    await node.db.put("owner", "first")
+    await node.db.put("later", 1)
+    await node.db.snapshot()
+
+
+@pytest.mark.parametrize("anchor", ["sound", "missed once", "unreadable", "damaged", "deleted"])
+@pytest.mark.parametrize("is_new_process", [False, True])
+@virtual
+async def test_it_takes_no_write_and_a_recovery_keeps_the_saved_ones(world, is_new_process, anchor):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.write("head", head)
+    if anchor in ("missed once", "unreadable"):
+        world.bucket.inject("internal", "GET", names.ANCHOR, count=1 if anchor == "missed once" else 1000)
+    elif anchor == "damaged":
+        world.bucket.write(names.ANCHOR, b"rot")
+    elif anchor == "deleted":
+        world.bucket.delete(names.ANCHOR)
+    writer = await world.start("behind", follow=False) if is_new_process else behind
+    with pytest.raises((OutcomeUnknown, Unavailable), match="recover"):
+        await writer.db.put("owner", "second", if_absent=True)
+    world.bucket.heal()
+    await recover_to(ahead, None)
+    assert {key: value for key, (value, _) in (await joined_records(world)).items()} == {
+        "first": 1,
+        "owner": "first",
+        "later": 1,
+    }
+
+
+@virtual
+async def test_a_collection_deletes_no_spare_if_head_goes_back_before_the_anchor_is_replaced(world):
+    (_, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    stating = world.bucket.inject("hold", "PUT", names.ANCHOR)
+    collecting = ahead.spawn(ahead.db.gc(keep_history=0))
+    await stating.reached()
+    before = world.bucket.keys("lineages/")
+    world.bucket.write("head", head)
+    world.bucket.heal()
+    with pytest.raises(Error):
+        await collecting
+    assert world.bucket.keys("lineages/") == before
+
+
+@virtual
+async def test_a_writer_that_is_held_up_through_a_collection_stops_nothing(world):
+    (slow, other), _ = await in_step(world, "slow", "other")
+    anchor = world.bucket.inject("hold", "GET", names.ANCHOR, client="slow")
+    writing = slow.spawn(slow.db.put("slow", 1))
+    await anchor.reached()
+    slow.pause()
+    await go_on(other)
+    await other.db.gc(keep_history=0)
+    world.bucket.heal()
+    slow.resume()
+    assert (await writing).commit == 2 and await other.db.put("k", 1)
+
+
+@virtual
+async def test_the_anchor_of_a_rehearsal_stops_no_store_that_moves_to_its_place(world):
+    (owner, rehearser), _ = await in_step(world, "owner", "rehearser")
+    await recover_to(rehearser, NEW, force=True)
+    await go_on(rehearsal := await start_at(world, "rehearsal", NEW))
+    await rehearsal.db.gc(keep_history=0)
+    await rehearsal.db.close()
+    await asyncio.sleep(1)
+    for key in set((place := world.bucket.place(NEW)).objects) - {names.ANCHOR}:
+        place.delete(key)
+    await owner.db.move(NEW)
+    assert await owner.db.put("k", 1)
