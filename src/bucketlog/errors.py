@@ -30,6 +30,7 @@ class Conflict(Error):
     """A precondition did not hold. Nothing was written."""
 
     exit_code = 4
+    ends_call = False  # a rewind or a recovery has overtaken it, so no new plan would help
 
     def __init__(self, message: str, key: str | None = None, keys: list[str] | None = None) -> None:
         super().__init__(message)

@@ -1,4 +1,4 @@
-"""Marks the API's calls that write, so that each keeps its place among its caller's writes."""
+"""Marks the API's calls that write, so that each keeps its lineage, and its place among its caller's writes."""
 
 from collections.abc import Callable, Coroutine
 from functools import wraps
@@ -14,7 +14,8 @@ def ordered(method: Method) -> Method:
 
     @wraps(method)
     async def call(self: Any, /, *args: Any, **kwargs: Any) -> Any:
-        with as_one_call(getattr(self, "_database", self)._checkout.folder):
+        checkout = getattr(self, "_database", self)._checkout
+        with as_one_call(checkout.folder, checkout.begin_lineage()):
             return await method(self, *args, **kwargs)
 
     return cast(Method, call)

@@ -27,14 +27,11 @@ async def delete_in_steps(
     start, deleted, keys = prefix, 0, list[bytes]()
 
     def next_step(view: LocalView) -> list[bytes]:
-        nonlocal whole
-        if (step := _next_step(start, prefix_end(prefix), start == prefix, view)) and not deleted:
-            whole = replace(whole, lineage=view.position.lineage)  # or it would delete what a rewind brings back
-        return step
+        return _next_step(start, prefix_end(prefix), start == prefix, view)
 
     try:
         while keys := await checkout.read(next_step, 0):
-            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message, lineage=whole.lineage))
+            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
             start, deleted = keys[-1] + b"\0", deleted + len(keys)
             if on_step:
                 on_step(replace(saved, deleted=deleted))

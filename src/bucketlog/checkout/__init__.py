@@ -25,3 +25,4 @@ from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.order import blocked_loop as blocked_loop
 from bucketlog.writer.pending import CLOSED as CLOSED
 from bucketlog.writer.timing import turnaround_s as turnaround_s
+from bucketlog.writer.verdicts import lineage_ended as lineage_ended

@@ -8,8 +8,6 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from msgspec.structs import replace
-
 from bucketlog.bucket.client import BucketClient, DamagedObject, logger
 from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
@@ -40,9 +38,10 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
-from bucketlog.writer.calls import earlier_runs
+from bucketlog.writer.calls import lineage_of_current_call, earlier_runs
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import behind_interrupted
 from bucketlog.writer.pending import CLOSED
 from bucketlog.writer.unsettled import UnsettledWrites
@@ -112,7 +111,7 @@ class Checkout:
         self._access = WriteAccess(folder, client)
         self._unsettled = UnsettledWrites(folder)
         self._saved_by_host: Decision | None = None
-        self._lineage_of_host = b""
+        self._commands_lineage: CallLineage | None = None
         self._is_write_expected = False
         self._is_following = self._is_tended = False
         self._is_closing = False
@@ -140,7 +139,7 @@ class Checkout:
     def _sequencer(self) -> "Sequencer":
         from bucketlog.writer.sequencer import Sequencer
 
-        return Sequencer(self.client, self._committer, self._unsettled, self._replica.spares, self._require_writable)
+        return Sequencer(self.client, self._committer, self._unsettled, self._log, self._require_writable)
 
     @property
     def _writer(self) -> "Writer | None":
@@ -238,8 +237,21 @@ class Checkout:
         await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
         return self.position
 
+    def begin_lineage(self) -> CallLineage:
+        """For a call that begins now."""
+        return self._commands_lineage or CallLineage(self.client, self._local, self._log)
+
+    def keep_to_one_lineage(self, age_s: float = 0.0) -> None:
+        """All later calls are parts of one command, which began `age_s` ago."""
+        self._commands_lineage = CallLineage(self.client, self._local, self._log, age_s)
+
     async def current_lineage(self) -> bytes:
-        return await self.while_progressing(self._log.current_lineage())
+        """The only one in which the current call may write."""
+        return await self._calls_lineage().settle(self.client, self._log, self.timeout_s)
+
+    def _calls_lineage(self) -> CallLineage:
+        """Each of bucketlog's own writes is a call by itself."""
+        return lineage_of_current_call(self.folder) or CallLineage(self.client, self._local, self._log)
 
     def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
@@ -417,16 +429,15 @@ class Checkout:
         if saved := self._saved_by_host:
             self._saved_by_host = None
             return self._noted(await self._committer.adopt(saved, request))
-        if lineage := self._lineage_of_host:
-            self._lineage_of_host, request = b"", replace(request, lineage=request.lineage or lineage)
+        lineage, timeout_s = self._calls_lineage(), timeout_s or self.timeout_s
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:
             borrowing_writes[write] = fences
         try:
             with on_clock(slowest(clocks)):
                 if self._marks:
-                    await self._after_marks(timeout_s or self.timeout_s)
-                return self._noted(await self._sequencer.commit(request, fences, timeout_s or self.timeout_s, large))
+                    await self._after_marks(timeout_s)
+                return self._noted(await self._sequencer.commit(request, lineage, fences, timeout_s, large))
         except OutcomeUnknown:
             if self.client.was_denied:
                 with suppress(DiskError):
@@ -466,12 +477,18 @@ class Checkout:
         fences: Sequence[Fence] = (),
         max_staleness_s: float | None = 0,
     ) -> Decision | None:
-        """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again."""
+        """Commit the request that `plan` makes of the records, if it makes one. After a `Conflict`, plan again.
+
+        Only bucketlog's own writes are planned again after a rewind or a recovery.
+        """
         await self.settle_abandoned_writes()
         left_s = self.env.patience(self.timeout_s)
         while request := await self.read(plan, max_staleness_s):
-            with suppress(Conflict):
+            try:
                 return await self.commit(request, fences)
+            except Conflict as conflict:
+                if conflict.ends_call and lineage_of_current_call(self.folder):
+                    raise
             if not left_s():
                 raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
             max_staleness_s = 0
@@ -510,12 +527,13 @@ class Checkout:
     async def take_over(self, write: WriteState, lineage: bytes) -> None:
         """Settle what another process sent for this one's next commit. If it was saved, that commit only says so.
 
-        Otherwise it keeps any `lineage` that the store had after the call, so that it passes no later rewind.
+        Otherwise the command keeps to the `lineage` that the other settled, if it did.
         """
+        self._commands_lineage = self.begin_lineage()
+        self._commands_lineage.settle_as(lineage)
         self._unsettled.add(write.id)
         write.decide(decision := await self.outcome(write.id))
         self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
-        self._lineage_of_host = b"" if self._saved_by_host else lineage
 
     async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""

@@ -9,8 +9,6 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import replace
-
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.results import Saved
 from bucketlog.bucket.settings import plain_credential_process
@@ -99,7 +97,7 @@ class _HandedOffDatabase(AsyncDatabase):
     def __init__(self, checkout: Checkout, max_staleness: float | None, caller: Caller) -> None:
         super().__init__(checkout, max_staleness, False, Path(caller.request.cwd))
         self._stop_watching()  # the checkout is not its to close
-        self._caller, self._lineage = caller, b""
+        self._caller = caller
 
     def _fences(self) -> Sequence[Fence]:
         parents = leases_of(self._caller.pid, self._caller.request.environ, leases_folder(self._checkout))
@@ -113,23 +111,13 @@ class _HandedOffDatabase(AsyncDatabase):
         return await super().commit(**changes)
 
     async def _save(self, request: Request) -> Saved:
-        """A command keeps to the first lineage that it reads. That is nearly always the copy's, so it goes ahead."""
-        reading, assumed = self._checkout.in_background(self._read_lineage()), self._checkout.position.lineage
-        try:
-            return await super()._save(replace(request, lineage=assumed))
-        except Conflict:
-            await reading
-            if self._lineage == assumed:
-                raise
-        if not self._lineage:
-            raise _Declined
-        return await super()._save(replace(request, lineage=self._lineage))
+        self._checkout.in_background(self._tell_lineage())
+        return await super()._save(request)
 
-    async def _read_lineage(self) -> None:
-        """The caller is told too, in case it takes its write back."""
+    async def _tell_lineage(self) -> None:
+        """In case the caller takes its write back."""
         with suppress(Error):
-            self._lineage = await self._checkout.current_lineage()
-            self._caller.tell(LINEAGE + self._lineage)
+            self._caller.tell(LINEAGE + await self._checkout.current_lineage())
 
 
 class _HandedOffSession(Session):

@@ -82,6 +82,7 @@ class Session:
     async def open_to_write(self) -> AsyncIterator[AsyncDatabase]:
         """The command may find nothing to do. A store that only short commands use has nobody else for its upkeep."""
         async with self.open() as db:
+            checkout_of(db).keep_to_one_lineage(self.call.waited_s)
             if self._handed_write:
                 await checkout_of(db).take_over(self._handed_write, self.call.lineage)
             if not getattr(self.args, "dry_run", False):

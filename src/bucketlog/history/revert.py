@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, Fence, Untouched
+from bucketlog.checkout import Checkout, Fence, Untouched, lineage_ended
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
@@ -145,7 +145,7 @@ class Revert:
                 count = max(int(count / 2 / math.sqrt(plan.rivals or 1)), _SMALLEST_PIECE)
                 plan, left_s = await plan_piece(), checkout.env.patience(checkout.timeout_s)
             self._is_in_steps |= count < len(batch.keys)
-            self._require_one_lineage(plan)
+            await self._require_calls_lineage(plan)
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:
@@ -212,9 +212,10 @@ class Revert:
         absent = frozenset(key for key, version in expect if not version)
         return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals, no_erasure)
 
-    def _require_one_lineage(self, plan: _Plan) -> None:
-        """A rewind may have undone the earlier steps."""
-        if self._saved and plan.request.lineage != self._saved[0].lineage:
+    async def _require_calls_lineage(self, plan: _Plan) -> None:
+        if plan.request.lineage != await self._checkout.current_lineage():
+            if not self._saved:
+                raise lineage_ended()
             raise Unfinished(
                 f"The revert put back {self._done.restored + self._done.deleted:,} records, and stopped as the store "
                 "was rewound or recovered. If it is still wanted, repeat it with `--skip-changed`."

@@ -56,7 +56,7 @@ class Request(Struct, array_like=True, gc=False):
     ranges: list[RangeCheck] = []
     adds: list[tuple[bytes, bytes]] = []  # a key that is not in `writes`, and a JSON number
     message: str = ""
-    lineage: bytes | None = None  # None takes the one that is current when the write starts
+    lineage: bytes | None = None  # None takes its call's
     last_round: int | None = None  # refused in any later round
     edit: Edit | None = None  # changes the index instead of any record
     attachment: str = ""  # set by the writer, in place of large `writes`

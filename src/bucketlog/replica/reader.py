@@ -35,12 +35,29 @@ class Answer(Struct, gc=False):
     found: Finding | None  # None for a 304
 
 
+class NextRead(Struct, gc=False):
+    """What the first confirmed reply shows, of those to the requests after so many."""
+
+    after: int
+    lineage: bytes = b""
+
+
 class HeadRequests:
     def __init__(self, client: BucketClient) -> None:
         self._client = client
         self.count = 0
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
+        self._next_reads: deque[NextRead] = deque()
+
+    def next_read(self) -> NextRead:
+        if not self._next_reads or self._next_reads[-1].after < self.count:
+            self._next_reads.append(NextRead(self.count))
+        return self._next_reads[-1]
+
+    def note_confirmed(self, sent: Sent, lineage: bytes) -> None:
+        while self._next_reads and self._next_reads[0].after < sent.number:
+            self._next_reads.popleft().lineage = lineage
 
     @property
     def is_heavy(self) -> bool:

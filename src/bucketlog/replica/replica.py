@@ -394,6 +394,7 @@ class Replica:
                 self._confirmed_by = sent.bucket
             self._post(confirmation, frames)
         self.known = self.known.confirming(sent.at, sent.number, sent.wall)
+        self.requests.note_confirmed(sent, confirmation.position.lineage)
         self._note_heard(sent.at)
 
     def _post(self, confirmation: Confirmation, frames: list[Frame]) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from contextlib import aclosing
 from functools import partial
 
-from bucketlog.checkout import Checkout, Fence
+from bucketlog.checkout import Checkout, Fence, lineage_ended
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, require_made, round_before
 from bucketlog.local.fold import with_tail_as_run
@@ -46,6 +46,8 @@ async def rewind(
 
     async def attempt() -> Decision:
         head, view = await current_in_full(checkout)
+        if view.position.lineage != await checkout.current_lineage():
+            raise lineage_ended()
         require_made(head, to)
         records, lenders = await replanning(checkout, partial(prepare, view))
         return await Reset(checkout, records, message).commit(fences, lenders)

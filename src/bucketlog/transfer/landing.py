@@ -55,7 +55,7 @@ class Landing:
 
     async def commit(self, message: str = "", fences: Sequence[Fence] = ()) -> Decision:
         checkout, builds = self._checkout, 0
-        lineage = (await checkout.sync()).lineage
+        lineage = await checkout.current_lineage()
         await self._recall_uploads(lineage)
 
         async def attempt() -> Decision:

@@ -24,6 +24,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import stands_still
 from bucketlog.writer.pending import Write
 
@@ -133,8 +134,10 @@ class Claim(NamedTuple):
 class OpenCommit:
     """A commit whose caller is waiting for it. Its own task sends it, unless a later write takes it over."""
 
-    def __init__(self, request: Request, fences: Sequence[Fence], large: LargeWrite | Untouched | None) -> None:
-        self.request, self.fences, self.large = request, fences, large
+    def __init__(
+        self, request: Request, lineage: CallLineage, fences: Sequence[Fence], large: LargeWrite | Untouched | None
+    ) -> None:
+        self.request, self.lineage, self.fences, self.large = request, lineage, fences, large
         self.call = current_call()
         self._task = asyncio.current_task()
         self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
@@ -183,6 +186,7 @@ class OpenCommit:
 _runs: dict[tuple[Path, asyncio.AbstractEventLoop, int], LoopRun] = {}  # oldest first
 _call_numbers = count()
 _call: ContextVar[Call | None] = ContextVar("bucketlog_write_call", default=None)
+_lineage: ContextVar[CallLineage] = ContextVar("bucketlog_call_lineage")
 os.register_at_fork(after_in_child=_runs.clear)
 
 
@@ -192,15 +196,22 @@ def current_call() -> Call | None:
     return call if call and call.depth and call.run.loop is asyncio.get_running_loop() else None
 
 
+def lineage_of_current_call(folder: Path) -> CallLineage | None:
+    return _lineage.get() if (call := current_call()) and call.run.folder == folder else None
+
+
 @contextmanager
-def as_one_call(folder: Path) -> Iterator[None]:
-    """Gives the block's writes to that checkout one place in their caller's order. An inner block shares it."""
+def as_one_call(folder: Path, lineage: CallLineage) -> Iterator[None]:
+    """Gives the block's writes to that checkout one lineage, and one place in their caller's order.
+
+    An inner block shares the place.
+    """
     if (call := current_call()) is None or call.run.folder != folder:
         key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_markers()[0])
         call = Call(_runs.get(key) or _runs.setdefault(key, LoopRun(folder, loop, marker)))
         call.run.calls[call] = None
     call.depth += 1
-    token = _call.set(call)
+    token, lineage_token = _call.set(call), _lineage.set(lineage)
     try:
         yield
     finally:
@@ -213,6 +224,7 @@ def as_one_call(folder: Path) -> Iterator[None]:
                 _runs.pop(call.run.key, None)
         with suppress(ValueError):  # a task that is dropped with its loop ends in another context
             _call.reset(token)
+            _lineage.reset(lineage_token)
 
 
 def note_only_commit() -> None:

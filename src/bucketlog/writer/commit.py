@@ -35,7 +35,7 @@ from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_cu
 from bucketlog.writer.packing import Packed, Packer, Route
 from bucketlog.writer.pending import CLOSED, Write
 from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog.writer.verdicts import refusal, with_effects
+from bucketlog.writer.verdicts import lineage_ended, refusal, with_effects
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
@@ -258,14 +258,15 @@ class Committer:
     async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
         tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
         route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
-        is_first, patched = True, PatchedAhead(tuning)
+        patched = PatchedAhead(tuning)
         write: Write | None = None
         while True:
             claim.check()
             try:
                 if route is not Route.PLAIN or request.writes.size() >= tuning.attachment_bytes:
                     at = await self._synced(timeout_s, may_be_outrun=not (write or preparations))
-                    request = replace(request, lineage=request.lineage or at.lineage)
+                    if request.lineage != at.lineage:
+                        raise lineage_ended()
                     packed = await self._packer.pack(request, at, route, patched, untouched)
                     await self._sleep_until(packed.fetched_at)
                     if packed.large and not packed.request.forejudged:
@@ -284,8 +285,6 @@ class Committer:
                         raise write.lost_lease() or self._client.nothing_written() from None
                     continue
                 finally:
-                    if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
-                        request = replace(request, lineage=write.request.lineage)
                     if packed:
                         self.writer.rounds.builder.preparations.own.remove(packed)
             except (Overtaken, Corrupt) as error:
@@ -302,8 +301,6 @@ class Committer:
                 route = Route.FOREJUDGED if route is Route.PLAIN else Route.OWN_ROUND
             elif decision.verdict is Verdict.CONFLICT and decision.key in patched.guessed:
                 continue
-            elif decision.verdict is Verdict.OLD_LINEAGE and write.is_lineage_guessed and is_first:
-                is_first = False  # the reset may have come before the call
             elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
                 return with_effects(decision, request, write.written())
             elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout

@@ -45,7 +45,6 @@ class Write(WriteState, WaitingWrite):
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
-        self.is_lineage_guessed = False  # taken from a head that was last confirmed before the write began
         self.large = large
         self.follows: Sequence[Write] = ()  # no round decides it until these are committed
         self.refusal: Decision | None = None  # by the local copy at `seen`, which stands once that round is confirmed
@@ -198,11 +197,10 @@ class PendingWrites:
             if write.stage is Stage.UNSENT and write.request and not write.refusal:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
-                if write.seen == at and not write.request.lineage:
+                if write.seen == at and not write.request.lineage:  # an announcement, which any will do for
                     write.request = replace(write.request, lineage=at.lineage)
-                    write.is_lineage_guessed = not is_current
                 is_next = is_current and write.seen == at and not (write.large or write.follows)
-                if is_next and write.request.has_preconditions():
+                if is_next and (write.request.has_preconditions() or write.request.lineage != at.lineage):
                     with suppress(NotFetched):  # then its round will tell
                         self._refuse_if_unmet(write, write.request, at)
         return [write for write in self.waiting() if write.seen == at and write.may_be_sent]

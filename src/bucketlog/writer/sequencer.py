@@ -13,21 +13,23 @@ A write deals first with each earlier call whose caller may have been interrupte
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from itertools import takewhile
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
-from bucketlog.replica.spares import Spares
+from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all
 from bucketlog.writer.calls import Call, Claim, OpenCommit, Sender, current_call, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.naming import enlist, internal_writes, naming_to_awaiters
 from bucketlog.writer.order import CHECK_S, in_callers_order
 from bucketlog.writer.pending import OutOfOrder, Write
@@ -44,27 +46,34 @@ class Sequencer:
         client: BucketClient,
         committer: Committer,
         unsettled: UnsettledWrites,
-        spares: Spares,
+        log: Log,
         require_writable: Callable[[], Awaitable[None]],
     ) -> None:
         self._client = client
         self._committer = committer
         self._unsettled = unsettled
-        self._spares = spares
+        self._log = log
         self._require_writable = require_writable
         self._senders: dict[Call, Sender] = {}  # of the calls that are one commit, while they send it themselves
         self._pause: asyncio.Future[None] | None = None
 
     async def commit(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None = None
+        self,
+        request: Request,
+        lineage: CallLineage,
+        fences: Sequence[Fence],
+        timeout_s: float,
+        large: LargeWrite | Untouched | None,
     ) -> Decision:
         """The decision if the request was accepted; otherwise it raises.
 
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
         with naming_to_awaiters():
-            decision = await self._commit_through_outages(request, fences, timeout_s, large)
-            await self._spares.wait_if_exit_will_not(decision.round)
+            decision = await self._commit_through_outages(
+                partial(OpenCommit, request, lineage, fences, large), timeout_s
+            )
+            await self._log.replica.spares.wait_if_exit_will_not(decision.round)
             return decision
 
     async def behind_earlier_calls(self, timeout_s: float, may_follow: bool = False) -> Sequence[Write]:
@@ -135,15 +144,14 @@ class Sequencer:
                 write.cancelled_id = id
                 self._unsettled.add(id)
 
-    async def _commit_through_outages(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, large: LargeWrite | Untouched | None
-    ) -> Decision:
+    async def _commit_through_outages(self, new_commit: Callable[[], OpenCommit], timeout_s: float) -> Decision:
         while True:
-            generations = [fence.generation for fence in fences]
+            commit = new_commit()
+            request, generations = commit.request, [fence.generation for fence in commit.fences]
             try:
-                return await self._commit_as_caller(OpenCommit(request, fences, large), timeout_s)
+                return await self._commit_as_caller(commit, timeout_s)
             except (LeaseLost, Unavailable, OutcomeUnknown) as error:
-                if not await may_write_again(fences, generations, error):
+                if not await may_write_again(commit.fences, generations, error):
                     raise
                 saved = isinstance(error, OutcomeUnknown) and await self._committer.saved(error, request, timeout_s)
                 if saved:
@@ -180,17 +188,15 @@ class Sequencer:
     async def _send(self, claim: Claim, timeout_s: float) -> Decision:
         request = claim.commit.request
         for earlier in takewhile(lambda sender: sender is not claim.sender, claim.commit.senders):
-            if (write := earlier.write) and write.id:
-                if saved := await self._saved_under(write.id, request, timeout_s):
-                    return saved
-                if write.request and not write.is_lineage_guessed:  # it must not pass a rewind by being sent again
-                    request = replace(request, lineage=write.request.lineage)
+            write = earlier.write
+            if write and write.id and (saved := await self._saved_under(write.id, request, timeout_s)):
+                return saved
         await self._require_writable()
         with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
             if (call := current_call()) and call is claim.commit.call and call.is_one_commit:
                 return await self._send_in_line(request, claim, call, timeout_s)
             await self.behind_earlier_calls(timeout_s)
-            return await self._committer.commit(request, claim, timeout_s)
+            return await self._commit_in_lineage(request, claim, timeout_s)
 
     async def _send_in_line(self, request: Request, claim: Claim, call: Call, timeout_s: float) -> Decision:
         self._senders[call], began_at = claim.sender, self._client.env.work_time()
@@ -198,13 +204,29 @@ class Sequencer:
             while True:
                 claim.sender.follows = await self.behind_earlier_calls(timeout_s, may_follow=True)
                 try:
-                    return await self._committer.commit(request, claim, timeout_s)
+                    return await self._commit_in_lineage(request, claim, timeout_s)
                 except OutOfOrder:
                     if self._client.env.work_time() - began_at > timeout_s / 2 and self._committer.is_stuck(timeout_s):
                         raise self._client.nothing_written() from None
         finally:
             claim.sender.follows = ()
             del self._senders[call]
+
+    async def _commit_in_lineage(self, request: Request, claim: Claim, timeout_s: float) -> Decision:
+        """In its call's, unless it names the one that it was planned in."""
+        if request.lineage:
+            return await self._committer.commit(request, claim, timeout_s)
+        lineage = claim.commit.lineage
+        while True:
+            tried = await lineage.to_send_in(self._client, self._log, timeout_s)
+            try:
+                decision = await self._committer.commit(replace(request, lineage=tried), claim, timeout_s)
+            except Conflict as conflict:
+                if not conflict.ends_call or await lineage.settle(self._client, self._log, timeout_s) == tried:
+                    raise
+            else:
+                lineage.settle_as(tried)
+                return decision
 
     async def _saved_under(self, id: bytes, request: Request, timeout_s: float) -> Decision | None:
         doubt = in_doubt(id, Error("Its event loop stood still, and the log could not be read afterwards."))

@@ -27,13 +27,19 @@ def refusal(decision: Decision, request: Request) -> Error:
         case Verdict.LEASE_LOST:
             return LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
         case Verdict.OLD_LINEAGE:
-            return Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
+            return lineage_ended()
         case Verdict.NOT_A_NUMBER:
             return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
+
+
+def lineage_ended() -> Conflict:
+    conflict = Conflict("The store was rewound or recovered, so nothing was written. Read again and retry.")
+    conflict.ends_call = True
+    return conflict
 
 
 def _faults(key: bytes, request: Request) -> str:

@@ -6,6 +6,8 @@ from bucketlog_lab.checker.events import BucketLost, Logged, Reply, Sent, Starte
 from bucketlog_lab.checker.history import History
 from bucketlog_lab.checker.model import Model
 
+_SURELY_UNDER_WAY_S = 3.0  # by when a call has read `head`, or can tell by the dates that a rewind came after it
+
 
 def check_writes(history: History, model: Model) -> None:
     for sent in history.sent.values():
@@ -29,6 +31,7 @@ def check_writes(history: History, model: Model) -> None:
 def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> None:
     if commit <= (earlier := history.reported_before(sent.at)):
         history.fail("real-time order", f"{sent} is commit {commit}, but {earlier} existed before it was sent")
+    _check_lineage(history, model, sent, commit)
     for key, version in sent.expect.items():
         if (true := model.version(key, commit - 1)) != version:
             history.fail("precondition ignored", f"{sent} is commit {commit}, but {key!r} had version {true}")
@@ -48,6 +51,18 @@ def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> No
         must_delete = {key for key in may_delete if model.get(key, commit - 1)}
         if entry.put != put or not must_delete <= set(entry.delete) <= may_delete:
             history.fail("wrong sum" if sent.add else "wrong changes", f"{sent} should put {put}, but is {entry}")
+
+
+def _check_lineage(history: History, model: Model, sent: Sent, commit: int) -> None:
+    """Jobs are not rewound, so their results may pass a rewind. A frozen process may not have begun its call."""
+    thaws = (
+        frozen.at for frozen in history.freezes.get(sent.checkout, ()) if frozen.began <= sent.at + _SURELY_UNDER_WAY_S
+    )
+    under_way_at = max([sent.at, *thaws]) + _SURELY_UNDER_WAY_S + history.clock_error_s
+    for reset in () if sent.job else model.resets:
+        rewind = history.write_at.get(reset)
+        if rewind and reset < commit and rewind.at > under_way_at and not history.is_lost(reset):
+            history.fail("passed a rewind", f"{sent} is commit {commit}, after the later {rewind}")
 
 
 def _check_effects(history: History, model: Model, sent: Sent, reply: Reply) -> None:

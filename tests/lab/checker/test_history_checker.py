@@ -450,3 +450,10 @@ def test_a_long_history_survives_a_file_whose_last_line_is_cut(tmp_path):
 def test_the_checker_imports_nothing_from_the_product():
     code = "import sys, bucketlog_lab.checker; sys.exit('bucketlog' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0
+
+
+@pytest.mark.parametrize(("sent_at", "broken"), [(1, ["passed a rewind"]), (9, [])])
+def test_a_write_may_not_be_saved_after_a_rewind_that_began_well_after_it(sent_at, broken):
+    late = Sent(at=sent_at, id="late", put={"k": 2}), Reply(at=20, id="late", status="saved", commit=3)
+    report = check([*saved("first", 1, 0, put={"k": 1}), *saved("rewind", 2, 10, rewinds_to=0), *late])
+    assert [violation.rule for violation in report.violations] == broken

@@ -108,6 +108,7 @@ async def verify(session: Session) -> None:
 async def rewind(session: Session) -> None:
     args = session.args
     async with session.open() as db:
+        checkout_of(db).keep_to_one_lineage()
         if args.dry_run or not args.yes:
             undone = await undone_by_rewind(checkout_of(db), args.to)
             explanation = (

@@ -126,9 +126,10 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
         try:
             if (request := await read_off_the_loop(checkout, plan, None)) and not dry_run:
                 await checkout.commit(request, ambient_fences(checkout))
-        except Conflict:
-            size = max(1, size // 2)  # runners are taking these very jobs
         except Error as error:
+            if isinstance(error, Conflict) and not error.ends_call:
+                size = max(1, size // 2)  # runners are taking these very jobs
+                continue
             in_doubt = len(batch) if isinstance(error, OutcomeUnknown) else 0
             if not (changed or (in_doubt and size < len(left))):
                 raise

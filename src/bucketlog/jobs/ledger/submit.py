@@ -190,7 +190,7 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
             return await save(ledger.joined(request, addition))
         except Conflict as conflict:
             tried, addition = addition, await _read_addition(checkout, jobs)
-            if addition.expect == tried.expect and not is_contention(conflict, request):
+            if conflict.ends_call or (addition.expect == tried.expect and not is_contention(conflict, request)):
                 raise
 
 

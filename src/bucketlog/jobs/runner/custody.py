@@ -161,9 +161,10 @@ class Custody:
             try:
                 await self._commit_end(job, request, stored, has_result)
             except Conflict as conflict:
-                if refused and refused.expect == request.expect and not holds.is_contention(conflict, request):
+                may_pass = conflict.ends_call or holds.is_contention(conflict, request)
+                if refused and refused.expect == request.expect and not may_pass:
                     raise
-                refused = request
+                refused = None if conflict.ends_call else request  # a rewind is no fault of the result
                 raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
             return stored
 

@@ -1,0 +1,18 @@
+# wrong-41: an open database's write passes a rewind
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: A put had been throttled for 3 s when a rewind landed. It was saved over the rewound record. A test showed that
+it passed a recovery in the same way.
+
+Cause: A write that first went out on an old `head` counted its lineage as a guess, however often it read `head` after
+that. A guess was allowed one more try.
+
+Fix: [One lineage for each call](../one-lineage-for-each-call.md), which the call's first read of `head` settles.
+
+Cost: See that entry.
+
+Test: `test_a_write_that_has_read_head_needs_no_date_to_be_refused` and
+`test_a_write_that_a_recovery_overtakes_is_a_conflict` in `tests/writer/test_call_lineage.py`.

@@ -1,0 +1,111 @@
+"""No call's write is saved in a lineage that began while the call was under way."""
+
+import asyncio
+import io
+
+import pytest
+
+from bucketlog import Conflict, aio
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.documents import build_request
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+CALLS = {
+    "put": lambda db: db.put("r/1", "late"),
+    "large commit": lambda db: db.commit(put={"r/1": "x" * 200_000}),
+    "delete_prefix": lambda db: db.delete_prefix("r/"),
+    "commit with a job": lambda db: db.commit(put={"r/1": "late"}, submit=[{"name": "build", "id": "rival"}]),
+    "submit": lambda db: db.jobs.submit("build", "late"),
+    "cancel_many": lambda db: db.jobs.cancel_many(name="build"),
+    "import": lambda db: db.import_file(io.BytesIO(b'{"key":"r/1","value":"late"}\n')),
+    "revert": lambda db: db.revert(1),
+    "rewind": lambda db: db.rewind(0),
+}
+
+
+async def used_checkouts(world):
+    a, b = await world.start("a"), await world.start("b", max_staleness=0)
+    await a.db.put("r/1", "good")
+    await a.db.jobs.submit("build", "first")
+    return a, b
+
+
+@pytest.mark.parametrize("failing", ["PUT", None])
+@pytest.mark.parametrize("call", CALLS)
+@virtual
+async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", failing, client="a")
+        writing = a.spawn(CALLS[call](a.db))
+        await asyncio.sleep(5)
+        await b.db.rewind(2)
+        await b.db.jobs.submit("build", "rival")
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+        assert (await b.db.get("r/1")).value == "good"
+        await CALLS[call](a.db)
+
+
+@virtual
+async def test_a_write_that_has_read_head_needs_no_date_to_be_refused(monkeypatch):
+    monkeypatch.setattr("bucketlog.writer.lineage._prepared_at", lambda *_: 0)
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", "PUT", client="a")
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await asyncio.sleep(1)
+        await b.db.rewind(2)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+
+
+@pytest.mark.parametrize("call", CALLS)
+@virtual
+async def test_a_rewind_that_came_just_before_a_call_refuses_nothing(call):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        await b.db.rewind(2)
+        writing = a.spawn(CALLS[call](a.db))
+        await asyncio.sleep(5)
+        world.bucket.heal()
+        await writing
+
+
+@virtual
+async def test_a_write_that_waits_out_an_outage_under_a_lease_passes_no_rewind():
+    class Suspended:
+        key, generation = b"grant", 0
+
+        def check(self):
+            pass
+
+        async def goes_on_after(self, generation):
+            await b.db.rewind(2)
+            world.bucket.heal()
+            return True
+
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", "PUT", client="a")
+        with pytest.raises(Conflict, match="rewound"):
+            await checkout_of(a.db).commit(build_request({"r/1": "late"}), [Suspended()])
+
+
+@virtual
+async def test_a_write_that_a_recovery_overtakes_is_a_conflict():
+    with World() as world:
+        a, b = await used_checkouts(world)
+        await b.db.sync()
+        world.bucket.inject("unsent", "PUT", client="a")
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await asyncio.sleep(1)
+        world.bucket.write("head", b"damaged")
+        await b.run(aio.recover(b.machine.path, environment=b.env, bucket=b.bucket))
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="recovered"):
+            await writing
