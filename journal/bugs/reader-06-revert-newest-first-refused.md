@@ -17,7 +17,9 @@ Fix: The search notes whose write to each key stands, and a revert's marker undo
 Reverting a commit that changed no value now makes a commit with only the marker.
 
 Cost: Outlines know only users' keys, so once a key is found rewritten with the same value, every later segment is read.
-That was not timed. A revert that skips every changed key writes nothing, so it leaves its commit's repeated values
-standing.
+That was not timed.
+
+Later: A revert that skipped every changed key wrote nothing, and so left its commit's repeated values standing. It now
+writes the marker too, which `test_a_revert_that_skips_every_changed_key_still_undoes_its_repeated_values` shows.
 
 Test: `test_commits_are_reverted_newest_first_though_the_newer_repeated_a_value` and the one after it.

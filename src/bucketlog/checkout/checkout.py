@@ -38,7 +38,7 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
-from bucketlog.writer.calls import lineage_of_current_call, earlier_runs
+from bucketlog.writer.calls import earlier_runs, lineage_of_current_call
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
