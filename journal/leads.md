@@ -72,3 +72,7 @@ The last testers left these, all untried:
   its own; `bucketlog.open()` in a `__del__` hangs; a daemon thread that keeps writing delays the end by 5 s if spares are slow.
 - Agreeing at `recover`'s prompt to leave commits out also lets it do without an unreadable object, as `--discard` does. A release
   that fails in an outage may let a block's programs go, though its lease had been broken.
+
+A large deletion by prefix lists a key that a teammate deleted while it uploaded, so a watch gives that key's deletion
+twice. That was reproduced, and is no wrong answer: the log lists any deletion of an absent key, its count of deleted
+records leaves the key out, and its revert does not bring the key back.
