@@ -85,9 +85,7 @@ async def test_any_text_stays_text_in_csv_and_comes_back(world, tmp_path, seed):
     await db.export(path := tmp_path / "out.csv")
     with path.open(newline="") as file:
         assert not [cell for row in csv.reader(file) for cell in row[:3] if cell.lstrip()[:1] in tuple("=+-@")]
-    await db.import_file(
-        path, key="key", prefix="back/", quoting=[None, "export"][seed % 2], types={"n": "number", "list": "json"}
-    )
+    await db.import_file(path, key="key", prefix="back/", types={"n": "number", "list": "json"}, quoting="export")
     assert {it.key: it.value async for it in db.scan("back/")} == {
         f"back/{key}": {"key": key, **value} for key, value in records.items()
     }
@@ -134,7 +132,9 @@ async def test_a_plain_import_refuses_what_export_could_not_have_written(world, 
 async def test_with_a_key_only_an_exports_apostrophes_come_off(world):
     db = (await world.start("a")).db
     for text, phone in (b'key,"phone","n"\n"a","\'+1",null', "+1"), (b'"key","phone","n"\n"a","\'+1",', "'+1"):
-        await db.import_file(io.BytesIO(text), key="key", types={"n": "int"})
+        await db.import_file(
+            io.BytesIO(text), key="key", types={"n": "int"}, quoting="export" if phone == "+1" else None
+        )
         assert (await db.get("a")).value == {"key": "a", "phone": phone, "n": None}
 
 

@@ -1,10 +1,13 @@
 """An exported file is what its name says."""
 
 import gzip
+import os
 
 import pytest
 
 from bucketlog import InvalidInput
+from bucketlog.environment import Environment
+from bucketlog.transfer.exporting import replacing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -37,3 +40,13 @@ async def test_any_other_name_gets_json_lines(world, tmp_path, name):
     await db.put("k", 1)
     await db.export(path := tmp_path / name)
     assert (gzip.decompress if name.lower().endswith(".gz") else bytes)(path.read_bytes()) == LINE
+
+
+def test_a_gzip_stream_that_fails_does_not_look_whole(tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe.jsonl.gz")
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        with pytest.raises(InvalidInput), replacing(pipe, Environment()) as stream:
+            stream.write(LINE)
+            raise InvalidInput("The export fails.")
+        with pytest.raises(EOFError):
+            gzip.decompress(reader.read())

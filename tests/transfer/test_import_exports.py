@@ -158,3 +158,10 @@ def test_an_encoding_is_named_and_never_guessed(encoding, name, tuning):
 def test_a_refusal_names_its_cause(data, options, message, tuning):
     with pytest.raises(InvalidInput, match=message):
         imported(data, tuning, **options)
+
+
+def test_a_csv_that_may_be_an_export_loses_no_apostrophe_unasked(tuning):
+    data = b"""key,value\n"a","'@' is missing"\n"""
+    with pytest.raises(InvalidInput, match=r"--quoting export.*--quoting double"):
+        imported(data, tuning, key="key")
+    assert imported(data, tuning, key="key", quoting="double")["a"]["value"] == "'@' is missing"

@@ -5,7 +5,7 @@ import os
 import re
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Final, cast
 
@@ -79,7 +79,7 @@ def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
                 if is_replacing:
                     os.chmod(draft, target.stat().st_mode)
                 if path.suffix.lower() == ".gz":
-                    stream = cast(IO[bytes], files.enter_context(gzip.GzipFile("", "wb", _GZIP_LEVEL, stream, mtime=0)))
+                    stream = files.enter_context(_gzipped(stream))
                 yield stream
             if not is_special:
                 sync(draft)
@@ -87,3 +87,16 @@ def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
         finally:
             if not is_special:
                 draft.unlink(missing_ok=True)
+
+
+@contextmanager
+def _gzipped(stream: IO[bytes]) -> Iterator[IO[bytes]]:
+    """After a failure it closes the stream first, so that a pipe's reader gets no trailer to call it whole by."""
+    compressing = gzip.GzipFile("", "wb", _GZIP_LEVEL, stream, mtime=0)
+    try:
+        yield cast(IO[bytes], compressing)
+    except BaseException:
+        with suppress(OSError, ValueError), compressing:
+            stream.close()
+        raise
+    compressing.close()

@@ -9,8 +9,6 @@ from itertools import chain, islice
 from math import isqrt
 from typing import Final, TypeVar
 
-from msgspec.structs import replace
-
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import DiskError, InvalidInput
 from bucketlog.local.disk import require_room
@@ -123,7 +121,11 @@ class Importer:
         if options.has_header and any(map(is_exported, firsts)):
             if not options.key:
                 return read_exported_header(firsts.pop(), chunks, options.prefix, most_bytes)
-            options = replace(options, quoting=options.quoting or "export")
+            if not options.quoting:
+                raise InvalidInput(
+                    "This file begins as `export` would write it, so nothing was imported",
+                    advice="If it is one, leave out --key or pass --quoting export. If not, pass --quoting double.",
+                )
         seems_json = not options.key or any(_JSON_START.match(chunk.data) for chunk in firsts)
         if options.format == "jsonl" or (not options.format and seems_json):
             options.require_no_columns()
