@@ -1,6 +1,7 @@
 """No way of reading or writing a value changes it without an error."""
 
 import io
+import math
 from dataclasses import dataclass
 from datetime import date
 from decimal import Decimal
@@ -128,3 +129,10 @@ async def test_an_arrow_stream_refuses_a_name_that_it_would_cut(world):
     await db.put("a", {"key\0x": 1})
     with pytest.raises(InvalidInput, match="NUL"):
         pyarrow.table(await db.scan())
+
+
+def test_a_long_number_is_made_whole_from_all_of_its_digits():
+    number, whole = ExactFloat("12345678901234567890.25"), 12345678901234567890
+    assert [round(number), math.floor(number), math.trunc(number), math.ceil(number) - 1] == [whole] * 4
+    assert round(number, 1) == Decimal("12345678901234567890.2") and round(number, 50) == number
+    assert round(number, -1) == whole and not number.is_integer()

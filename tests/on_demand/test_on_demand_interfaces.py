@@ -129,3 +129,9 @@ def test_the_command(runner, url, tmp_path):
     assert json.loads(run("del", "--prefix", "k/3", "--dry-run", "--json"))["deleted"] == 1000
     assert len(run("export", "k/4").splitlines()) == 1000
     assert run("scan", "k/", "--keys").split() == list(RECORDS)
+
+
+def test_a_blocking_commit_takes_its_keys_from_a_scan_that_must_fetch(runner):
+    with bucketlog.open(runner) as db:
+        db.commit(delete=db.scan("k/1").keys())
+        assert db.scan("k/").count() == 8000

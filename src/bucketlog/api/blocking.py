@@ -41,6 +41,8 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 P = ParamSpec("P")
 
+_LISTED_BY_THE_CALLER = {"delete", "delete_prefix", "submit"}  # they may read the store, which the loop cannot wait for
+
 
 class _Blocking:
     def __init__(self, inner: Any, thread: LoopThread) -> None:
@@ -55,6 +57,9 @@ def _blocking(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[C
 def _blocking(method: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(method)
     def call(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+        for name in _LISTED_BY_THE_CALLER & kwargs.keys():
+            if isinstance(kwargs[name], Iterator):
+                kwargs[name] = list(kwargs[name])
         work = getattr(self._inner, method.__name__)(*args, **kwargs)
         if isinstance(work, AsyncStream):
             return Stream(work, self._thread)

@@ -3,7 +3,7 @@
 import math
 import operator
 from collections.abc import Callable
-from decimal import Context, Decimal, Inexact, InvalidOperation
+from decimal import Context, Decimal, Inexact, InvalidOperation, localcontext
 from typing import Any, Final, Self
 
 import msgspec
@@ -46,6 +46,24 @@ class ExactFloat(float):
 
     def __int__(self) -> int:
         return int(self.decimal)
+
+    __trunc__ = __int__
+
+    def __floor__(self) -> int:
+        return math.floor(self.decimal)
+
+    def __ceil__(self) -> int:
+        return math.ceil(self.decimal)
+
+    def __round__(self, places: Any = None) -> Any:
+        if places is None:
+            return round(self.decimal)
+        _, digits, exponent = self.decimal.as_tuple()
+        with localcontext(Context(len(digits))):
+            return self if -places <= exponent else ExactFloat(round(self.decimal, places))
+
+    def is_integer(self) -> bool:
+        return self.decimal == self.decimal.to_integral_value()
 
     def __reduce__(self) -> tuple[type[Self], tuple[Decimal]]:
         return type(self), (self.decimal,)
