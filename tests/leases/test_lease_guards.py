@@ -236,3 +236,50 @@ async def test_a_first_heartbeat_that_is_deleted_at_once_gives_no_second_holder(
             await taking
             assert lease.is_lost
         assert not (is_cut_off and taking.exception())
+
+
+@virtual
+async def test_a_deleted_renewal_gives_no_second_holder_where_a_swap_can_create_a_missing_key():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        await asyncio.sleep(TTL / 2)
+        with pytest.raises(LeaseHeld):
+            await take(b)
+        await asyncio.sleep(TTL + 5)
+        world.bucket.inject("outage", client="a")
+        world.bucket.delete(lease.grant.heartbeat)
+        await take(b, wait=3 * TTL)
+        assert lease.is_lost
+
+
+@virtual
+async def test_a_lease_whose_heartbeat_was_deleted_ends_where_a_swap_of_a_missing_key_gets_412():
+    with World() as world:
+        world.bucket.refuses_missing_swap_as_raced = True
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        await asyncio.sleep(TTL / 2)
+        a.crash()
+        with pytest.raises(LeaseHeld):
+            await take(b)
+        world.bucket.delete(lease.grant.heartbeat)
+        await take(b, wait=2 * TTL + 5)
+
+
+@virtual
+async def test_a_deleted_renewal_gives_no_second_holder_though_the_buckets_date_has_gone_back():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+        lease = await take(a)
+        refused = world.bucket.inject("slow_down", "PUT", "leases/0", client="b")
+        with pytest.raises(LeaseHeld):
+            await take(b)
+        world.bucket.heal(refused)
+        await asyncio.sleep(TTL + 5)
+        world.bucket.inject("outage", client="a")
+        world.bucket.delete(lease.grant.heartbeat)
+        world.bucket.clock_error_s = b.machine.clock.wall_error_s = -TTL - 3
+        await take(b, wait=3 * TTL)
+        assert lease.is_lost

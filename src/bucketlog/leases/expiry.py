@@ -5,6 +5,7 @@ A watcher goes by what it has seen, and since when by its own clock. An error le
 
 import enum
 import math
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec import Struct
@@ -52,7 +53,7 @@ async def examine(
     observations.of(grant)
     finding, may_revoke = await _read(checkout, grant, observations)
     if may_revoke and checkout.env.now() <= until and observations.time_left_s(grant) <= 0:
-        return await revoke(checkout, grant, observations)
+        return await revoke(checkout, grant, observations, lambda: checkout.env.now() <= until)
     if may_revoke and observations.marker_due_in_s(grant) < (math.inf if is_last_look else 0):
         await mark_absent(checkout, grant, observations)  # if that fails, the lease is held all the same
     return finding
@@ -62,7 +63,7 @@ async def mark_absent(checkout: Checkout, grant: Grant, observations: Observatio
     """Write a version to count from. No swap can test an absence: a renewal may have come and been deleted."""
     reply = await Heartbeat(checkout, grant.heartbeat).place_marker(1 + checkout.env.random.getrandbits(63))
     if isinstance(reply, Stored):
-        observations.note(grant, Renewed(reply.etag, 0, is_marker=True))
+        observations.note(grant, Renewed(reply.etag, 0))
         return Liveness.HELD
     if reply.hint is Hint.RACED:
         return (await _read(checkout, grant, observations))[0]
@@ -70,8 +71,13 @@ async def mark_absent(checkout: Checkout, grant: Grant, observations: Observatio
     return Liveness.UNKNOWN
 
 
-async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
-    """Test what was observed with a swap, which fails if the holder has renewed since."""
+async def revoke(
+    checkout: Checkout, grant: Grant, observations: Observations, may_swap: Callable[[], bool] = lambda: True
+) -> Liveness:
+    """Test what was observed with a read after the TTL, and then with a swap, which fails if the holder has renewed.
+
+    The swap alone is no proof on servers such as MinIO, where it succeeds if a later renewal has been deleted.
+    """
     if observations.time_left_s(grant) > 0:
         return Liveness.HELD
     if observations.of(grant).etag == CREATE:
@@ -79,6 +85,10 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
     if observations.of(grant).exclusion:
         return await _confirm_exclusion(checkout, grant, observations)
     place = checkout.bucket
+    if not observations.has_outlasted_ttl(grant):
+        finding = await _read_or_mark(checkout, grant, observations)
+        if not (observations.has_outlasted_ttl(grant) and may_swap()):
+            return finding
     reply = await Heartbeat(checkout, grant.heartbeat).revoke(observations.of(grant).etag)
     if isinstance(reply, Stored):
         return await _found_at(place, checkout, Liveness.REVOKED)
@@ -86,10 +96,19 @@ async def revoke(checkout: Checkout, grant: Grant, observations: Observations) -
     if reply.hint is Hint.MISSING:  # perhaps deleted by hand after a renewal, so the wait starts again
         observations.start_again(grant)
     elif reply.hint is Hint.RACED:
-        finding, _ = await _read(checkout, grant, observations)
+        finding = await _read_or_mark(checkout, grant, observations)
         if finding is Liveness.REVOKED or observations.time_left_s(grant) > 0:
             return finding
     return Liveness.UNKNOWN
+
+
+async def _read_or_mark(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
+    """If the version that was seen has been deleted, a renewal may have followed it, so a marker restarts the wait."""
+    place, asked_at = checkout.bucket, checkout.env.now()
+    found = await Heartbeat(checkout, grant.heartbeat).read()
+    if isinstance(found, Unknown) and found.hint is Hint.MISSING and await checkout.read(grant.is_open, 0):
+        return await mark_absent(checkout, grant, observations)
+    return (await _judge(checkout, grant, observations, found, place, asked_at))[0]
 
 
 async def _confirm_exclusion(checkout: Checkout, grant: Grant, observations: Observations) -> Liveness:
@@ -136,10 +155,10 @@ async def _judge(
         case Departed():
             return Liveness.UNKNOWN, False
         case Renewed():
-            observations.note(grant, found)
+            observations.note_read(grant, found, asked_at)
             return Liveness.HELD, True
         case Damaged(etag):
-            observations.note(grant, Renewed(etag, 0))
+            observations.note_read(grant, Renewed(etag, 0), asked_at)
             checkout.client.note_failure("read a lease", Unknown(Hint.FAILED, f"{grant.heartbeat} is damaged"))
             return Liveness.UNKNOWN, True
         case Unknown(Hint.MISSING):  # as before a first renewal; the log is the evidence that it is held
@@ -179,7 +198,7 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
             seem_revoked += its_grants
         if entry.size <= MARKER_BYTES:
             for grant in its_grants:
-                observations.note(grant, Renewed(entry.etag, 0, is_marker=entry.size == MARKER_BYTES))
+                observations.note(grant, Renewed(entry.etag, 0))
         elif etags != {entry.etag}:
             unread.append(heartbeat)
 

@@ -49,7 +49,6 @@ class _Excluding(Struct, array_like=True):
 class Renewed(Struct, frozen=True):
     etag: str
     counter: int  # equal bytes share an ETag, so no two renewals may have the same; 0 in a move's `arrival`
-    is_marker: bool = False  # it only stands in for an absence, and moved no deadline
     exclusions: Exclusions = {}
     stands_for: str = ""  # the ETag of an earlier version, to which only breaks have been added
 
@@ -168,7 +167,7 @@ class Heartbeat:
             found = unpack(state.removeprefix(_EXCLUDING), _Excluding)
             return Renewed(reply.etag, found.counter, exclusions=found.exclusions, stands_for=found.stands_for)
         counter = int.from_bytes(state) if len(state) == _COUNTER_BYTES else 0
-        return Renewed(reply.etag, counter, is_marker=len(reply.body) == MARKER_BYTES)
+        return Renewed(reply.etag, counter)
 
     async def written_at(self, if_absent: float) -> float | None:
         """Its date in a listing, by the bucket's clock, and so only a hint. None if there is none to be had."""

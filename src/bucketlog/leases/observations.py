@@ -18,7 +18,6 @@ from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, 
 from bucketlog.protocol.records import State, version_of
 
 _FIRST_WRITE_SLACK_S = 0.75
-_DATES_ERROR_S = 2.5  # between two machines' ideas of the bucket's time
 _LONGEST_UNWATCHED_S = 10.0  # beyond the slowest sweeper's pace
 
 
@@ -51,6 +50,7 @@ class Observations:
         self._now = checkout.env.now
         self._path = leases_folder(checkout) / "observations"
         self._sightings: dict[str, Sighting] = {}
+        self._reads: dict[str, tuple[str, float]] = {}  # the version that each last read gave, and when it was sent
         self._has_news = False
 
     def of(self, grant: Grant) -> Sighting:
@@ -66,18 +66,21 @@ class Observations:
             return
         exclusion = found.exclusions.get(grant.token)
         new = Sighting(grant.key, grant.generation, found.etag, self._now(), None, found.stands_for, exclusion)
-        is_first = found.is_marker and seen.etag == CREATE and self._is_before_first_renewal(grant)
-        if is_first or new.subject == seen.subject:
+        if new.subject == seen.subject:
             new = replace(new, since=seen.since)
         self._sightings[grant.token], self._has_news = new, True
 
+    def note_read(self, grant: Grant, found: Renewed, asked_at: float) -> None:
+        self.note(grant, found)
+        self._reads[grant.token] = found.etag, asked_at
+
+    def has_outlasted_ttl(self, grant: Grant) -> bool:
+        """Whether a read has shown that the version seen was still there a TTL later."""
+        seen, (etag, asked_at) = self.of(grant), self._reads.get(grant.token, ("", -math.inf))
+        return etag == seen.etag and not seen.exclusion and asked_at >= seen.since + grant.ttl_s
+
     def start_again(self, grant: Grant) -> None:
         self._begin(grant.token, grant.key, grant.generation)
-
-    def _is_before_first_renewal(self, grant: Grant) -> bool:
-        """Then none can have been deleted. The bucket's clock is trusted for nothing else."""
-        age_s = self._checkout.clock.time() - grant.granted_at
-        return not grant.first_token and -_DATES_ERROR_S < age_s < _timing(grant).soonest_renewal_s - _DATES_ERROR_S
 
     def note_absent(self, grant: Grant, asked_at: float) -> None:
         """It leaves a version that was seen as it is, since a swap will test that."""
@@ -117,6 +120,7 @@ class Observations:
         self._sightings = {
             name: seen for name, seen in self._sightings.items() if version_of(state, seen.key) == seen.version
         }
+        self._reads = {name: read for name, read in self._reads.items() if name in self._sightings}
 
     def load(self) -> None:
         """Take in what this checkout's other processes have seen during this boot."""

@@ -197,9 +197,7 @@ class Sweeper:
             elif (left_s := self._left_s(grant, grant.token in revoked, reprieve)) <= 0:
                 due.setdefault(self._watched_as(grant), []).append(grant)
                 left_s = _SHORTEST_SWEEP_S  # in case that fails
-            waits_s += left_s, reprieve.overdue_in_s(grant)
-            if grant.ttl_s < DEFAULT_TTL_S:  # otherwise the next sweep's marker is early enough to lose no time
-                waits_s.append(marker_in_s)
+            waits_s += left_s, reprieve.overdue_in_s(grant), marker_in_s
         for name, alike in due.items():
             self._begin(name, partial(self._expire, alike, alike[0].token in revoked, reprieve))
         if (recovery := version_of(found.view, RECOVERY)) and observations.recovery_left_s(recovery) <= 0:
@@ -238,14 +236,19 @@ class Sweeper:
     async def _expire(self, alike: list[Grant], seems_revoked: bool, reprieve: Reprieve) -> None:
         """They have one heartbeat. What fails here is tried again after the next sweep."""
         checkout = self._checkout
+
+        def may_end() -> bool:
+            return reprieve.left_s(alike[0], seems_revoked) <= 0
+
         try:
             # Watchers that start at the same moment, as after an outage, each take the grants in another order.
             await asyncio.sleep(checkout.env.random.uniform(0, 0.05))
             async with self._revocations:
                 alike = await checkout.read(lambda view: [grant for grant in alike if grant.is_open(view)], None)
-                if not alike or reprieve.left_s(alike[0], seems_revoked) > 0:
+                if not (alike and may_end()):
                     return
-                finding = await (examine if seems_revoked else revoke)(checkout, alike[0], self._observations)
+                test = examine if seems_revoked else partial(revoke, may_swap=may_end)
+                finding = await test(checkout, alike[0], self._observations)
             if finding.has_stopped and reprieve.left_s(alike[0], is_revoked=True) <= 0:
                 await run_all(map(self._close, alike if finding is Liveness.REVOKED else alike[:1]))
                 self._revoked += [alike[0].heartbeat] * (finding is Liveness.REVOKED)

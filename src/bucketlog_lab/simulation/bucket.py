@@ -99,6 +99,7 @@ class VirtualBucket:
         self.downlinks: dict[str, Downlink] = {}  # by machine
         self.page_keys = 1000
         self.denies_missing = False  # as S3 does under a narrow policy
+        self.refuses_missing_swap_as_raced = False  # with a 412, as SeaweedFS does
         self.is_like_minio = False  # it ignores `If-Match` for a missing key, and is not trusted as S3 is
         self.is_behind_proxy = False  # which hides its name, so a new store there waits for its spares
         self.has_md5_etags = True  # under KMS they are not
@@ -322,7 +323,7 @@ class BucketClient:
                     return _PRECONDITION_FAILED
             elif replaces != WHATEVER and fault != "ignore_if_match":
                 if found is None and not self._bucket.is_like_minio:
-                    return REFUSALS["missing"]
+                    return _PRECONDITION_FAILED if self._bucket.refuses_missing_swap_as_raced else REFUSALS["missing"]
                 if found and found.etag != replaces:
                     return _PRECONDITION_FAILED
             self._bucket.write(key, bytes(body))
