@@ -14,6 +14,14 @@ Testers showed that for leases (job-40, job-42), dead slots (job-41), schedules 
 
 The moment is fixed, so that a busy fleet cannot keep a runner for ever, and each wait has a limit, so that an outage cannot. A signal is an order to go, and skips all but a pruning that has begun.
 
+## The other duties
+
+| Duty | Found |
+|---|---|
+| A job's timeout | Its own runner counts it, and outlives it. |
+| The wait after a recovery | A runner with a job to do stays for the 300 s. One with none does not, so the first that needs a lease waits in full. |
+| Snapshots, collection and expiry | Cut off after 5 s, or never begun on demand. A runner now finishes them (brief-01). |
+
 ## Who stays for a dead holder
 
 Each seat says since when its sweeper has been watching. A runner may leave once it has seen a senior one refresh its seat.

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from expiry_helpers import keys_of, set_keeps
 from msgspec.structs import replace
 from upkeep_helpers import head_of, joined_records
 
@@ -90,3 +91,62 @@ async def test_the_process_ends_if_the_bucket_keeps_failing(fault, folder):
         world.bucket.inject(fault, "PUT", when=lambda key: folder in key)
         with pytest.raises(Error):
             await asyncio.wait_for(finishing, 600)
+
+
+async def throw_away_runner(world, name, job):
+    await (node := world.machine(name).new_node()).run(node.join(on_demand=True))
+    await node.run(node.open())
+    await node.run(node.db.jobs.submit("job"))
+    await node.run(node.db.work({"job": job}, max_jobs=1))
+    await node.run(node.db.close())
+
+
+@pytest.mark.parametrize("job_s", [0, 3, 21])
+@virtual
+async def test_a_throw_away_runner_finishes_an_overdue_snapshot(job_s):
+    async def job(_):
+        await asyncio.sleep(job_s)
+
+    with World(tuning=SMALL) as world:
+        slow_parts(world)
+        writer = await world.start("writer", follow=False)
+        await writer.db.put("k", world.bucket.random.randbytes(20_000).hex())
+        await throw_away_runner(world, "runner", job)
+        assert head_of(world).index.snapshots[-1].commit
+
+
+async def store_of_expired_records(world):
+    writer = await world.start("writer", follow=False)
+    await writer.db.commit(put={f"tests/{n}": world.bucket.random.randbytes(100).hex() for n in range(200)})
+    await writer.db.snapshot(full=True)
+    await set_keeps(writer, {"tests/": "60s"})
+    await asyncio.sleep(120)
+    return writer
+
+
+@virtual
+async def test_a_throw_away_runner_expires_records_that_it_must_download():
+    async def job(_):
+        pass
+
+    with World(tuning=Tuning(layer_log_bytes=5000)) as world:
+        writer = await store_of_expired_records(world)
+        await throw_away_runner(world, "runner", job)
+        assert await keys_of(writer.db) == []
+
+
+@pytest.mark.parametrize("is_process_killed", [False, True])
+@virtual
+async def test_an_expiry_that_is_cut_short_goes_on(is_process_killed):
+    with World(tuning=Tuning(expiry_records=10)) as world:
+        writer = await store_of_expired_records(world)
+        world.bucket.inject("latency", "PUT", "head", seconds=0.4)
+        process, finishing = await put_as_a_command(world, "command", "k")
+        if is_process_killed:
+            process.crash()
+            for _ in range(2):
+                await asyncio.sleep(40)
+                assert await put_as_a_command(world, "command", "k") is None
+        else:
+            await finishing
+        assert await keys_of(writer.db) == ["k"]

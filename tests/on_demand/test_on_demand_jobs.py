@@ -166,3 +166,14 @@ async def test_a_transaction_that_filters_can_submit_a_job():
         runner = await on_demand(world)
         await runner.db.transact(submit)
         assert (await runner.db.jobs.show("0500")).state == "pending"
+
+
+@virtual
+async def test_a_brief_runner_prunes_a_large_ledger_once_nobody_else_has_come():
+    with World(tuning=LARGE_LEDGER) as world:
+        full = await store_with_jobs(world, {"id": "0500"}, {"id": "0501"})
+        commit = full.db.position.commit
+        await work(await on_demand(world, name="first"), max_jobs=1)
+        await asyncio.sleep(LARGE_LEDGER.job_prune_interval_s + 5)
+        await work(await on_demand(world, name="second"), max_jobs=1)
+        assert "prune the job ledger" in await messages(full.db, commit)

@@ -46,18 +46,18 @@ def is_sealer(checkout: Checkout, head: Head) -> bool:
     return bool(head.index.segments) and head.index.segments[-1].key in checkout.health.sealed_keys
 
 
-def is_overdue(checkout: Checkout) -> bool:
+def is_overdue(checkout: Checkout, *, has_time: bool = False) -> bool:
     """Only for the process that made the newest round, so that a crowd that exits does not race. No request."""
     head = checkout.health.head
     if not (head and head.position.round == checkout.health.swapped_round):
         return False
-    return bool(chores_for(checkout, head, True) or prefixes_to_sweep(checkout, only_overdue=True))
+    return bool(chores_for(checkout, head, True) or prefixes_to_sweep(checkout, True, has_time=has_time))
 
 
-def prefixes_to_sweep(checkout: Checkout, only_overdue: bool) -> list[str]:
+def prefixes_to_sweep(checkout: Checkout, only_overdue: bool, *, has_time: bool) -> list[str]:
     with suppress(Error):  # the next read or write meets it too
         due = due_prefixes(checkout.local.view(), checkout.clock.time(), only_overdue)
-        return [prefix for prefix in due if not (only_overdue and must_download(checkout, prefix.encode()))]
+        return [prefix for prefix in due if has_time or not must_download(checkout, prefix.encode())]
     return []
 
 

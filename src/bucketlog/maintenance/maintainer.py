@@ -19,6 +19,7 @@ from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_seale
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
 from bucketlog.maintenance.snapshots_due import calls_for_base
+from bucketlog.maintenance.under_way import upkeep_under_way
 from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
@@ -143,7 +144,8 @@ class Maintainer:
             if not self._has_chores(self._head):
                 return False
             await self._checkout.require_write_access()  # cheaper for a read-only checkout than asking for the lease
-        done = await keep_up(self._checkout, leaves=self._leaves_to_others)
+        with upkeep_under_way(self._checkout):
+            done = await keep_up(self._checkout, leaves=self._leaves_to_others)
         self._head = self._checkout.health.head or self._head
         if not done and generation and self._holder() == generation:
             # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
@@ -229,5 +231,6 @@ async def keep_up_once(
 ) -> list[str]:
     """With expiry, for a caller that has no `Maintainer`, or will not wait for it."""
     chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences, leaves=leaves)
-    swept = [await sweep_if_due(checkout, prefix, fences) for prefix in prefixes_to_sweep(checkout, only_overdue)]
+    prefixes = prefixes_to_sweep(checkout, only_overdue, has_time=not only_overdue)
+    swept = [await sweep_if_due(checkout, prefix, fences) for prefix in prefixes]
     return [*map(str, chores), *["expire"] * any(swept)]

@@ -93,8 +93,17 @@ class Chores:
         interval_s = self._checkout.env.tuning.job_prune_interval_s
         prune_at = now + pruned_at + interval_s - earliest
         if prune_at <= now and must_download(self._checkout, keys.JOB):  # then it is for one that has stayed a while
-            prune_at = max(prune_at + interval_s, self._started_at + interval_s / 60)
+            is_neglected = -math.inf < prune_at <= now - 2 * interval_s  # so none stays that long
+            prune_at = max(prune_at + interval_s, self._started_at + (0 if is_neglected else interval_s / 60))
         yield JobChore(self.prune, prune_at)
+
+    def first_mark(self) -> dict[bytes, bytes]:
+        """If it leaves the first pruning to others, the next runner must be able to tell that they have not come."""
+        checkout = self._checkout
+        if keys.PRUNED in self._board.marks or not must_download(checkout, keys.JOB):
+            return {}
+        earliest, _ = checkout.clock.proven_bounds()
+        return {keys.PRUNED: ledger.encode(int(earliest - 2 * checkout.env.tuning.job_prune_interval_s))}  # still due
 
     async def evict_slots(self) -> None:
         """A runner that was only slow puts its own back."""

@@ -48,6 +48,7 @@ from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import Sweeper
 from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
+from bucketlog.maintenance.overdue import keep_up_in_full
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
 from bucketlog.supervisor.renewer.handle import use_renewer
@@ -65,7 +66,7 @@ _MATCH_KEPT_S: Final = 0.2
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
-_FETCHING, _WATCHING = b"fetching", b"watching"
+_FETCHING, _WATCHING, _KEEPING_UP = b"fetching", b"watching", b"keeping up"
 _LONGEST_PARTING_S: Final = 2 * SETTLE_S  # for a chore that it cannot do. A slot may have to wait for the clock.
 _BRIEF_RETURN_S: Final = (
     10.0  # to work, which does not restart its parting. A frequent schedule would never let it end.
@@ -281,9 +282,11 @@ class Runner:
             return self._control.is_stopping or not is_pruning
         if self._parting_since == math.inf:
             self._start(_WATCHING, self._sweeper.finish, self._reporter.warn)
+            self._start(_KEEPING_UP, keep_up_in_full, self._checkout, self._reporter.warn)
         since = self._parting_since = min(self._parting_since, timing.now)
         is_needed = any(chore.due_at <= since + chore.notice_s for chore in chores)
-        return not (is_pruning or _WATCHING in self._tasks or (is_needed and timing.now < since + _LONGEST_PARTING_S))
+        is_busy = is_pruning or _WATCHING in self._tasks or _KEEPING_UP in self._tasks
+        return not (is_busy or (is_needed and timing.now < since + _LONGEST_PARTING_S))
 
     def _start_claims(self, timing: ClaimTiming) -> float:
         """Returns when to look again."""
@@ -530,6 +533,7 @@ class Runner:
             # A fleet that starts together writes this large record once, and the others try again without it.
             key = keys.CAPABILITIES + self._board.capabilities.hash.encode()
             changes[key], expect = ledger.encode(self._board.capabilities), [(key, 0)]
+        changes |= self._chores.first_mark()
         self._joining = absent
         with suppress(Conflict):
             await self._checkout.commit(Request(ledger.writes_of(changes), expect=expect, message="runner is free"))

@@ -8,7 +8,8 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error
 from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
-from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
+from bucketlog.maintenance.under_way import upkeep_under_way
+from bucketlog.maintenance.waiting import far_wait_s, must_download, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.expiry import due_at, ranges_of, rules_in
 from bucketlog.tasks import SHORTAGES, Children
 
@@ -24,7 +25,8 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
         ranges = ranges_of(rules_in(view), prefix)
         return await checkout.env.offload(lambda: any(any(view.batches(*keys)) for keys in ranges))
 
-    if not await checkout.repairing(has_records):
+    # One that had to download a prefix to find it empty moves the due time too, or the next would do the same.
+    if not (must_download(checkout, prefix.encode()) or await checkout.repairing(has_records)):
         return False
     await checkout.sync()
     if prefix not in await checkout.read_as_is(lambda view: due_prefixes(view, checkout.clock.time())):
@@ -33,7 +35,8 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
     if not checkout.health.swapped_round:
         await checkout.require_write_access()
     logger.debug("upkeep: expire under %r", prefix)
-    await Sweep(checkout, prefix, fences, takes_turns=True).run()
+    with upkeep_under_way(checkout):
+        await Sweep(checkout, prefix, fences, takes_turns=True).run()
     return True
 
 
