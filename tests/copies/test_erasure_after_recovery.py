@@ -666,3 +666,15 @@ async def test_a_recovery_in_place_keeps_the_history_since_an_erasure_that_kept_
         world.bucket.delete("head")
         assert "erased" not in (await recover_to(a, None)).finding.lower()
         assert before <= set(world.bucket.keys("lineages/"))
+
+
+@virtual
+async def test_a_checkout_from_before_an_erasure_follows_a_recovery_elsewhere_with_no_kept_copy():
+    with World() as world:
+        a, behind = await idle(world, "a", "behind")
+        await behind.db.put("token", SECRET)
+        await a.run(erase(a.db))
+        world.bucket.delete("head")
+        await recover_to(a, NEW)
+        await behind.db.sync()
+        assert not list(behind.machine.path.rglob("kept/*"))

@@ -230,6 +230,8 @@ class Replica:
             if membership := read_membership(self._local.folder):
                 token = self._env.random.randbytes(4).hex()
                 write_membership(self._local.folder, replace(membership, url=bucket.url), token)
+        bucket.traits.recall(self._local.folder)
+        await bucket.traits.refresh(self._client.request_timeout_s)  # a recovery may have nothing but the note
 
     def close(self) -> None:
         if self._bulletin:

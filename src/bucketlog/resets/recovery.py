@@ -46,7 +46,7 @@ from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
-from bucketlog.stored_log.trail import extend_trail
+from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 
 PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
 
@@ -164,7 +164,10 @@ class _Recovery:
             )
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
+        earlier_trails = await self._read_earlier_trails()
         try:
+            for stretch in earlier_trails:
+                await extend_trail(client, held.store_id, stretch)
             if recent:  # so that checkouts a little behind can prove that they are
                 await extend_trail(client, held.store_id, stretch_of(recent))
         except Unavailable as error:
@@ -331,6 +334,17 @@ class _Recovery:
         is_same_server = bucket.endpoint == self._origin.bucket.endpoint and not self._survey.waivers.force
         is_listed = home is not None and listed_name(bucket, home, self._checkout.folder) is not None
         return home.endpoints if home and is_same_server and is_listed else []
+
+    async def _read_earlier_trails(self) -> list[Stretch]:
+        """Without them, a checkout that was long away keeps its old copy."""
+        stretches = []
+        for place in self._survey.predecessors.places:
+            async with aclosing(place.client()) as old:
+                try:
+                    stretches += await read_stretches(old, self._checkout.store_id)
+                except Unavailable as error:
+                    self._survey.waivers.do_without(old, names.TRAIL, error)
+        return stretches
 
     async def _take_outputs(self) -> None:
         client = self._client
