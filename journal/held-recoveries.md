@@ -71,7 +71,7 @@ later spares and old versions again. If it is killed between its two PUTs, `head
 ## What is left
 
 - **A store that is told not to wait, on a server like MinIO.** The swap lands whatever it names, and the writer touches nothing
-  but `head` before it reports. So neither can learn of the other. The guarantees list this as an assumption.
+  but `head` before it reports. So neither can learn of the other. Only release 0.3.0 still [writes so](bugs/spares-12-write-under-a-held-recovery.md).
 - A checkout that reads the overtaken round has diverged, like one that reads a rival round. It refuses to recover without the write.
 
 ## What a tester found

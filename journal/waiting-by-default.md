@@ -9,7 +9,7 @@ Now every store waits. `off` is an explicit choice, which says what it risks, an
 
 | Option | Verdict |
 |---|---|
-| The first round of this release turns the wait on | No. A setting would change with no commit that says so. |
+| The first round of this release turns the wait on | Only where the server is not known to be exact. The setting changes with no commit that says so. |
 | Each `upgrade` turns it on | No. A deployment that runs `upgrade` every time would undo a choice. |
 | A field of the index says that `off` was chosen | No. A writer of 0.3.0 would drop it. |
 | **A system record says so, and `upgrade` turns the wait on without one** | Chosen. An `off` under 0.3.0 counts as no choice, since that release advised it. |

@@ -14,3 +14,10 @@ def test_the_setting_shows_in_log_and_status(cli):
 def test_a_bad_setting_changes_nothing(cli):
     assert "`on` or `off`" in cli("wait-for-spares", "yes", code=2).err
     assert cli.json("status")["commit"] == 0
+
+
+def test_doctor_finds_a_head_that_was_put_back(cli, store, url):
+    earlier = store.read(f"{url}/head")
+    cli("put", "k", "1")
+    store.write(f"{url}/head", earlier)
+    assert "was put back" in cli("doctor", url, code=1).out

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from copies.places import FAR, HOME, recover_to, start_at
 from copies.test_left_out import idle
-from upkeep_helpers import joined_records
+from upkeep_helpers import head_of, joined_records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol.head import CombinerInfo
@@ -225,3 +225,40 @@ async def test_a_clone_that_was_taken_before_its_last_spare_is_read(world):
     clone.objects, clone.is_like_minio = dict(world.bucket.objects), True
     assert await (await start_at(world, "reader", HOME, FAR)).db.get("k")
     assert clone.read("head") == world.bucket.read("head")
+
+
+@virtual
+async def test_a_held_recovery_keeps_the_write_though_an_older_release_had_turned_the_wait_off(world):
+    world.waits_for_spares, world.bucket.is_like_minio = False, False
+    nodes, head = await in_step(world, "saver", "operator")
+    await asyncio.gather(*(node.db.close() for node in nodes))
+    world.bucket.is_like_minio = True
+    saver, operator = await idle(world, "saver", "operator")
+    world.bucket.delete("head")
+    swap = world.bucket.inject("hold", "PUT", "head", when=lambda _: world.bucket.read("head"), count=1)
+    recovering = asyncio.ensure_future(recover_to(operator, None))
+    await swap.reached()
+    world.bucket.write("head", head)
+    await saver.db.put("saved", 1)
+    await asyncio.sleep(1)
+    world.bucket.delete("head")
+    world.bucket.heal(swap)
+    await recovering
+    assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_keys_that_only_read_are_not_given_a_live_clones_outcome(world):
+    (writer, asker), _ = await in_step(world, "writer", "asker")
+    await asker.db.close()
+    world.bucket.place(HOME, FAR).objects = world.bucket.place(HOME, "https://other").objects = dict(
+        world.bucket.objects
+    )
+    await writer.db.put("saved", 1)
+    id = head_of(world).frames[-1].ids()[-1].hex()
+    clone = (await start_at(world, "clone", HOME, FAR)).db
+    await clone.endpoints(add=[FAR], force=True)
+    assert not (await clone.outcome(id)).saved
+    world.bucket.inject("denied", "PUT")
+    with pytest.raises(OutcomeUnknown, match="not among the store's"):
+        await (await start_at(world, "asker", HOME, "https://other")).db.outcome(id)

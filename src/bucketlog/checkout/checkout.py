@@ -513,15 +513,25 @@ class Checkout:
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
+        may_be_clone = False
         try:
             await self.require_home()  # a copy cannot tell
         except Unavailable as error:
-            if not isinstance(error.__cause__, ProbeDenied):
+            if not (may_be_clone := isinstance(error.__cause__, ProbeDenied)):
                 raise OutcomeUnknown(str(self.client.unavailable("read the log")), id.hex()) from error
         if self._access.is_doubted:  # it may have to cancel the write, but one that only reads may still ask
             with suppress(Unavailable):
                 await self._access.require()
+        was_unsettled = may_be_clone and id in self._unsettled.ids()
         decision = await self._committer.outcome(id, self.timeout_s)
+        if may_be_clone and not await self.residence.is_in_homes_log(self.position):
+            if was_unsettled:
+                self._unsettled.add(id)
+            raise OutcomeUnknown(
+                "This endpoint is not among the store's, and could not be shown to have its log. Ask at a listed one, "
+                "or have it added with `bucketlog endpoints --add`.",
+                id.hex(),
+            )
         return decision and self._noted(decision)
 
     async def take_over(self, write: WriteState, lineage: bytes) -> None:

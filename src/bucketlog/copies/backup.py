@@ -46,6 +46,7 @@ from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied
 from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
+from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.tasks import Progress, run_all, run_each, unreported
 
 T = TypeVar("T")
@@ -59,6 +60,8 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
     """On return the copy has every commit that was saved before the call."""
     if not ((home := (head := await checkout.head()).index.home) and home.is_backup):
         require_format(checkout.bucket, head)  # the releases that write to the store could not recover from the copy
+    if not original_of(checkout.bucket, home, checkout.folder):
+        await require_not_put_back(checkout.client, head)
     unread: dict[str, Unavailable] = {}
     copier = Copier(checkout, checkout.client, to, progress, unread)
     try:
@@ -329,7 +332,8 @@ class Copier:
             return False
         if original_of(self._source.bucket, (await self._checkout.head()).index.home, folder):
             return False
-        return await to.listed(names.ANCHOR) != await self._source.listed(names.ANCHOR)
+        before, there, after = [await place.listed(names.ANCHOR) for place in (self._source, to, self._source)]
+        return there != after if before == after else await self._is_copy(theirs)  # a collection has replaced it
 
     def _require_same_home(self, theirs: Head) -> None:
         """A store that was recovered elsewhere may be a rehearsal, while the copy's own store is still live."""

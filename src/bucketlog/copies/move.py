@@ -52,6 +52,7 @@ from bucketlog.resets.head_status import (
 )
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.end_marks import mark_end
+from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.tasks import Progress, run_all, run_each
 
 _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
@@ -283,7 +284,7 @@ class _Mover:
             elif stranded := self._stranded_jobs(view):
                 await self._require_stopped(stranded)
                 left_s = patience()
-            elif not is_own_turn and await has_spare_after(old, head):
+            elif not is_own_turn and (await has_spare_after(old, head) or await predates_a_collection(old, head)):
                 lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
                 await checkout.confirm(head)

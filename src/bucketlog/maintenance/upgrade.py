@@ -33,8 +33,8 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
-from bucketlog.resets.head_status import contradiction_of, has_spare_after
 from bucketlog.stored_log.late_uploads import spare_unsealed
+from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.tasks import run_each
 
 _RACING_TIMEOUTS = 4  # losing races is no outage
@@ -86,7 +86,7 @@ class Upgrader:
         try:
             if head.format != FORMAT_VERSION:
                 await self._checkout.require_write_access()
-                await self._require_not_put_back(head)
+                await require_not_put_back(self._client, head)  # or a recovery could only discard the upgrade
                 home = self._listing_own(head.index.home or await new_home(self._client))
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
@@ -103,14 +103,6 @@ class Upgrader:
             problem = f"The upgrade may have taken effect, but has not finished. {error.problem}"
             raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
         return at
-
-    async def _require_not_put_back(self, head: Head) -> None:
-        """Or the upgrade's round would be a rival, which a recovery could only discard."""
-        if await has_spare_after(self._client, head) and await contradiction_of(self._client, head):
-            raise Unavailable(
-                f"The head of {self._client.bucket.url} was put back, and may lack saved writes. Nothing was upgraded",
-                advice="Run `bucketlog recover`, which finds them.",
-            )
 
     def _holders_in(self, view: LocalView) -> list[Grant]:
         """Upkeep may be cut short at any time. Nobody is revoked, since older watchers could not read that."""

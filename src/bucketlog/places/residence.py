@@ -7,14 +7,15 @@ from pathlib import Path
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import CREATE, Bucket, Listed
-from bucketlog.errors import NeedsUpgrade, NotLive, Unavailable
+from bucketlog.errors import Corrupt, NeedsUpgrade, NotLive, Unavailable
 from bucketlog.places.aliases import is_alias
 from bucketlog.places.whereabouts import is_at, note_whereabouts, recall_whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import FIRST_ANCHOR, Home, show_endpoint
+from bucketlog.protocol.position import Position
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -121,6 +122,19 @@ class Residence:
             if is_shown := await is_alias(client, listed):
                 note_whereabouts(client, self._folder, home, alias_of=found.came_from)
         return is_shown
+
+    async def is_in_homes_log(self, at: Position) -> bool:
+        """For keys that cannot test an unlisted endpoint: whether the listed one that they last used has that round."""
+        known = recall_whereabouts(self._folder)
+        if not (known and known.came_from):
+            return False
+        async with aclosing(self._client.at(known.url, known.came_from)) as listed:
+            listed.patience_s /= 3
+            try:
+                head = await listed.read(names.HEAD, lambda data: HeadBytes(data).whole())
+            except (Unavailable, Corrupt):
+                return False
+        return at.chain in (head.position.chain, *(frame.previous for frame in head.frames))
 
     @contextmanager
     def vouched_for(self) -> Iterator[None]:

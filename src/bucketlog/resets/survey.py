@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.bucket.interface import CREATE
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
@@ -39,6 +40,7 @@ from bucketlog.resets.succession import Place, Predecessors, look_at
 from bucketlog.resets.waivers import Unread, Waivers, options_for, unread
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
+from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.spares import is_emptied
 from bucketlog.stored_log.trail import read_collected_rounds
 
@@ -177,7 +179,8 @@ class RecoverySurvey:
         """Only a round of format 3 states the rule for the next. Before that, each writer chose by its server."""
         if self._was_old_format or not (frames := self._checkout.local.recent_frames()):
             return _ANY_WRITER
-        return _NextWriter(may_wait=frames[-1].leaves_wait_on, must_wait=frames[-1].leaves_wait_on)
+        waits = frames[-1].leaves_wait_on  # if not, the next round turns the wait on where the server is not exact
+        return _NextWriter(may_wait=waits or may_swap_twice(self._client.bucket), must_wait=waits)
 
     async def stop_if_overtaken(self, head: Head) -> None:
         """A swap cannot tell that `head` came back, took a write, and was lost again."""
@@ -401,6 +404,8 @@ class RecoverySurvey:
                 raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
             return
         if (contradiction := await contradiction_of(client, head)) and not is_end_mark(contradiction):
+            return
+        if not contradiction and await predates_a_collection(client, head):
             return
         if contradiction.startswith(STOP_NOTICE):
             raise NotLive(

@@ -8,6 +8,7 @@ from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.fold import recounted_digest
+from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol.frames import Frame, attachment_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
@@ -17,6 +18,7 @@ from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.kept_records import require_kept_records
 from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
+from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest, read_part
 from bucketlog.tasks import Progress, run_each, unreported
@@ -46,6 +48,8 @@ async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verifi
     for _ in range(_PASSES):
         head = await checkout.head()
         problems = await inspection.problems_of(head)
+        if not original_of(checkout.bucket, head.index.home, checkout.folder):
+            await require_not_put_back(checkout.client, head)
         if not problems:
             position, sizes = head.position, inspection.sizes
             return Verification(position.commit, position.lineage.hex(), False, len(sizes), sum(sizes.values()))

@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
@@ -134,6 +135,8 @@ class RoundBuilder:
             draft, index = judge.build(agenda.proposals, recent, index, attached)
             self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
+        if not index.waits_for_spares and may_swap_twice(self._client.bucket):  # only a spare can tell which won
+            index = replace(index, waits_for_spares=True)
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them

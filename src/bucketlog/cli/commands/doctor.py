@@ -24,6 +24,7 @@ from bucketlog.operating_system import file_system_of
 from bucketlog.places.residence import describe_copy
 from bucketlog.places.whereabouts import original_of
 from bucketlog.resets.head_status import examine
+from bucketlog.stored_log.put_back import PutBack, require_not_put_back
 
 _SHARED_FILE_SYSTEMS = (
     *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),
@@ -68,6 +69,10 @@ async def _examine_place(url: str, folder: Path | None, timeout_s: float) -> lis
         try:
             found = await examine(client)
             original = original_of(client.bucket, found.home, folder)
+            if found.head and not original:
+                await require_not_put_back(client, found.head)
+        except PutBack as error:
+            return [Diagnosis("home", Severity.ERROR, f"{error.problem}.", error.advice)]
         except Error as error:
             return [not_checked("home", "whether this is a copy", error.problem, "Try again.")]
     if found.forward:
