@@ -122,3 +122,20 @@ def test_a_password_is_masked_in_each_kind_of_connection_string(form):
 )
 def test_a_name_with_an_at_sign_is_no_password(value):
     assert secrets_in({"SOURCE": value}, []) == set()
+
+
+@pytest.mark.parametrize(
+    ("value", "password"),
+    [
+        ("host=db password={k9}hunter22 user=app", "{k9}hunter22"),
+        ("password={noop}hunter22", "hunter22"),
+        ("Password='hunter''22';User=a", "hunter'22"),
+        ('Password="hunter""22";User=a', 'hunter"22'),
+        (r"Password='hunter22\';User='a'", "hunter22\\"),
+        ("PWD={hunter}}2;2};UID=a", "hunter}2;2"),
+        (r"password='hunter\'22'", "hunter'22"),
+        (r'{"password":"hunter\u0026\/22"}', "hunter&/22"),
+    ],
+)
+def test_a_password_is_masked_as_its_program_would_read_it(value, password):
+    assert password.encode() in secrets_in({"DB": value}, [])

@@ -5,9 +5,12 @@ import json
 import os
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import lru_cache, partial
 from typing import Final
 from urllib.parse import quote, quote_plus, unquote
+
+import msgspec
 
 MASK: Final = b"***"
 _SECRET_NAME: Final = re.compile(
@@ -24,9 +27,21 @@ _PASSWORDS_BEFORE_HOSTS: Final = [
     re.compile(r"^\w+/(\S{1,999})@//"),  # of Oracle's own tools
 ]
 _SETTING: Final = re.compile(r"""(?<![\w-])([\w-]+)(?:[ \t]*=[ \t]*|["']\s*:\s*)""")
-_QUOTED: Final = re.compile(r""""((?:[^"\\]|\\.|"")*)"|'((?:[^'\\]|\\.|'')*)'|'([^']*)'|\{((?:[^}]|}})*)}""")
-# Nothing says which kind of string it is, so a value is read to where a URL, libpq and ADO.NET would each end it.
-_UNQUOTED: Final = [re.compile(f"[^{ends}]{{1,999}}") for ends in (r"""\s;&"'""", r"\s", r";\n")]
+# Nothing says which kind of string it is, so a value is read as JSON, a URL, libpq, ADO.NET and ODBC each would.
+_VALUES: Final = [
+    re.compile(pattern)
+    for pattern in (
+        r'"((?:[^"\\]|\\.)*)"',
+        r'"((?:[^"]|"")*)"',
+        r"'((?:[^'\\]|\\.)*)'",
+        r"'((?:[^']|'')*)'",
+        r"\{((?:[^}]|}})*)}",
+        r"\{\w+}(\S{1,999})",  # after the name of its encoding
+        r"""([^\s;&"']{1,999})""",
+        r"""(?!["'])(\S{1,999})""",
+        r"""(?!["'])([^;\n]{1,999})""",
+    )
+]
 
 
 def secrets_in(variables: Mapping[str, str], names: Collection[str]) -> set[bytes]:
@@ -58,10 +73,13 @@ def _passwords_in(text: str) -> list[str]:
     return found + list(map(unquote, found))
 
 
-def _values_at(text: str, start: int) -> list[str]:
-    if quoted := _QUOTED.match(text, start):
-        return "".join(quoted.groups("")).split("\\n")
-    return [value[0] for pattern in _UNQUOTED if (value := pattern.match(text, start))]
+def _values_at(text: str, start: int) -> Iterator[str]:
+    for value in (found[1] for pattern in _VALUES if (found := pattern.match(text, start))):
+        yield from value.split("\\n")
+        yield re.sub(r"""(["'}])\1""", r"\1", value)
+        yield re.sub(r"\\(['\\])", r"\1", value)
+        with suppress(ValueError):
+            yield msgspec.json.decode(f'"{value}"', type=str)
 
 
 def _backslashed(characters: str, text: str) -> str:
