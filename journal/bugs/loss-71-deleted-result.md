@@ -13,7 +13,7 @@ Fix: The result is alone in a folder that is backdated when it is made. Making o
 date, and then a missing result fails the attempt. A placeholder file was rejected, since `>>` would append to it. So
 was inotify, which only Linux has, and of which a user gets few.
 
-Cost: A job that deletes its own result, or that touches every folder under `.bucketlog` and leaves no result, now
+Cost: A job that deletes its own result or a draft beside it, or that touches every folder under `.bucketlog` and leaves no result, now
 fails. It can write `{}`.
 
 Test: `test_a_bad_result_file_fails_the_job_with_its_cause` in `tests/jobs/test_job_children.py`.

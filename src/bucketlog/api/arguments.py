@@ -9,7 +9,7 @@ from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
-from bucketlog.local.folder import FOLDER_NAME
+from bucketlog.local.folder import FOLDER_NAME, is_aside
 from bucketlog.operating_system import allow_open_files
 from bucketlog.protocol.documents import is_number
 from bucketlog.standard_streams import fill_closed_streams
@@ -38,4 +38,9 @@ def located(path: Location | None) -> Path:
 
 
 def folder_at(path: Location | None) -> Path:
-    return located(path) / FOLDER_NAME
+    if is_aside(workspace := located(path)):
+        raise InvalidInput(
+            f"{workspace} is a copy that was set aside, which a new checkout there would hide",
+            advice="Use another folder. To save its records, run `bucketlog export --held` in it.",
+        )
+    return workspace / FOLDER_NAME

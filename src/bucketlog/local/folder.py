@@ -36,7 +36,7 @@ def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.e
             for directory in path, *path.parents, *_runners_workspace(path, environ, cwd):
                 if is_folder(directory / FOLDER_NAME):
                     return directory / FOLDER_NAME
-                if directory.name.startswith(_ASIDE):
+                if is_aside(directory):
                     return directory
     raise NotRestored(
         f"There is no checkout in or above {path}", advice="Run `bucketlog join URL` or `bucketlog init URL`."
@@ -99,6 +99,10 @@ def keep_private(folder: Path) -> None:
                 path.chmod(stat.S_IMODE(found.st_mode) & ~(stat.S_IRWXO if is_shared else stat.S_IRWXO | stat.S_IRWXG))
         keep_from_git(folder)
     keep_from_time_machine(folder)
+
+
+def is_aside(path: Path) -> bool:
+    return path.name.startswith(_ASIDE)
 
 
 def asides_of(folder: Path) -> set[Path]:
