@@ -10,9 +10,13 @@ Cause: The first job is paired with the first slot in line. In a backlog, only a
 its runner had itself waited for eight patiences.
 
 Fix: Removing a slot that has had a job for one patience is now a chore. Busy runners do it too, and a leaving runner
-waits for it.
+waits for it. The last slots in line also hold back while the first ones, of other runners, have more urgent jobs.
 
-Cost: A commit for each such removal, and up to 1.5 s of a runner's exit. The runner that finds the dead slot has by
-then begun the next job in line, so the urgent one goes to the next slot that is free.
+Tried: The chore alone. The runner that found the dead slot had by then begun a later job, so the urgent one waited for
+all of that. Among jobs of one priority, that is still how the next can start first.
 
-Test: `test_a_dead_idle_runner_does_not_starve_the_most_urgent_job`, in `tests/jobs/test_job_throw_away_runners.py`.
+Cost: A commit for each removal, and up to 1.5 s of a runner's exit. When jobs of several priorities fall due together,
+the lesser ones may start a poll or two later.
+
+Test: `test_a_dead_idle_runner_does_not_starve_the_most_urgent_job` and the two after it, in
+`tests/jobs/test_job_throw_away_runners.py`.

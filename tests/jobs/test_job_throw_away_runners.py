@@ -141,7 +141,36 @@ async def test_a_dead_idle_runner_does_not_starve_the_most_urgent_job(world, sta
     fleet = ThrowAways(world, starts.definition())
     for _ in range(2):
         await fleet.run_one()
-    assert "urgent" in starts.ids and max(fleet.lives_s) < seconds + 3
+    assert starts.ids[0] == "urgent" and max(fleet.lives_s) < seconds + 3
+
+
+@pytest.mark.parametrize(("dead_slots", "live_slots"), [(1, 1), (3, 3), (3, 8), (8, 3)])
+@virtual
+async def test_later_jobs_do_not_take_the_slots_that_a_dead_runners_urgent_ones_need(
+    world, starts, dead_slots, live_slots
+):
+    db = (await world.start("director")).db
+    dead = await start_runner(world, "dead", starts.definition(), concurrency=dead_slots)
+    await asyncio.sleep(5)
+    await start_runner(world, "live", starts.definition(), concurrency=live_slots)
+    await asyncio.sleep(5)
+    dead.crash()
+    job, urgent = {"name": "job", "args": {"seconds": 600}}, {f"urgent{n}" for n in range(min(dead_slots, live_slots))}
+    await db.commit(submit=[job] * 20 + [job | {"id": id, "priority": 1} for id in sorted(urgent)])
+    await until(lambda: urgent <= set(starts.ids), 3)
+    await until(lambda: len(starts) == live_slots, 3)
+
+
+@virtual
+async def test_a_dead_idle_runner_does_not_starve_the_first_of_equal_jobs(world, starts):
+    dead = await start_runner(world, "dead", starts.definition())
+    await asyncio.sleep(5)
+    dead.crash()
+    await (await world.start("director")).db.commit(submit=[{"name": "job", "id": str(n)} for n in range(9)])
+    fleet = ThrowAways(world, starts.definition())
+    for _ in range(2):
+        await fleet.run_one()
+    assert "0" in starts.ids
 
 
 @virtual

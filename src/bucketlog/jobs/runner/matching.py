@@ -4,21 +4,22 @@ Free slots and due jobs each form a line in the log, and the nth slot takes the 
 grow at the back, and a claim removes one pair, so runners that see different commits still agree.
 
 A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
-in after a delay that grows with its depth, and its claim removes the slots that let their turn pass.
+in after a delay that grows with its depth, and its claim removes the slots that let their turn pass. There may be
+no such slot. So the last slots with jobs also hold back for the first ones, if those have more urgent jobs.
 
 In a backlog, a slot may stay in line while it runs a job that it expects to be brief. If it was wrong, it holds a job
 up at the very front until it leaves, and that job then falls to the next such slot. So if many leave, none stays.
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import compress, islice
 from operator import itemgetter
 from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.jobs.ledger.keys import runner_of
+from bucketlog.jobs.ledger.keys import Lane, runner_of
 from bucketlog.jobs.runner.board import Board, Waiting
 
 _MOST_EVICTIONS: Final = 500
@@ -48,7 +49,9 @@ class ClaimTiming(Struct, frozen=True):
         return -math.inf
 
 
-def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming) -> tuple[list[Offer], float]:
+def offers(
+    board: Board, mine: Collection[bytes], timing: ClaimTiming, priority_of: Callable[[Lane], int]
+) -> tuple[list[Offer], float]:
     """What my slots in line should claim, and when to ask again if nothing changes.
 
     The whole fleet asks this at each change. So until some slot may have let its turn pass, it looks no further down
@@ -56,6 +59,16 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming) -> tuple[
     """
     if not mine or not (jobs := list(islice(board.due_jobs(), len(board.slots)))):
         return [], math.inf
+    found, ask_again_at = _offers_by_place(board, jobs, mine, timing)
+    if found and priority_of(_lane(jobs[0])) > priority_of(_lane(jobs[-1])):
+        standing_by = _standing_by(board, jobs, mine, timing, priority_of)
+        found = [standing_by.get(offer.slot, offer) for offer in found]
+    return found, ask_again_at
+
+
+def _offers_by_place(
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming
+) -> tuple[list[Offer], float]:
     _, first_idle_since = next(iter(board.slots.values()))
     first_turn_at = max(first_idle_since, board.first_due_since, timing.in_touch_since) + timing.patience_s
     if timing.now >= first_turn_at:
@@ -69,13 +82,35 @@ def offers(board: Board, mine: Collection[bytes], timing: ClaimTiming) -> tuple[
 
 def paired_slots(board: Board) -> list[bytes]:
     """Those that should each be claiming a job now."""
-    jobs = list(islice(board.due_jobs(), len(board.slots)))
+    return list(_pairs(board, list(islice(board.due_jobs(), len(board.slots)))).values())
+
+
+def _standing_by(
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, priority_of: Callable[[Lane], int]
+) -> dict[bytes, Offer]:
+    """The nth pair from the back waits for the nth from the front, so none waits for one that is waiting itself."""
+    pairs, found = sorted(_pairs(board, jobs).items()), {}
+    for (urgent, first), (lesser, slot) in zip(pairs, reversed(pairs), strict=True):
+        is_anothers = slot in mine and runner_of(first) != runner_of(slot)
+        if is_anothers and priority_of(_lane(jobs[urgent])) > priority_of(_lane(jobs[lesser])):
+            key, (_, version, due_since) = jobs[urgent]
+            at = timing.turn_at(max(board.slots[first][1], due_since), [first])
+            found[slot] = Offer(slot, key, version, at, [first])
+    return found
+
+
+def _lane(job: tuple[bytes, Waiting]) -> Lane:
+    return job[1][0]
+
+
+def _pairs(board: Board, jobs: _Jobs) -> dict[int, bytes]:
+    """By job, the slot whose turn it is."""
     matched: dict[int, bytes] = {}
     for slot, _, number in _assignments(board, jobs, matched):
         matched.setdefault(number, slot)
         if len(matched) == len(jobs):
             break
-    return list(matched.values())
+    return matched
 
 
 def is_lookout(board: Board, mine: Collection[bytes]) -> bool:

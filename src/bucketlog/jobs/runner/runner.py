@@ -298,7 +298,7 @@ class Runner:
             self._start(_LOOKING, self._readiness.look_again)
         else:
             wake_at = min(wake_at, self._readiness.look_again_at)
-        found, ask_again_at = offers(self._board, in_line, timing)
+        found, ask_again_at = offers(self._board, in_line, timing, self._priority_of)
         wake_at = min(wake_at, ask_again_at)
         for offer in found:
             if self._has_come(offer.at, timing):
@@ -402,7 +402,7 @@ class Runner:
         round, until, found = self._matched
         if round != self._checkout.position.round or self._env.now() >= until:
             timing, in_line = self._catch_up(), set(filter(self._is_in_line, self._slots))
-            offered, _ = offers(self._board, in_line, timing)
+            offered, _ = offers(self._board, in_line, timing, self._priority_of)
             found = {offer.slot: offer for offer in offered if self._has_come(offer.at, timing)}
             self._matched = self._checkout.position.round, timing.now + _MATCH_KEPT_S, found
         return found
@@ -411,15 +411,16 @@ class Runner:
         """The next step of a pipeline, which spares it a poll and a commit. It must not overtake a job that is due."""
         board, released = self._board, () if self._board.due_count else holds.released_by(completion)
         open_here = [(key, entry) for key, entry in released if board.is_open(entry.stored.lane)]
-        for key, entry in sorted(open_here, key=lambda each: -self._priority_of(each[1].stored)):
+        for key, entry in sorted(open_here, key=lambda each: -self._priority_of(each[1].stored.lane)):
             if await self._readiness.allows(name := entry.stored.name):
                 waiting = replace(entry, version=version_of(self._checkout.local.view(), keys.job_key(entry.id)))
                 leave = [each for each in completion.expect if each[0] == keys.limit_key(name)]
                 return self._begin(Offer(slot, key, 0, -math.inf, []), waiting, leave, may_stay=False)
         raise Conflict("It lets no job start that this slot should take.")
 
-    def _priority_of(self, job: ledger.JobRecord) -> int:
-        return self._parts.definitions[job.name].priority if job.priority is None else job.priority
+    def _priority_of(self, lane: keys.Lane) -> int:
+        name, _, priority = lane
+        return self._parts.definitions[name].priority if priority is None else priority
 
     async def _prepare(self, offer: Offer) -> LiveAttempt:
         id, may_stay = keys.waiting_id(offer.job), may_stay_in_line(self._board, self._env.now())
