@@ -41,3 +41,18 @@ def test_a_terminal_is_asked(cli):
         terminal.type(f"{answer}\n")
         terminal.finish()
         assert cli.json("apply", "--dry-run")["action"] == action
+
+
+@pytest.mark.parametrize("changed", ["file", "store"])
+def test_a_yes_covers_only_the_rules_that_were_shown(cli, changed):
+    terminal = cli.on_terminal("apply", "--prune")
+    terminal.expect("[y/N]")
+    if changed == "file":
+        (cli.folder / "bucketlog.toml").write_text('[prefixes."u"]\nkeep = "5m"\n')
+    else:
+        (cli.folder / "other.toml").write_text('[prefixes."t/a"]\nkeep = "forever"\n')
+        cli("apply", "--config", "other.toml")
+    terminal.type("y\n")
+    terminal.finish()
+    cli("gc")
+    cli("get", "u" if changed == "file" else "t/a")

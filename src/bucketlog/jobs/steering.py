@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, internal_writes, naming_writes
-from bucketlog.errors import Error, InvalidInput
+from bucketlog.errors import Conflict, Error, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
 from bucketlog.jobs.ledger.holds import limit_of
@@ -57,7 +57,12 @@ _Planned = tuple[SettingChange | None, Request | None]
 
 
 async def apply(
-    checkout: Checkout, jobs: Definitions, rules: Rules, prune: bool, dry_run: bool, allow_expiry: bool
+    checkout: Checkout,
+    jobs: Definitions,
+    rules: Rules,
+    prune: bool,
+    dry_run: bool,
+    allow_expiry: bool | list[SettingChange],
 ) -> list[SettingChange]:
     """All in one commit. Names with no limit, no schedule and the default queue are left out of the answer."""
     await submit.learn_time(checkout)
@@ -75,6 +80,8 @@ async def apply(
         changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
         if not (dry_run or allow_expiry) and (warning := expiry_warning(changes)):
             raise InvalidInput(f"{warning} Nothing was changed: to agree, pass --yes, or allow_expiry=True.")
+        if isinstance(allow_expiry, list) and expiry_warning(changes) and _keeps(changes) != _keeps(allow_expiry):
+            raise Conflict("The rules in the file or the store are not those that were shown. Nothing was changed.")
         request = ledger.in_one_commit([request for _, request in planned], _message(changes))
         return None if dry_run else request
 
@@ -93,6 +100,11 @@ def expiry_warning(changes: list[SettingChange]) -> str:
         for change in changes
         if change.expiring is not None
     )
+
+
+def _keeps(changes: list[SettingChange]) -> list[SettingChange]:
+    """Without their counts, which grow as records age."""
+    return [replace(change, expiring=None) for change in changes if change.setting == "keep"]
 
 
 def _message(changes: list[SettingChange]) -> str:

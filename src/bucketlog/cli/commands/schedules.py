@@ -2,14 +2,17 @@
 
 import time
 from collections.abc import Sequence
-from functools import partial
 
-from bucketlog.api.database import AsyncDatabase
+from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.checkout import as_one_call
 from bucketlog.cli import text
 from bucketlog.cli.options import CONFIG, DRY_RUN, YES, Option, takes
 from bucketlog.cli.session import Session
+from bucketlog.jobs import steering
+from bucketlog.jobs.definitions import find_config, find_definitions
 from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
 from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
+from bucketlog.maintenance.expiry.rules import read_rules
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
 
@@ -18,11 +21,19 @@ _SCHEDULE = Option("NAME", "the scheduled job's name")
 async def apply_all(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
-        run, is_agreed = partial(db.apply, config=args.config, prune=args.prune), args.yes
-        if session.would_ask and (warning := expiry_warning(await run(dry_run=True))):
+        places = checkout_of(db).folder.parent, db._opened_at, args.config
+        jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
+        rules = read_rules(path) if path else {}
+        checkout, agreed = checkout_of(db), args.yes
+
+        async def run(dry_run: bool, allow_expiry: bool | list[SettingChange] = False) -> list[SettingChange]:
+            with as_one_call(checkout.folder, checkout.begin_lineage()):
+                return await steering.apply(checkout, jobs, rules, args.prune, dry_run, allow_expiry)
+
+        if session.would_ask and (warning := expiry_warning(shown := await run(dry_run=True))):
             session.require_consent("Apply", warning)
-            is_agreed = True
-        changes = await run(dry_run=args.dry_run, allow_expiry=is_agreed)
+            agreed = shown
+        changes = await run(dry_run=args.dry_run, allow_expiry=agreed)
         _report(session, changes)
         if not changes:
             session.console.note("No job has a schedule, a limit or a queue of its own, and no prefix has a `keep`.")
