@@ -23,7 +23,8 @@ def test_each_bug_has_one_entry_in_the_journal():
 
 
 def test_the_readme_lists_the_open_bugs():
-    listed = re.findall(rf"^\| ({ID}) \|", text_of("README.md"), re.MULTILINE)
+    rows = re.findall(rf"^\| ({ID}(?:, {ID})*) \|", text_of("README.md"), re.MULTILINE)
+    listed = [id for row in rows for id in row.split(", ")]
     assert sorted(listed) == sorted(map(id_of, open_entries()))
 
 
