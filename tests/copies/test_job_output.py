@@ -7,6 +7,8 @@ from places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, st
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import JobDefinition, Unavailable, Unfinished
+from bucketlog.bucket.interface import Page
+from bucketlog.history.outputs import wrap_chunk
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -186,3 +188,49 @@ async def test_no_copy_is_called_whole_while_every_listing_hides_an_output(kind,
         world.bucket.heal()
         await getattr(a.db, errand)(NEW)
         assert outputs(world.bucket.place(NEW)) == outputs(world.bucket) != {}
+
+
+@virtual
+async def test_no_recovery_is_called_whole_while_every_listing_hides_an_output(monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        with monkeypatch.context() as patch:
+            a = await with_hidden(world, patch, "end")
+            world.bucket.delete("head")
+            with pytest.raises(Unavailable, match="leaves out"):
+                await recover_to(a, NEW)
+        await recover_to(a, NEW)
+        assert outputs(world.bucket.place(NEW)) == outputs(world.bucket) != {}
+
+
+@virtual
+async def test_a_hidden_chunk_is_missed_too(monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a = await with_hidden(world, monkeypatch, "000000")
+        with pytest.raises(Unavailable, match="leaves out"):
+            await a.db.backup(BACKUP)
+
+
+@virtual
+async def test_a_hidden_output_whose_read_fails_is_not_taken_for_deleted(monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a = await with_hidden(world, monkeypatch, "")
+        world.bucket.inject("slow_down", "GET", "output/", count=4)
+        with pytest.raises(Unavailable, match="leaves out"):
+            await a.db.backup(BACKUP)
+
+
+async def with_hidden(world, monkeypatch, suffix):
+    """A checkout of a store whose listings leave out the output that ends so."""
+
+    async def hiding(bucket, *arguments, **options):
+        page = await listing(bucket, *arguments, **options)
+        shown = [it for it in page.entries if not (it.key.startswith("output/") and it.key.endswith(suffix))]
+        return Page(shown, page.next_token)
+
+    a = await world.start("a", follow=False)
+    await run_job(world, "one")
+    await a.db.sync()
+    world.bucket.write(max(outputs(world.bucket)).replace("end", "000000"), wrap_chunk(b"said"))
+    listing = type(a.bucket).list
+    monkeypatch.setattr(type(a.bucket), "list", hiding)
+    return a

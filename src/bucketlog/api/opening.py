@@ -141,8 +141,9 @@ async def recover_async(
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
     if the old place is live, and does not close it.
     """
+    from bucketlog.copies.unlisted import shared_in
     from bucketlog.jobs.output.output import pruned_in
-    from bucketlog.resets.recovery import recover
+    from bucketlog.resets.recovery import JobOutputs, recover
     from bucketlog.resets.waivers import Waivers
 
     message = require_message(message)
@@ -154,11 +155,11 @@ async def recover_async(
         raise InvalidInput("`without` must be a list of the names that errors gave.")
     if plan is not None and (discard or not isinstance(plan, Recovery)):
         raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
-    waivers = Waivers(force, discard, without, plan)
+    waivers, outputs = Waivers(force, discard, without, plan), JobOutputs(shared_in, pruned_in)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:
-            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, waivers, pruned_in)
+            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, waivers, outputs)
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

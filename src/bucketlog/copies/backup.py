@@ -26,7 +26,7 @@ from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout
-from bucketlog.copies.unlisted import require_listed, shared_outputs
+from bucketlog.copies.unlisted import shared_outputs
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.jobs.output.output import of_pruned_jobs
 from bucketlog.maintenance.collection import garbage_test
@@ -43,7 +43,7 @@ from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
 from bucketlog.resets.erased import require_no_earlier_try
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
-from bucketlog.resets.outputs import list_outputs, send_outputs, sound_outputs
+from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs, sound_outputs
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.stored_log.put_back import require_not_put_back

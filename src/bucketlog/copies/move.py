@@ -3,6 +3,7 @@
 1. Back it up to the new place, beside writers, until almost nothing is lacking.
 2. Swap the old `head` for a forwarding address, which also holds that `head`. No later round can be made there.
 3. Copy what is still lacking, jobs' output too, seal the rounds that only `head` has, and hand over the heartbeats.
+   Store the end mark, which shows that the swap passed no saved round.
 4. Swap the backup's `head` for a live one, one round further on. That round raises the floor past every upload to the
    old place, so a writer that follows uploads its objects again.
 5. Take that last `head` out of the forwarding address.
@@ -28,6 +29,8 @@ from bucketlog.leases.heartbeat import arrival, departure
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.collection import garbage_test
+from bucketlog.maintenance.mirror import empty_mirrors_left
+from bucketlog.places.departures import Departure, recording
 from bucketlog.places.residence import new_home, not_home, require_format
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
@@ -51,7 +54,7 @@ from bucketlog.resets.head_status import (
     replace_head,
 )
 from bucketlog.snapshots.reports import Move
-from bucketlog.stored_log.end_marks import mark_end
+from bucketlog.stored_log.end_marks import has_round_after, mark_end
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.tasks import Progress, run_all, run_each
 
@@ -170,6 +173,7 @@ class _Mover:
             opening = await self._finish(fences)
         except Error as error:
             if not self._may_be_closed:
+                await self._copier.take_back()
                 raise
             raise Unfinished(
                 f"The move has not finished, and the store may take no writes until it does. {error.problem}",
@@ -181,6 +185,8 @@ class _Mover:
             with suppress(Error):  # any later command follows too
                 await self._checkout.sync()
                 has_followed = is_same_address(self._checkout.bucket, to.bucket)
+        else:
+            await empty_mirrors_left(self._checkout)
         await self._drop_pruned_outputs(opening, has_followed)
         return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
 
@@ -206,10 +212,13 @@ class _Mover:
             if not (handover := await self._handover() or await self._back_up()):
                 home, handover = await new_home(to), await self._close(fences)
         except _Finished as finished:
+            await self._copier.take_back()
             return finished.at
         last = HeadBytes(handover.head).whole()
-        with suppress(_Open):
+        try:
             await self._open(last, handover, self._with_endpoints(home or await self._resume(last), last))
+        except _Open:
+            await self._copier.take_back()
         await _drop_collected(to, last)
         return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
 
@@ -287,15 +296,17 @@ class _Mover:
             elif not is_own_turn and (await has_spare_after(old, head) or await predates_a_collection(old, head)):
                 lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
+                self._copier.require_not_recovered(head)
                 await checkout.confirm(head)
                 for fence in fences:
                     fence.check()
                     if version_of(view, fence.key) != fence.generation:
                         raise LeaseLost(f"The grant of {show_key(fence.key)!r} has closed, so nothing was moved.")
                 handover = Handover(head.encode(), list(expiry.by_heartbeat(open_grants(view))))
-                forward = forward_between(old.bucket, self._to.bucket, head.position.round)
+                forward = self._forward_from(head.position)
+                is_closed = await replace_head(old, etag, closed_head(checkout.store_id, forward, handover), fences)
                 self._may_be_closed = True  # even a swap that seems to fail may land
-                if await replace_head(old, etag, closed_head(checkout.store_id, forward, handover)):
+                if is_closed:
                     self._last_view, self._are_etags_early = view, is_own_turn
                     return handover
                 lost_races += 1
@@ -339,7 +350,8 @@ class _Mover:
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
         stored_at = self._checkout.head_stored_at()
-        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, stored_at)
+        left = recording([Departure.of(self._old.bucket.url, self._forward_from(at), at)])
+        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, stored_at, left)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
         spare = names.spare_after(at)
@@ -379,8 +391,24 @@ class _Mover:
             await look()  # so those versions are from before the opening
             await marks()
 
-        await run_all([self._copier.copy(last), self._copy_last_outputs(), seal(), mark_all()])
+        await run_all([self._copier.copy(last), self._copy_last_outputs(), seal(), mark_all(), self._mark_end(last)])
         return found[0], index
+
+    def _forward_from(self, last: Position) -> Forward:
+        return forward_between(self._old.bucket, self._to.bucket, last.round)
+
+    async def _mark_end(self, last: Head) -> None:
+        """The closing swap may have been held up while a write was saved, and `head` was then deleted or put back."""
+        old, at = self._old, last.position
+        mark = closed_head(at.store_id, self._forward_from(at), Handover())
+        is_taken = last.index.waits_for_spares and await old.swap(names.spare_after(at), mark, CREATE)
+        if is_taken and await has_round_after(old, at):
+            await self._require_waiting(at.round)
+            self._may_be_closed = False  # running it again cannot help
+            raise Unfinished(
+                f"{old.bucket.url} is closed, but its last head lacks a write, so the move cannot finish",
+                advice=f"Run `bucketlog recover --to {self._to.bucket.url}` with the same options, which keeps it.",
+            )
 
     async def _list_heartbeats(self) -> None:
         async def list_at(client: BucketClient) -> None:

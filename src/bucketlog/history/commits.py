@@ -22,6 +22,7 @@ from bucketlog.history.past import snapshot_for
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
+from bucketlog.places.departures import DEPARTURES
 from bucketlog.protocol.dates import DATES_KEY
 from bucketlog.protocol.expiry import RULES_KEY
 from bucketlog.protocol.frames import Frame, Note
@@ -35,6 +36,10 @@ _LISTED_IMPORTS = 10_000
 # The log shows their commits that have a message.
 _SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY, DATES_KEY, WAIT_CHOICE_KEY}
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
+
+
+def _is_setting(key: bytes) -> bool:
+    return key in _SETTINGS or key.startswith(DEPARTURES)
 
 
 class Query(Struct, kw_only=True):
@@ -151,7 +156,7 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
-            is_setting = note.message and (_SETTINGS.issuperset(own.keys) or RULES_KEY in own.keys)
+            is_setting = note.message and (all(map(_is_setting, own.keys)) or RULES_KEY in own.keys)
             is_for_users = max(own.keys, default=b"") < SYSTEM or is_setting
             if count or (not wanted.is_narrow and (query.system or is_for_users)):
                 about = number, lineage, frame.time, note.author, note.message

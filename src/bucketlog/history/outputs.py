@@ -14,6 +14,10 @@ END: Final = "end"  # the last part of the key of an attempt's last object
 _MOST_UNCHECKED_READS: Final = 8
 
 
+def chunk_name(number: int) -> str:
+    return f"{number:06d}"
+
+
 def wrap_chunk(data: bytes) -> bytes:
     return zstandard.ZstdCompressor(level=1, write_checksum=True).compress(data)
 

@@ -92,6 +92,21 @@ async def erase_mirrors(checkout: Checkout) -> None:
     await checkout.refresh_mirror()
 
 
+async def empty_mirrors_left(checkout: Checkout) -> None:
+    """After a move to another server, from which no erasure can reach them. That is saved, so nothing is raised."""
+    advice = "Empty it yourself, since no erasure will"
+    try:
+        urls = (await checkout.read_as_is(Mirroring.of)).urls
+    except Error as error:
+        return logger.warning("The old server may still have a mirror. %s. %s.", advice, error.problem)
+    for url in urls:
+        try:
+            await _empty(checkout, url, posting_s=_POSTING_S)
+            await _empty(checkout, url)  # a copy of the last `head` may have been on its way
+        except Unavailable as error:
+            logger.warning("The mirror %s on the old server did not answer. %s. %s.", url, advice, error.problem)
+
+
 async def sweep_mirror(checkout: Checkout) -> None:
     """Delete the posts that its combiners have left behind, if it answers."""
     if url := (await checkout.read(Mirroring.of, None)).url:

@@ -1,14 +1,53 @@
-"""The places that a checkout has seen its store leave. A rollback can open them again, so a recovery looks there."""
+"""The places that a store has left. A rollback can open them again, so a recovery looks there.
 
+The round that opens the next place records each. Older releases did not, so a checkout also notes those that it sees.
+"""
+
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import Final
 
-from msgspec import json
+from msgspec import Struct, json
+from xxhash import xxh3_64_hexdigest
 
 from bucketlog.environment import Environment
 from bucketlog.local.disk import replace_file
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.places import Forward
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
+DEPARTURES: Final = SYSTEM + b"left/"
 _NOTE = "departures"
+
+
+class Departure(Struct, frozen=True):
+    url: str
+    went_to: str | None  # None if that is on another server
+    round: int  # of its forwarding address
+    chain: bytes  # of its last round; empty if a recovery closed it, whose round no other history has
+
+    @classmethod
+    def of(cls, url: str, forward: Forward, last: Position) -> "Departure":
+        """`last` is where the store goes on from."""
+        chain = last.chain if forward.round < last.round + RECOVERY_GAP else b""
+        return cls(url, forward.url if forward.endpoint is None else None, forward.round, chain)
+
+    @property
+    def key(self) -> bytes:
+        return DEPARTURES + f"{self.round:015d}-{xxh3_64_hexdigest(self.url.encode())}".encode()
+
+
+def recording(departures: Iterable[Departure]) -> Writes:
+    records = {each.key: json.encode(each) for each in departures}
+    return Writes(list(records), [*records.values()])
+
+
+def has_left(state: State, url: str, forward: Forward, last: Head | None) -> bool:
+    """Whether these very records went on from the place with that forwarding address and last `head`."""
+    found = url, forward.round, last.position.chain if last else b""
+    return any((each.url, each.round, each.chain) == found for each in _recorded(state))
 
 
 def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> None:
@@ -17,12 +56,20 @@ def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> N
         replace_file(folder / _NOTE, json.encode(_recall(folder) | {left: went_to}), str(env.process_id()))
 
 
-def places_before(folder: Path, url: str) -> list[str]:
-    """The URLs from which the store came to this one."""
-    departures, places = _recall(folder), [url]
+def places_before(state: State, folder: Path, url: str) -> list[str]:
+    """The URLs from which the store came to this one, on its server."""
+    recorded: dict[str, str] = {}
+    for each in _recorded(state):
+        recorded = recorded | {each.url: each.went_to} if each.went_to else {}
+    steps, places = dict.fromkeys([*recorded.items(), *_recall(folder).items()]), [url]
     for place in places:
-        places += [left for left, went_to in departures.items() if went_to == place and left != url]
+        places += [left for left, went_to in steps if went_to == place and left not in places]
     return places[1:]
+
+
+def _recorded(state: State) -> list[Departure]:
+    """Oldest first."""
+    return [json.decode(value, type=Departure) for _, value, _ in state.scan(DEPARTURES, prefix_end(DEPARTURES))]
 
 
 def _recall(folder: Path) -> dict[str, str]:

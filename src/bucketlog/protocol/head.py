@@ -18,6 +18,7 @@ from bucketlog.protocol.frames import Draft, Frame, Note, Verdict, decode_frames
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.places import Home, plain_head
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import Changes, Writes, digest_bytes, record_hash
 from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
@@ -185,11 +186,23 @@ class Head(Struct, frozen=True):
         return stored_by - self.position.time if self.frames and stored_by > self.frames[-1].made_by else 0.0
 
     def then_noting(
-        self, id: bytes, note: Note, index: Index, time: float, tuning: Tuning, stored_at: float = 0.0
+        self,
+        id: bytes,
+        note: Note,
+        index: Index,
+        time: float,
+        tuning: Tuning,
+        stored_at: float = 0.0,
+        added: Writes | None = None,
     ) -> "Head":
-        """The head after a commit that changes no record."""
+        """The head after a commit that changes no record. Any that are `added` must have new keys, in order."""
         draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
         draft.decide(id, Verdict.COMMITTED, note)
+        if added:
+            draft.changes = Changes(added.keys, added.values, [draft.commit] * len(added.keys))
+            records = zip(added.keys, added.values, strict=True)
+            hashes = (record_hash(key, value, draft.commit) for key, value in records if value)
+            draft.digest = digest_bytes(int.from_bytes(draft.digest) + sum(hashes))
         frame = draft.frame(self.position, time, index.waits_for_spares, previous_delay_s=self.delay_s(stored_at))
         return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 

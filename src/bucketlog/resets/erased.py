@@ -11,6 +11,7 @@ from bucketlog.bucket.client import BucketClient, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.erasures import erased_through
+from bucketlog.places.departures import has_left
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Lineage
@@ -74,11 +75,19 @@ class Purge(Struct, frozen=True):
 
 
 def plan_purge(
-    dropped: Dropped, rounds: Mapping[str, int], copy: Head | None, held_round: int, last_round: int
+    dropped: Dropped,
+    rounds: Mapping[str, int],
+    copy: Head | None,
+    held_round: int,
+    last_round: int,
+    is_ours: bool = True,
 ) -> Purge | None:
-    """For a recovery from `held_round`, at a place with those objects, that last `head`, and its `last_round`."""
+    """For a recovery from `held_round`, at a place with those objects, that last `head`, and its `last_round`.
+
+    Unless its history `is_ours`, that may be one which a rollback has cut off.
+    """
     older = {key: round for key, round in rounds.items() if round <= held_round}
-    if dropped.is_held_by(older, copy) and not dropped.spares(max([last_round, *older.values()])):
+    if is_ours and dropped.is_held_by(older, copy) and not dropped.spares(max([last_round, *older.values()])):
         return Purge(0)
     unfinished = Purge(held_round + RECOVERY_GAP // 2)  # an earlier try may be from before the erasure
     return unfinished if dropped.erased and any(map(unfinished.takes, rounds, rounds.values())) else None
@@ -106,9 +115,10 @@ async def kept_by_move(
 async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Head) -> None:
     """For a move back, by a store that has been recovered since, and so refers to nothing that it left there.
 
-    Unless it has been erased since, that stays: it may be the last copy of commits that a recovery left out.
+    Unless it has been erased since, that stays: it may be the last copy of commits that a recovery left out. So does
+    a history that is not known to be this one's, which a rollback may have cut off.
     """
-    forward, at = (await examine(client)).forward, ours.position
+    forward, at = (found := await examine(client)).forward, ours.position
     if not (
         forward and forward.round < recovered_at(ours) and (rounds := await rounds_below(client, forward.round + 1))
     ):
@@ -116,7 +126,9 @@ async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Hea
     collected = [round for round in await read_collected_rounds(checkout.client, at.store_id) if round <= at.round]
     erased, kept_since = await checkout.read(erased_through, None), at.time - ours.index.history_s
     dropped = Dropped(erased, max([0, *collected]), kept_since, ours.index.lineages)
-    if not dropped.spares(forward.round) and dropped.is_held_by(rounds, await kept_by_move(client, forward, rounds)):
+    last = found.last_head or await kept_by_move(client, forward, rounds)
+    is_ours = await checkout.read(lambda view: has_left(view, client.bucket.url, forward, last), None)
+    if is_ours and not dropped.spares(forward.round) and dropped.is_held_by(rounds, last):
         await client.delete([key for key in rounds if "/heads/" not in key])
         await client.delete([key for key in rounds if "/heads/" in key])  # last, since a rerun needs it
     else:

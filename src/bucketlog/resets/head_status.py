@@ -1,10 +1,13 @@
 """What stands at a place: nothing, a store, a backup, a forwarding address or a damaged `head`."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, garbled
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Listed, Stored, Unknown
-from bucketlog.errors import Corrupt, JoinRefused
+from bucketlog.checkout import Fence
+from bucketlog.errors import Corrupt, JoinRefused, LeaseLost
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMATS, Kind, envelope_start, kind_of, unwrap_first
 from bucketlog.protocol.head import Head, HeadBytes
@@ -42,6 +45,12 @@ class HeadStatus(Struct, frozen=True):
     def round(self) -> int:
         """How far the store had come here; 0 if nothing says."""
         return self.forward.round if self.forward else self.head.position.round if self.head else 0
+
+    @property
+    def last_head(self) -> Head | None:
+        """A move leaves it inside the forwarding address."""
+        handed_over = self.forward and handover_in(self.body).head
+        return HeadBytes(handed_over).whole() if handed_over else self.head
 
     @property
     def home(self) -> Home | None:
@@ -119,9 +128,24 @@ async def contradiction_of(client: BucketClient, head: Head) -> bytes:
     return await rival_of_last(client, head)
 
 
-async def replace_head(client: BucketClient, replaces: str, body: bytes) -> str | None:
-    """One try, which gives the new ETag. None proves nothing, so examine the place again."""
-    reply = await client.bucket.put(names.HEAD, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S)
+async def replace_head(client: BucketClient, replaces: str, body: bytes, fences: Sequence[Fence] = ()) -> str | None:
+    """One try, which gives the new ETag. None proves nothing, so examine the place again.
+
+    It raises `LeaseLost` only if this try was not sent.
+    """
+    lost: list[LeaseLost] = []
+
+    def may_send() -> bool:
+        try:
+            for fence in fences:
+                fence.check()
+        except LeaseLost as error:
+            lost.append(error)
+        return not lost
+
+    reply = await client.bucket.put(names.HEAD, body, replaces=replaces, timeout_s=REQUEST_TIMEOUT_S, may_send=may_send)
+    if lost and isinstance(reply, Unknown) and reply.hint is Hint.UNSENT:
+        raise lost[0]
     if isinstance(reply, Unknown):
         client.note_failure("replace head", reply)
     return reply.etag if isinstance(reply, Stored) else None

@@ -1,12 +1,13 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
+from itertools import count
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
-from bucketlog.bucket.interface import CREATE, Fetched, Listed
+from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
+from bucketlog.bucket.interface import CREATE, Fetched, Listed, Unknown
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.history.outputs import END, check_end, read_output, unwrap_chunk
+from bucketlog.history.outputs import END, check_end, chunk_name, read_output, unwrap_chunk
 from bucketlog.protocol import names
 from bucketlog.tasks import run_each
 
@@ -24,6 +25,23 @@ async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OU
 
     await run_each(prefixes, add, _LISTINGS_AT_ONCE)
     return found
+
+
+async def require_listed(client: BucketClient, ends: Iterable[str], listed: Collection[str]) -> None:
+    """For the outputs with those last objects. One that is not found by its name either has been deleted."""
+
+    async def look_for(key: str) -> None:
+        async def is_there() -> bool | Unknown:
+            reply = await client.get(key)
+            return isinstance(reply, Fetched) or (False if reply.may_be_missing else reply)
+
+        if await client.until_answered(Action.READ, f"look for {client.bucket.url}/{key}", is_there):
+            raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
+
+    def next_chunk(end: str) -> str:
+        return next(key for number in count() if (key := end.removesuffix(END) + chunk_name(number)) not in listed)
+
+    await run_each([key for end in ends for key in (end, next_chunk(end)) if key not in listed], look_for, _AT_ONCE)
 
 
 async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list[str]:

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -10,10 +11,10 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, R
 from bucketlog.bucket.interface import CREATE, WHATEVER
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
-from bucketlog.errors import Conflict, Corrupt, Diverged, Error, NotLive, OutcomeUnknown, Unavailable
+from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.local.view import LocalView
-from bucketlog.places.departures import note_departure
+from bucketlog.places.departures import note_departure, recording
 from bucketlog.places.residence import new_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts
 from bucketlog.protocol import names
@@ -34,7 +35,7 @@ from bucketlog.resets.noted_lineages import last_noted_in, noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
-from bucketlog.resets.outputs import list_outputs, send_outputs
+from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs
 from bucketlog.resets.replacement import Replacement
 from bucketlog.resets.reset import decide_reset
 from bucketlog.resets.scratch_checkout import scratch_checkout
@@ -48,11 +49,16 @@ from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
 from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 
-PrunedOutputs = Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
-
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
+
+
+class JobOutputs(NamedTuple):
+    """What the ledger says of the objects that hold jobs' output."""
+
+    shared: Callable[[LocalView], list[str]]  # the last one of each attempt
+    pruned: Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
 
 
 async def recover(
@@ -62,7 +68,7 @@ async def recover(
     fences: Sequence[Fence],
     to: BucketClient | None,
     waivers: Waivers,
-    pruned_outputs: PrunedOutputs,
+    outputs: JobOutputs,
 ) -> Recovery:
     """With `to`, the store goes on at that place, and its earlier ones are closed."""
     checkout.require_whole("A recovery")
@@ -83,7 +89,7 @@ async def recover(
             found = await (survey.elsewhere(to) if to else survey.here())
             if dry_run:
                 return survey.report(found)
-            return await _Recovery(checkout, origin, survey, pruned_outputs).run(found, message, fences)
+            return await _Recovery(checkout, origin, survey, outputs).run(found, message, fences)
 
     if not to:  # or the first attempt would leave the checkout's client elsewhere
         with suppress(RecoveryOvertaken):
@@ -94,9 +100,9 @@ async def recover(
 class _Recovery:
     """Uploads the records that a survey has left in the local copy, closes the earlier places, and swaps `head`."""
 
-    def __init__(self, checkout: Checkout, origin: BucketClient, survey: RecoverySurvey, pruned: PrunedOutputs) -> None:
+    def __init__(self, checkout: Checkout, origin: BucketClient, survey: RecoverySurvey, outputs: JobOutputs) -> None:
         self._checkout, self._client, self._origin = checkout, checkout.client, origin
-        self._survey, self._pruned_outputs = survey, pruned
+        self._survey, self._outputs = survey, outputs
 
     async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
@@ -136,6 +142,9 @@ class _Recovery:
                 Mirroring() if self._survey.waivers.force else mirroring.changed_to(None)
             )  # the original may still use them
             records.carry(Changes([MIRROR_KEY], [left.encode()], [commit]))
+        if not self._survey.waivers.force:
+            departures = self._survey.predecessors.departures(held, start.round)
+            records = records.with_writes(recording(each for each in departures if not view.get(each.key)), commit)
         await state_origin(client, start.lineage, held)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
@@ -187,14 +196,14 @@ class _Recovery:
                     async with aclosing(earlier.client()) as old:
                         await self._require_no_late_round(old, earlier.found, held)
                         await self._survey.predecessors.close(
-                            earlier, held, start.round, self._before_replacing, waited
+                            earlier, held, start.round, self._before_replacing, waited, fences
                         )
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
                 if not self._survey.is_elsewhere or self._survey.predecessors.has_met_target:
                     is_end_free = await self._require_no_late_round(client, found, fork)
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
-                report, landed = await self._swap(found, kept, new_head, id)
+                report, landed = await self._swap(found, kept, new_head, id, fences)
             await mark_ends(client, held, waited, found, mark)
             if is_end_free and fork != held:
                 await mark_end(client, fork, mark)
@@ -268,7 +277,7 @@ class _Recovery:
         """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
         try:
             yield
-        except (Conflict, Diverged, NotLive):
+        except (Conflict, Diverged, LeaseLost, NotLive):
             with suppress(Unavailable):
                 if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
@@ -276,21 +285,30 @@ class _Recovery:
             raise
 
     async def _swap(
-        self, found: HeadStatus, kept: str | None, new_head: Callable[[], Head], id: bytes
+        self, found: HeadStatus, kept: str | None, new_head: Callable[[], Head], id: bytes, fences: Sequence[Fence]
     ) -> tuple[Recovery, Head]:
         client, first, notice = self._client, found, recovering_notice(id)
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
         is_hurried = False  # writers would replace `head` again during any other request
+
+        async def send(replaces: str, body: bytes) -> str | None:
+            try:
+                return await replace_head(client, replaces, body, fences)
+            except LeaseLost as error:
+                if retry.failures:  # an earlier try may yet land
+                    raise _unknown(id, error) from error
+                raise
+
         while True:
             report, head, before = replace(self._survey.report(found), replaced_head=kept), new_head(), found
             if found.body == notice:
                 await self._require_no_late_round(client, found, self._survey.held)
             if found.replaces == CREATE and not self._survey.next_writer.must_wait:
                 # A write may pass an end mark. So the swap names an object, which any write would have replaced.
-                if etag := await replace_head(client, CREATE, notice):
+                if etag := await send(CREATE, notice):
                     found = HeadStatus(etag, notice)
                     continue
-            elif await replace_head(client, found.replaces, head.encode()):
+            elif await send(found.replaces, head.encode()):
                 if is_hurried:
                     with suppress(Unavailable):
                         report = replace(report, replaced_head=await self._keep_head(client, found))
@@ -355,8 +373,13 @@ class _Recovery:
                 unread: dict[str, Unavailable] = {}
                 there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
                 self._survey.waivers.do_without_all(old, unread)
+                shared = await client.env.offload(partial(self._outputs.shared, self._checkout.local.view()))
+                try:
+                    await require_listed(old, shared, there | {entry.key for entry in lacking})
+                except Unavailable as error:
+                    self._survey.waivers.do_without(old, names.OUTPUTS, error)
         if there and self._survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
-            find = partial(self._pruned_outputs, self._checkout.local.view(), sorted(there))
+            find = partial(self._outputs.pruned, self._checkout.local.view(), sorted(there))
             await client.delete(await client.env.offload(find))
 
     async def _before_replacing(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> str | None:
@@ -394,5 +417,9 @@ def _unknown_if_unavailable(id: bytes) -> Iterator[None]:
     try:
         yield
     except Unavailable as error:
-        advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
-        raise OutcomeUnknown(f"The recovery may or may not be saved. {advice} {error}", id.hex()) from error
+        raise _unknown(id, error) from error
+
+
+def _unknown(id: bytes, cause: Error) -> OutcomeUnknown:
+    advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
+    return OutcomeUnknown(f"The recovery may or may not be saved. {advice} {cause}", id.hex())

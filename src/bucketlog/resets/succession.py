@@ -1,19 +1,18 @@
 """For a recovery at another place: finds everywhere that the store has been, and closes those places."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from pathlib import Path
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Unavailable
-from bucketlog.places.departures import places_before
+from bucketlog.places.departures import Departure, places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
-from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import Forward, Handover, Home, closed_head, handover_in
+from bucketlog.protocol.places import Forward, Handover, Home, closed_head
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
 from bucketlog.resets.noted_home import remembered_home
@@ -49,12 +48,6 @@ class Place(Struct, eq=False):
     def is_live(self) -> bool:
         """It takes writes, so to a recovery it is healthy or has been rolled back."""
         return bool(self.found.head and not self.copy_of)
-
-    @property
-    def last_head(self) -> Head | None:
-        """A move leaves it inside the forwarding address."""
-        handed_over = self.found.forward and handover_in(self.found.body).head
-        return HeadBytes(handed_over).whole() if handed_over else self.found.head
 
     @property
     def must_be_closed(self) -> bool:
@@ -106,7 +99,7 @@ class Predecessors:
     async def reopened(self) -> list[str]:
         """The places that the store has left, and that take its writes again."""
         own, found = self._origin.bucket, []
-        urls = list(places_before(self._checkout.folder, own.url))
+        urls = list(places_before(self._checkout.local.view(), self._checkout.folder, own.url))
         for url in urls:
             if (url, own.endpoint) not in self._seen:
                 try:
@@ -165,7 +158,21 @@ class Predecessors:
     def to_close(self) -> list[Place]:
         return [place for place in self.places if place.must_be_closed]
 
-    async def close(self, place: Place, held: Position, round: int, before_replacing: Replacing, waits: bool) -> None:
+    def departures(self, held: Position, round: int) -> list[Departure]:
+        """Of every place that is closed, or will be by a recovery that starts at that round."""
+        new = {place: forward_between(place.server.bucket, self._to.bucket, round) for place in self.to_close}
+        forwards = ((place.url, new.get(place) or place.found.forward) for place in self.places)
+        return [Departure.of(url, forward, held) for url, forward in forwards if forward]
+
+    async def close(
+        self,
+        place: Place,
+        held: Position,
+        round: int,
+        before_replacing: Replacing,
+        waits: bool,
+        fences: Sequence[Fence],
+    ) -> None:
         """Give it a forwarding address. `waits` is the store's setting at `held`."""
         async with aclosing(place.client()) as old:
             forward = forward_between(old.bucket, self._to.bucket, round)
@@ -175,7 +182,7 @@ class Predecessors:
             while found.body != body:
                 if reviewed != found.replaces:
                     await before_replacing(old, place.found, found)
-                if await replace_head(old, reviewed := found.replaces, body):
+                if await replace_head(old, reviewed := found.replaces, body, fences):
                     break
                 if not deadline.left_s():
                     raise old.unavailable(f"close {place.url}")

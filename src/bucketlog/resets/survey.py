@@ -18,6 +18,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
 from bucketlog.history.erasures import erased_through
+from bucketlog.places.departures import has_left
 from bucketlog.places.residence import has_remains, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import divergence, names
@@ -205,12 +206,13 @@ class RecoverySurvey:
             known = [index.history_round for index in self.salvage.indexes if index.history_round <= held.round]
             began = max([self.history_round, collected := await self._collected_round(), *known])
             collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
-        rounds, copy = await rounds_below(client, math.inf) if erased or began else {}, target.last_head
+        rounds, copy = await rounds_below(client, math.inf) if erased or began else {}, target.found.last_head
         if forward and not copy:
             copy = await kept_by_move(client, forward, rounds, self.waivers)
         lineages = noted_in(self._checkout.local.view())
         dropped = Dropped(erased, collected, held.time - self.history_s(), lineages)
-        purge = plan_purge(dropped, rounds, copy, held.round, target.found.round)
+        is_ours = not forward or has_left(self._checkout.local.view(), target.url, forward, copy)
+        purge = plan_purge(dropped, rounds, copy, held.round, target.found.round, is_ours)
         if purge and self.is_elsewhere and not (target.found.store_id or self.predecessors.has_met_target):
             purge = replace(purge, lineages={*(each.id for each in lineages), *self.salvage.ancestry.lineages})
         if purge and self.left_out.commit is None:
@@ -277,6 +279,7 @@ class RecoverySurvey:
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
+            + " If one of them set a mirror, no erasure will reach that, so empty it yourself."
             + f" History starts again, and is kept for {spell_span(self.history_s())}."
             + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
             + "".join(
@@ -292,7 +295,7 @@ class RecoverySurvey:
         checkout, salvage, env = self._checkout, self.salvage, self._checkout.env
         self._surveyed = places
         settled_at = env.now() + LATE_SPARE_WAIT_S  # every `head` has been read
-        heads = {place: head for place in places if (head := place.last_head)}
+        heads = {place: head for place in places if (head := place.found.last_head)}
         for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
             await self._go_to(place)
             if not place.is_live and await salvage.reach(head):
@@ -327,7 +330,7 @@ class RecoverySurvey:
             for witness in witnesses:
                 if self.left_out.is_in_doubt(head, held):
                     await self._go_to(witness)
-                    await salvage.trace_back(head.position.round, witness.last_head)
+                    await salvage.trace_back(head.position.round, witness.found.last_head)
             await self._go_to(place)
             is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
             await self.left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)

@@ -18,7 +18,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Error, Unavailable
-from bucketlog.history.outputs import END, check_end, read_output
+from bucketlog.history.outputs import END, check_end, chunk_name, read_output
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.model import Attempt, Job
 from bucketlog.jobs.output.result_file import ResultFile, result_files
@@ -77,7 +77,7 @@ def prefix_of(id: str, generation: int) -> str:
 
 
 def chunk_key(id: str, generation: int, number: int) -> str:
-    return f"{prefix_of(id, generation)}{number:06d}"
+    return prefix_of(id, generation) + chunk_name(number)
 
 
 async def with_output(checkout: Checkout, job: Job) -> Job:
