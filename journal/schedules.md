@@ -106,7 +106,7 @@ history or skip slots, so a date needs confirming.
 |---|---|---|
 | The machine's date agrees with the bucket's, within 3 s | Follow the bucket at once | Follow the bucket at once |
 | It disagrees from the start | Follow the bucket after 30 s of steady dates | Use the earlier of the two for an hour |
-| The bucket's is ahead, and the log ends nearer to the machine's | Follow the machine for half of the difference, up to an hour | Use the earlier of the two for an hour |
+| The bucket's is ahead, and the log, but for its newest times, has not passed the machine's | Follow the machine for an hour | Use the earlier of the two for an hour |
 | They agree, and the log has been silent for over two hours | Follow the bucket at once | Count two hours of the silence, until the log or the process has gone on for an hour |
 | They agreed, and then the bucket's date jumps | Ignore the jump for an hour | Ignore the jump for an hour |
 

@@ -21,5 +21,4 @@ Test: `test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_sl
 `test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end` and
 `test_a_new_runners_doubt_of_the_date_moves_no_delay_that_it_sets`, in `tests/jobs/test_job_clocks.py`.
 
-Limit: If the log ended long before the machine's date too, it sides with neither, and the bucket is believed after 30
-s. To wait there as well would hold up every schedule of a quiet store whose runner has a wrong date.
+It left a limit in quiet stores, which [job-57](job-57-wrong-date-in-a-quiet-store.md) closed.

@@ -355,7 +355,7 @@ async def test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or
     assert "ahead of both this machine's and the log's" in caplog.text
 
 
-@pytest.mark.parametrize(("idle_s", "wait_s"), [(0, 30), (600, 300), (6000, 30)])
+@pytest.mark.parametrize(("idle_s", "wait_s"), [(0, 30), (600, 610), (6000, 610)])
 @virtual
 async def test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end(world, starts, idle_s, wait_s):
     me = await world.start("me", follow=False)
@@ -363,8 +363,20 @@ async def test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end(w
     world.machine("runner").clock.wall_error_s, began_at = -600, true_time()
     await me.db.jobs.submit("job", delay=10)
     await start_runner(world, "runner", starts.definition())
-    await until(lambda: starts, 400)
+    await until(lambda: starts, 700)
     assert wait_s <= starts[0][2] - began_at < wait_s + 15
+
+
+@pytest.mark.parametrize(("silent_s", "error_s"), [(65, 120), (0, 120), (0, 20), (900, 600)])
+@virtual
+async def test_a_date_that_is_ahead_shortens_no_delay_in_a_quiet_store(world, starts, silent_s, error_s):
+    me, began_at = await world.start("me", follow=False), true_time()
+    await me.db.jobs.submit("job", delay=1000)
+    await asyncio.sleep(silent_s)
+    world.bucket.clock_error_s = error_s
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 1100)
+    assert 999 <= starts[0][2] - began_at < 1005
 
 
 @virtual

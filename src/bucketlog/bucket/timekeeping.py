@@ -106,17 +106,15 @@ class Timekeeper:
             self._stamp, self._stamp_heard_at = stamp, self._env.now()
 
     def note_log(self, times: Iterable[float]) -> float:
-        """Gives the seconds for which work must wait for this machine's date, because the log sides with that.
+        """Gives the seconds for which work must wait for this machine's date, unless the log shows that to be behind.
 
         The newest times do not count, since the same wrong dates may have gone into them.
         """
         own, date = self._env.wall_time(), self.time()
-        half_s = (date - own) / 2
-        wait_s = min(half_s, PROOF_S)
-        older = max((time for time in times if time <= date - wait_s), default=-math.inf)
-        if self.is_proven or wait_s <= SETTLE_S or not own - half_s < older <= own + _AGREEMENT_S:
+        older = [time for time in times if time <= date - min((date - own) / 2, PROOF_S)]
+        if self.is_proven or date <= own or max(older, default=math.inf) > own + _AGREEMENT_S:
             return 0.0
-        self._disputed_until = min(self._steady_since, self._env.now()) + wait_s
+        self._disputed_until = min(self._steady_since, self._env.now()) + PROOF_S
         return max(0.0, self._disputed_until - self._env.now())
 
     @property
