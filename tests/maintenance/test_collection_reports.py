@@ -6,7 +6,7 @@ from itertools import count
 
 import pytest
 from spare_helpers import with_and_without_the_wait
-from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of
+from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of, recover
 
 from bucketlog import Error, LeaseLost, Unavailable, Unfinished, write_ids
 from bucketlog_lab.simulation import virtual
@@ -145,3 +145,19 @@ async def test_no_unknown_step_is_taken_for_the_whole_collection(keep_s):
             assert head_of(world).index.history_s == keep_s
             await a.db.close()
     assert step >= 3
+
+
+@pytest.mark.parametrize("is_taken_back", [False, True])
+@pytest.mark.parametrize("step", range(3))
+@virtual
+async def test_a_recovery_does_not_finish_an_interrupted_shortening_of_the_history(step, is_taken_back):
+    with World(tuning=ON_REQUEST) as world:
+        a = await with_history_to_drop(world)
+        with pytest.raises(Unfinished), cut_off_after_a_swap(world, skip=step):
+            await a.db.gc(keep_history=0, remember=True)
+        await (a.db.gc(keep_history=14 * 86400, remember=True) if is_taken_back else a.db.sync())
+        await a.db.close()
+        history_s = head_of(world).index.history_s
+        world.bucket.delete("head")
+        await recover(a)
+        assert head_of(world).index.history_s >= history_s

@@ -1,4 +1,7 @@
-"""A copy among the records of how long history is kept. The setting itself is in `head`, and is lost with it."""
+"""A copy among the records of how long history is kept. The setting itself is in `head`, and is lost with it.
+
+No round changes both. So the copy is lengthened first and shortened last, and an interruption costs no history.
+"""
 
 from typing import Final
 
@@ -6,7 +9,7 @@ from msgspec import json
 
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, Index
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, State, Writes
+from bucketlog.protocol.records import SYSTEM, State, Writes, version_of
 
 HISTORY_KEY: Final = SYSTEM + b"history"
 
@@ -15,11 +18,13 @@ def noting(history_s: float) -> Writes:
     return Writes([HISTORY_KEY], [json.encode(history_s)])
 
 
-def first_note(state: State, index: Index) -> Request | None:
-    """The write that copies into the records a setting that an earlier release kept only in the index."""
-    if state.get(HISTORY_KEY) or index.history_s == DEFAULT_HISTORY_S:
+def mending(state: State, history_s: float, may_shorten: bool = False) -> Request | None:
+    """The write that brings the copy into line with the setting. A longer copy may be of a change that is under way."""
+    if (noted_s := last_known(state, None)) == history_s:
         return None
-    return Request(noting(index.history_s), expect=[(HISTORY_KEY, 0)], message="note how long history is kept")
+    if (version := version_of(state, HISTORY_KEY)) and noted_s > history_s and not may_shorten:
+        return None
+    return Request(noting(history_s), expect=[(HISTORY_KEY, version)])
 
 
 def last_known(state: State, index: Index | None) -> float:

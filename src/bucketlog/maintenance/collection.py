@@ -152,6 +152,7 @@ class _Collector:
         self._fences = fences
         self._is_erasure = is_erasure
         self._history_s = before.index.history_s if history_s is None else history_s
+        self._remember = remember
         self._changes_setting = remember and self._history_s != before.index.history_s
         self._floor = self._plan(before)
         self._oldest = self._as_planned(before).index.snapshots[0]
@@ -182,7 +183,7 @@ class _Collector:
         if swept.writes.keys:
             await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
         if not self._changes_setting:
-            await checkout.update(lambda view: setting.first_note(view, self._before.index), self._fences, None)
+            await self._mend_copy_of_setting(self._before.index.history_s)
         try:
             await self._change_history(is_asked_for, dates)
         except Conflict:
@@ -248,7 +249,7 @@ class _Collector:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
-        notes = [setting.noting(self._history_s)] * self._changes_setting
+        notes = [setting.noting(max(self._history_s, self._before.index.history_s))] * self._changes_setting
         # A reset's manifest is named by the round at which its upload began, and must not pass for an erased one.
         last_round = min(at := self._oldest.position.round, names.round_of(self._oldest.key) or at)
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
@@ -263,9 +264,13 @@ class _Collector:
         if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=float(self._history_s))))
             self._done.append(f"set the store to keep {span} of history")
+            await self._mend_copy_of_setting(self._history_s)
         await self._commit(Request(edit=self._floor))
         if self._drops_history:
             self._done.append(f"dropped the history before commit {self._oldest.commit}")
+
+    async def _mend_copy_of_setting(self, history_s: float) -> None:
+        await self._checkout.update(lambda view: setting.mending(view, history_s, self._remember), self._fences, None)
 
     async def _cut_oldest_segment(self) -> bool:
         """Replace it if it reaches back past the history. False if there was no need, or it is left for next time."""

@@ -96,7 +96,7 @@ class Upgrader:
             await run_each(grants, self._stop_renewals, _HEARTBEATS_AT_ONCE)
             head = await self._checkout.head()  # an older release may have changed its index during the wait
             await self._checkout.confirm(head)
-            await self._checkout.update(lambda view: setting.first_note(view, head.index), max_staleness_s=None)
+            await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise
