@@ -10,6 +10,7 @@ from upkeep_helpers import head_of
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
+from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink
 from bucketlog_lab.simulation.request_faults import REFUSALS
@@ -126,3 +127,14 @@ async def test_the_cache_keeps_to_its_bound_through_a_scan_of_more():
         assert keys == [key for key, _, _ in await scanned(full.db)]
         with pytest.raises(Unavailable, match="more records at once than the cache"):
             await checkout.read(lambda view: len(list(view.scan(b"", b"\xff"))), None)
+
+
+@virtual
+async def test_many_keys_of_a_large_commit_do_not_each_decode_a_page(monkeypatch):
+    with World(tuning=TUNING) as world:
+        await varied_store(world)
+        runner, values = await on_demand(world), rows("k/", range(2100, 2600), 3)
+        decoded, decode = [], RemoteAttachment._page
+        monkeypatch.setattr(RemoteAttachment, "_page", lambda *page: decoded.append(page) or decode(*page))
+        assert all(record.exists for record in await runner.db.get_many(values))
+        assert 0 < len(decoded) < len(values) / 10

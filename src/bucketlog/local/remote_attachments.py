@@ -31,6 +31,7 @@ class RemoteAttachment:
         self._store_id = store_id
         self._cache = cache
         self._name = cache.name_of(key)
+        self._opened = -1, Changes()  # the last page that was searched, with its number
 
     def _follow(self, pointers: bytes, number: int = 0) -> bytes:
         piece = Piece.at(pointers, number)
@@ -71,7 +72,13 @@ class RemoteAttachment:
         return number if (number := bisect_left(self._last_keys, key)) < len(self._last_keys) else None
 
     def find(self, key: bytes) -> Versioned | None:
-        return None if (number := self._page_for(key)) is None else self._page(number).last_of(key)
+        if (number := self._page_for(key)) is None:
+            return None
+        opened, page = self._opened
+        if number != opened and len((page := self._page(number)).keys) > 1:  # a lone value may be megabytes
+            self._opened = number, page
+        at = bisect_left(page.keys, key)
+        return (page.values[at], self.commit) if page.keys[at : at + 1] == [key] else None
 
     def stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
         if self._outline.keys.may_reach(start, end):
