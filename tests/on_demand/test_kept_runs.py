@@ -203,6 +203,21 @@ async def test_it_can_become_a_full_checkout_without_head(world):
     assert await scanned((await world.start("newcomer")).db) == expected
 
 
+@virtual
+async def test_it_can_become_a_full_checkout_without_head_once_its_snapshot_is_collected(world):
+    full = await varied_store(world)
+    laptop = await on_demand(world, "laptop", ["flags/"], follow=False)
+    first = head_of(world).index.snapshots[-1].key
+    await full.db.snapshot()
+    await full.db.sync((await laptop.db.put("flags/mine", 1)).commit)
+    expected = await scanned(full.db)
+    await asyncio.gather(full.db.close(), laptop.db.close())
+    del world.bucket.objects["head"], world.bucket.objects[first]
+    await (helper := laptop.machine.new_node()).run(helper.join(fetch_only=True))
+    await recover(laptop)
+    assert await scanned((await world.start("newcomer")).db) == expected
+
+
 async def fetch_all(db):
     await (await db.view()).fetch(prefix="")
 

@@ -2,19 +2,21 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Final, NamedTuple
 
-from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
 from bucketlog.local.staging import StagedCopy
 from bucketlog.local.tail import Rounds
+from bucketlog.protocol import names
 from bucketlog.protocol.frames import attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import PartRef, decode_manifest
+from bucketlog.protocol.manifest import PartRef, decode_manifest, total_digest
+from bucketlog.protocol.position import Position
 from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import download_once
@@ -85,20 +87,47 @@ async def make_whole(
 ) -> None:
     """Turn a copy on demand into a full one at its own position. It needs no `head`."""
     offload, state = client.env.offload, local.files.state()
-    rounds = Rounds.joined(local.files.tail(state.base, state.position))
-    reset_commit = next((frame.commit for frame in rounds.frames[:1] if frame.is_reset), 0)
-    stage = await stage_of(client, local, SnapshotRef(state.snapshot, state.base, 0, reset_commit))
+    tail = Rounds.joined(local.files.tail(state.base, state.position))
 
-    async def fetch(key: str) -> None:
-        rounds.attachments[key] = await client.read(key, partial(attachment_payload, state.position.store_id))
+    async def build_on(snapshot: SnapshotRef) -> None:
+        rounds = Rounds.of([frame for frame in tail.frames if frame.round > snapshot.position.round], tail.attachments)
+        stage = await stage_of(client, local, snapshot)
 
-    await offload(stage.require_room)
-    download = _Download(client, stage, progress, limit_bytes_per_s)
-    await run_all([*download.lanes(), run_each(sorted(rounds.spared), fetch)])
-    await offload(partial(stage.apply, rounds.frames, rounds.attachments))
-    await switch(
-        client, local, partial(stage.publish, None, [], repair=False), None, False, None, stage.release_downloads
-    )
+        async def fetch(key: str) -> None:
+            rounds.attachments[key] = await client.read(key, partial(attachment_payload, state.position.store_id))
+
+        await offload(stage.require_room)
+        download = _Download(client, stage, progress, limit_bytes_per_s)
+        await run_all([*download.lanes(), run_each(sorted(rounds.spared), fetch)])
+        await offload(partial(stage.apply, rounds.frames, rounds.attachments))
+        publish = partial(stage.publish, None, tail.frames[-client.env.tuning.kept_rounds :], repair=False)
+        await switch(client, local, publish, None, False, None, stage.release_downloads)
+
+    reset_commit = next((frame.commit for frame in tail.frames[:1] if frame.is_reset), 0)
+    try:
+        await build_on(SnapshotRef(state.snapshot, state.base, 0, reset_commit))
+    except (Missing, DamagedObject):  # a copy that needs nothing from its snapshot stays on it after it is collected
+        passed = {state.base, *(frame.position(state.base.store_id) for frame in tail.frames)}
+        for snapshot in await _stored_snapshots(client, passed - {state.base} if reset_commit else passed):
+            with suppress(Missing, DamagedObject):
+                if snapshot.key != state.snapshot:
+                    return await build_on(snapshot)
+        raise
+
+
+async def _stored_snapshots(client: BucketClient, positions: set[Position]) -> list[SnapshotRef]:
+    """Those that hold the records at one of the positions, newest first."""
+    oldest, found = min(positions, key=lambda position: position.round), []
+
+    async def note(key: str) -> None:
+        with suppress(Missing, DamagedObject):
+            manifest = await client.read(key, partial(decode_manifest, oldest.store_id))
+            if manifest.position in positions and total_digest(manifest.tables) == manifest.position.digest:
+                found.append(SnapshotRef(key, manifest.position, manifest.size))
+
+    keys = [entry.key for entry in await client.listing(names.LINEAGES) if "/snapshots/" in entry.key]
+    await run_each([key for key in keys if (names.round_of(key) or 0) >= oldest.round], note)
+    return sorted(found, key=lambda snapshot: (-snapshot.position.round, snapshot.key))
 
 
 async def stage_of(client: BucketClient, local: LocalCopy, snapshot: SnapshotRef) -> StagedCopy:
