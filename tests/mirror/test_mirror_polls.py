@@ -223,3 +223,16 @@ async def test_a_far_follower_of_a_busy_log_returns_to_the_mirror(seed):
         await asyncio.sleep(10)
         of_head, of_mirror = await polls_per_s(world, 5, "far")
         assert of_head == 0 and of_mirror > 3
+
+
+@virtual
+async def test_a_slow_download_from_the_mirror_holds_up_no_read_or_write():
+    with World() as world:
+        await founder(world)
+        [node] = await fleet(world, 1)
+        slow = world.bucket.inject("drip_body", "GET", f"{EXPRESS}head", client=node.name, seconds=100)
+        await asyncio.sleep(1)
+        began_at = true_time()
+        await node.run(node.db.sync())
+        await node.run(node.db.put("k", 1))
+        assert slow.fired and true_time() - began_at < 3

@@ -9,6 +9,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Final, NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -89,8 +90,9 @@ class Mirror:
         """Polls the mirror in place of `head`."""
         polled_s = min(self._pace_s, self._env.now() - self._trust.heard_at)  # writers' looks come more often
         retry_by, timeout_s = self._env.now() + self._pace_s / 2, _SILENCE_S + self._store.distance_s
-        if not await self._read(timeout_s) and self._env.now() < retry_by:  # or the next poll is nearly as soon
-            await self._read(timeout_s)
+        read = partial(self._read, timeout_s, timeout_s + 2 * self._pace_s)  # polls of `head` wait for this one
+        if not await read() and self._env.now() < retry_by:  # or the next poll is nearly as soon
+            await read()
         if self._is_turn(polled_s):
             self._children.ensure(self._check)
 
@@ -115,15 +117,19 @@ class Mirror:
         elif self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
             await self._mend(self._own)
 
-    async def _read(self, timeout_s: float) -> bool:
-        """False if the mirror did not answer."""
+    async def _read(self, timeout_s: float, longest_s: float | None = None) -> bool:
+        """False if the mirror did not answer. Unlike `timeout_s`, `longest_s` also ends a reply that is arriving."""
         if (held := self._replica.copy_to_extend()) is None:
             return False
         read = HeadRead(self._replica.store_id, held.position, None, is_damaged=False)
         offset = read.aim(held.origins)
         while offset:
             asked, etag = self._asking(), self._trust.etag
-            reply = await self._own.get(etag or None, offset, timeout_s)
+            try:
+                async with asyncio.timeout(longest_s):
+                    reply = await self._own.get(etag or None, offset, timeout_s)
+            except TimeoutError:
+                return False
             if isinstance(reply, NotModified):
                 self._replica.requests.note_reply(0)
                 if etag and etag == self._trust.etag:
