@@ -17,6 +17,7 @@ from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
+from bucketlog.local.damage_note import leave_damage_note, take_damage_note
 from bucketlog.local.disk import is_absent, unusable
 from bucketlog.local.holding import not_whole
 from bucketlog.local.state import CopyStatus
@@ -112,7 +113,7 @@ class Checkout:
         self._unsettled = UnsettledWrites(folder)
         self._saved_by_host: Decision | None = None
         self._commands_lineage: CallLineage | None = None
-        self._is_write_expected = False
+        self._is_write_expected = self._has_sought_damage_note = False
         self._is_following = self._is_tended = False
         self._is_closing = False
         self._is_closed = False
@@ -325,6 +326,10 @@ class Checkout:
 
     def fresh_view(self, max_staleness_s: float | None) -> LocalView | None:
         """The local copy, if it may answer without asking the bucket. Safe from any thread."""
+        if max_staleness_s is not None and not self._has_sought_damage_note:  # an offline read cannot wait for a repair
+            self._has_sought_damage_note = True
+            if take_damage_note(self.folder):
+                self._replica.note_damage()
         if self._replica.is_damaged:
             return None
         owed, view = self._local.owed.highest(), self._local.view()
@@ -398,6 +403,8 @@ class Checkout:
             return
         if not self._replica.is_damaged:
             logger.warning("%s. It will be repaired from the bucket.", error.problem)
+            self._has_sought_damage_note = True
+            leave_damage_note(self.folder)
         self._replica.note_damage()
 
     async def confirm(self, head: Head) -> None:

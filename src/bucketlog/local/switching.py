@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.damage_note import take_damage_note
 from bucketlog.local.holding import Keep
 from bucketlog.local.state import Confirmation, CopyState
 from bucketlog.local.tail import Rounds
@@ -51,6 +52,8 @@ def switch_to(
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
         if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
             database.make_durable()
+            if repair:
+                take_damage_note(local.folder)
             if held is None:  # a checkout that is thrown away never hears of an erasure, so the next one acts on it
                 local.files.piece_cache(state).erase_before(state.history_round)
             return True

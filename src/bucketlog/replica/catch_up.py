@@ -111,7 +111,12 @@ class CatchUp:
         held: Position | None = None,
         planner: "Planner | None" = None,
     ) -> None:
+        """For a poll, which is made again if this raises `Missing`."""
         if (keep := self._local.keep_prefixes) is None:
+            planner = planner or self._planner(head)
+            if not self._has_asked_again and planner.offer_beyond_head():
+                self._has_asked_again = True  # once, since the offer may be of another history with this store's id
+                raise Missing("Another checkout on this machine has seen a newer head")
             await self._restore_whole(head, confirmation, repair, held, planner)
         else:
             await self._restore_on_demand(head, confirmation, keep, repair)
@@ -140,9 +145,6 @@ class CatchUp:
         from bucketlog.replica.restore import restore
 
         planner, limit = planner or self._planner(head), self.limit_bytes_per_s
-        if not self._has_asked_again and planner.offer_beyond_head():
-            self._has_asked_again = True  # once, since the offer may be of a history that the bucket has lost
-            raise Missing("Another checkout on this machine has seen a newer head")
         run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
         run = partial(run, before_switching=self.before_switching)
         try:

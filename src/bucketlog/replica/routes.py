@@ -45,7 +45,8 @@ class Routes:
         self._stops = self._resets | {position.round: position for position in positions}
 
     def has_log_after(self, start: Position) -> bool:
-        return start.round >= min(self._index.history_round, self._index.first_round - 1)
+        """Earlier rounds may still be in a segment, but nothing keeps the objects that they refer to."""
+        return start.round >= self._index.history_round
 
     def replay_cost(self, start: Position, end: Position) -> float:
         return (self._bytes_through(end) - self._bytes_through(start)) * self._cost_per_log_byte
