@@ -47,12 +47,12 @@ async def test_a_damaged_round_ends_the_salvage_and_the_report_names_what_lies_b
         await a.db.gc(keep_history=86400, remember=True)
         await fill(a.db, 5)
         await lose_spares(world)
-        [frame] = [frame for frame in head_of(world).frames if frame.commit == 4]
+        [frame] = [frame for frame in head_of(world).frames if frame.commit == 5]
         flip(world, "head", world.bucket.read("head").index(frame.data) + frame.size - 3)
-        with pytest.raises(bucketlog.Diverged, match="holds commits up to 6"):
+        with pytest.raises(bucketlog.Diverged, match="holds commits up to 7"):
             await recover(old)
         done = await recover(old, discard=True)
-        assert done.from_commit == 3 and "holds commits up to 6" in done.finding
+        assert done.from_commit == 4 and "holds commits up to 7" in done.finding
         assert head_of(world).index.history_s == 86400
 
 
