@@ -64,8 +64,8 @@ def test_botocore_is_asked_in_this_process(url, no_python, tmp_path, monkeypatch
 @virtual
 async def test_a_killed_worker_raises_no_sigpipe(monkeypatch):
     def start_and_kill(*arguments, start=parallel.start_worker):
-        (worker := start(*arguments)).kill()
-        worker.wait()
+        (worker := start(*arguments)).process.kill()
+        worker.process.wait()
         return worker
 
     monkeypatch.setattr(parallel, "worker_count", lambda: 2)

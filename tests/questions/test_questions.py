@@ -165,9 +165,11 @@ async def test_no_trouble_with_workers_shortens_an_answer_or_leaves_one_running(
     keys = view.scan(where=ODD).keys()
     first = next(keys)
     for worker in started if trouble == "killed" else ():
-        worker.kill()
+        worker.process.kill()
     assert [first, *keys] == list(RECORDS)[1::2] and "MemoryError" not in capfd.readouterr().err
-    assert [worker.returncode is not None for worker in started] == [True] * (0 if trouble == "cannot start" else 2)
+    assert [worker.process.returncode is not None for worker in started] == [True] * (
+        0 if trouble == "cannot start" else 2
+    )
 
 
 @virtual
@@ -176,7 +178,7 @@ async def test_workers_end_with_a_scan_that_is_dropped_or_reaches_its_limit(work
     monkeypatch.setattr(passes, "_SLICES_IN_A_START", 0)
     view = await (await filled(world)).view()
     assert next(view.scan(where=ODD)) == next(kept := view.scan(where=ODD, limit=1))
-    assert kept and [worker.returncode is not None for worker in started] == [True] * 4
+    assert kept and [worker.process.returncode is not None for worker in started] == [True] * 4
 
 
 @virtual

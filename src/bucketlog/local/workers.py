@@ -51,7 +51,7 @@ def worker_count() -> int:
     return min(_MAX_WORKERS, usable_cores())
 
 
-class Worker(subprocess.Popen[bytes]):
+class Worker:
     """Its input is a socket, since writing to a dead one's pipe raises SIGPIPE, which a program may not ignore."""
 
     def __init__(self, command: list[str], cleanup: ExitStack, stdout: int | None, stderr: int | None) -> None:
@@ -61,7 +61,11 @@ class Worker(subprocess.Popen[bytes]):
             ours.settimeout(None)
             os.set_blocking(stdin := theirs.fileno(), True)  # whatever the program has made the default
             environ = with_python_path(os.environ)
-            super().__init__(command, stdin=stdin, stdout=stdout, stderr=stderr, env=environ, start_new_session=True)
+            process = subprocess.Popen(
+                command, stdin=stdin, stdout=stdout, stderr=stderr, env=environ, start_new_session=True
+            )
+        self.process = cleanup.enter_context(process)
+        cleanup.callback(process.kill)
 
     def send(self, data: bytes) -> None:
         self._socket.sendall(data, getattr(socket, "MSG_NOSIGNAL", 0))
@@ -74,10 +78,7 @@ def start_worker(
     # -P, so that no file in the user's working directory can stand in for a module.
     program = f"import pathlib, sys, {module} as worker; worker._main(pathlib.Path(sys.argv[1]))"
     command = [require_python(), "-P", "-c", program, str(path)]
-    worker = Worker(command, cleanup, stdout, stderr)
-    cleanup.enter_context(worker)
-    cleanup.callback(worker.kill)
-    return worker
+    return Worker(command, cleanup, stdout, stderr)
 
 
 def in_workers(module: str, folder: Path, jobs: Sequence[bytes], stop: threading.Event) -> list[bytes]:
@@ -88,11 +89,11 @@ def in_workers(module: str, folder: Path, jobs: Sequence[bytes], stop: threading
             path = folder / f"job-{number}"
             path.write_bytes(job)
             cleanup.callback(path.unlink)
-            workers.append((start_worker(module, path, cleanup), path))
+            workers.append((start_worker(module, path, cleanup).process, path))
         return [_answer(worker, path, stop) for worker, path in workers]
 
 
-def _answer(worker: Worker, path: Path, stop: threading.Event) -> bytes:
+def _answer(worker: "subprocess.Popen[bytes]", path: Path, stop: threading.Event) -> bytes:
     while worker.poll() is None:
         if stop.wait(_POLL_S):
             raise Stopped

@@ -35,7 +35,7 @@ def side_by_side(function: Callable[[A], T], arguments: Iterable[A], count: int)
         yield _results(workers, function, iter(arguments), count)
     finally:
         for worker in workers:  # all at once, since each takes a while to go
-            worker.kill()
+            worker.process.kill()
         with suppress(OSError):
             cleanup.close()
 
@@ -52,7 +52,7 @@ def _results(
                 worker, call = idle.pop(), (function, next(arguments))
                 with suppress(OSError):  # it has died, which reading will show
                     worker.send(pickle.dumps(call, pickle.HIGHEST_PROTOCOL))
-                busy.register(cast(IO[bytes], worker.stdout), selectors.EVENT_READ, (worker, sent))
+                busy.register(cast(IO[bytes], worker.process.stdout), selectors.EVENT_READ, (worker, sent))
                 sent += 1
             if not (ready := busy.get_map() and busy.select(0 if number in results else None)):
                 break
@@ -60,7 +60,7 @@ def _results(
                 worker, done = busy.unregister(key.fileobj).data
                 results[done] = None
                 with suppress(EOFError, OSError, pickle.UnpicklingError):
-                    results[done] = _receive(cast(IO[bytes], worker.stdout))
+                    results[done] = _receive(cast(IO[bytes], worker.process.stdout))
                     idle.append(worker)
         yield results.pop(number, None)
 

@@ -178,12 +178,13 @@ class _Worker:
     def __init__(self, table_set: TableSet, cleanup: ExitStack) -> None:
         self._folder = table_set.path
         with disk_errors(table_set.path):
-            self._process = start_worker(__name__, table_set.path, cleanup, stdout=subprocess.PIPE)
+            self._worker = start_worker(__name__, table_set.path, cleanup, stdout=subprocess.PIPE)
+        self._process = self._worker.process
         self._output = cast(IO[bytes], self._process.stdout)
 
     def give(self, order: bytes) -> None:
         with suppress(ConnectionError):  # `result` reports it
-            _send(self._process.send, order)
+            _send(self._worker.send, order)
 
     def result(self, stop: threading.Event) -> Run:
         poll = select.poll()
