@@ -8,10 +8,10 @@ Showed: Columns collided, even with `key`. Arrow and Parquet also rounded long f
 
 Cause: Arrow's C interface ends a name there. Every fraction was taken to fit `float64`.
 
-Fix: The stream refuses such a name. A column with a fraction that a float would round is JSON text, as for long
-integers.
+Fix: The stream refuses such a name. A column with a fraction that a float would round is a decimal. It was
+first made text, which caused pier-03.
 
 Cost: The pass that finds the columns' types checks each fraction.
 
-Test: `test_an_arrow_stream_refuses_a_name_that_it_would_cut` and `test_arrow_has_a_long_fraction_as_text` in
+Test: `test_an_arrow_stream_refuses_a_name_that_it_would_cut` and `test_arrow_has_a_long_fraction_as_a_decimal` in
 `tests/api/test_unchanged_values.py`.

@@ -3,12 +3,13 @@
 import io
 import math
 from dataclasses import dataclass
-from datetime import date
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, NamedTuple, TypedDict
 
 import msgspec
 import pyarrow
+import pyarrow.parquet
 import pytest
 from upkeep_helpers import ON_REQUEST
 
@@ -53,7 +54,7 @@ def world():
 
 @pytest.mark.parametrize("number", [LONG, 2**53 + 1, 2**60, Decimal("1E-400")])
 @virtual
-async def test_a_typed_read_that_would_round_is_refused(world, number):
+async def test_a_float_field_keeps_every_digit(world, number):
     db = (await world.start("a")).db
     for value, types in [
         (number, [float]),
@@ -63,10 +64,31 @@ async def test_a_typed_read_that_would_round_is_refused(world, number):
     ]:
         await db.put("a", value)
         for type in types:
-            with pytest.raises(InvalidInput, match="would round"):
-                await db.get("a", type=type)
-            with pytest.raises(InvalidInput, match="would round"):
-                list(await db.scan(type=type))
+            for record in await db.get("a", type=type), *await db.scan("a", type=type):
+                await db.put("back", list(record.value) if type == set[float] else record.value)
+                assert (await db.get("back")).value == (await db.get("a")).value
+    await db.put("a", {"x": number})
+    assert (await db.get("a", type=Box)).value.x.decimal == number
+
+
+@virtual
+async def test_a_typed_read_that_would_round_is_refused(world):
+    db, late = (await world.start("a")).db, "2027-01-01T23:59:59.999999999Z"
+    for value, type in [
+        ([LONG, float(LONG)], set[float]),
+        ([LONG, LONG + Decimal("1e-20")], list[float]),
+        ({"at": late}, dict[str, datetime]),
+        ({late: 1}, dict[datetime, int]),
+        ("01:02:03.1234567", time),
+        ("PT0.0000001S", timedelta),
+    ]:
+        await db.put("a", value)
+        with pytest.raises(InvalidInput, match="would round"):
+            await db.get("a", type=type)
+        with pytest.raises(InvalidInput, match="would round"):
+            list(await db.scan(type=type))
+    await db.put("a", [late, "2027-01-01T23:59:59.999999000Z"])
+    assert (await db.get("a", type=tuple[str, datetime])).value[1].microsecond == 999999
 
 
 @virtual
@@ -116,11 +138,24 @@ async def test_a_sum_that_would_be_rounded_is_refused(world):
 
 
 @virtual
-async def test_arrow_has_a_long_fraction_as_text(world):
+async def test_arrow_has_a_long_fraction_as_a_decimal(world):
     db = (await world.start("a")).db
     await db.commit(put={"a": {"long": LONG, "plain": 0.1 + 0.2}, "b": {"long": 0.5, "plain": Decimal("1.50")}})
-    columns = {"key": ["a", "b"], "long": [str(LONG), "0.5"], "plain": [0.1 + 0.2, 1.5]}
+    columns = {"key": ["a", "b"], "long": [LONG, Decimal("0.5")], "plain": [0.1 + 0.2, 1.5]}
     assert pyarrow.table(await db.scan()).to_pydict() == columns
+
+
+@pytest.mark.parametrize("numbers", [[-LONG, None, 0, 7], [LONG, Decimal("1e57")], [2**64, -1], [10**38 - 1], [10**38]])
+@virtual
+async def test_long_numbers_stay_numbers_in_arrow_and_parquet(world, numbers):
+    db = (await world.start("a")).db
+    await db.commit(put={f"k{n}": number for n, number in enumerate(numbers)})
+    await db.export(file := io.BytesIO(), format="parquet")
+    for table in pyarrow.table(await db.scan()), pyarrow.parquet.read_table(pyarrow.BufferReader(file.getvalue())):
+        assert table["value"].to_pylist() == numbers
+    await db.commit(put={"small": 1e-70, "large": 1e70})
+    with pytest.raises(InvalidInput, match="would round"):
+        pyarrow.table(await db.scan())
 
 
 @virtual

@@ -35,11 +35,12 @@ async def test_columns_and_types_come_from_every_record(world, tmp_path, monkeyp
     db = (await world.start("a")).db
     await bulk_import(db, PLAIN | {"k/last": LAST, "k/plain": "text"})
     table = pyarrow.table(scan := await db.scan())
-    types = {"_key": "string", "n": "int64", "x": "double", "big": "string", "mixed": "string", "in": "string"}
+    types = {"_key": "string", "n": "int64", "x": "double", "mixed": "string", "in": "string"}
+    types["big"] = pyarrow.decimal128(38, 0)
     assert {it.name: it.type for it in table.schema} == types | {"late": "bool", "Key": "string", "value": "string"}
     assert [list(row.values()) for row in table.to_pylist()[199:]] == [
-        ["k/199", 199, 199.0, "199", "199", '{"os":"mac"}', None, None, None],
-        ["k/last", -(2**63), 0.5, str(2**63), '"1"', None, True, None, None],
+        ["k/199", 199, 199.0, 199, "199", '{"os":"mac"}', None, None, None],
+        ["k/last", -(2**63), 0.5, 2**63, '"1"', None, True, None, None],
         ["k/plain", *[None] * 7, "text"],
     ]
     assert pyarrow.table(scan) == (await db.transact(lambda it: pyarrow.table(it.scan()))).value == table

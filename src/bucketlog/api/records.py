@@ -12,7 +12,7 @@ from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, decode_value, encode_key
 from bucketlog.protocol.numbers import read_fraction
 from bucketlog.protocol.records import Entry
-from bucketlog.protocol.typed_numbers import rounded_number
+from bucketlog.protocol.typed_values import unrounded
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
@@ -28,10 +28,7 @@ def _decoder_of(type: Any) -> msgspec.json.Decoder[Any]:
 
 def decode_as(type: Any, key: str, value: bytes) -> Any:
     try:
-        typed = _decoder_of(type).decode(value)
-        if (number := rounded_number(value, typed)) is not None:
-            raise msgspec.ValidationError(f"`float` would round {repr(number)[:40]}, so read it as a `Decimal`")
-        return typed
+        return unrounded(value, _decoder_of(type).decode(value))
     except (StopIteration, StopAsyncIteration) as error:  # from the type's own code. It would pass for a scan's end
         raise InvalidInput(f"Reading the value of {key!r} as its type raised {error!r}.") from error
     except msgspec.ValidationError as error:

@@ -9,7 +9,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.questions.arrow_buffers import Buffers, buffers_of
 from bucketlog.questions.endings import all_of
 from bucketlog.questions.search import Source
-from bucketlog.questions.tabular import Shape
+from bucketlog.questions.tabular import NARROW_DECIMAL, WIDE_DECIMAL, ColumnType, Digits, Shape
 
 try:
     import pyarrow as pyarrow
@@ -25,9 +25,10 @@ _shapes: WeakKeyDictionary[Source, Shape] = WeakKeyDictionary()  # DuckDB asks f
 
 def arrow_reader(source: Source, between_batches: Callable[[], object] = bool) -> Any:
     """A `RecordBatchReader`."""
-    shape = _shapes[source] = _shapes.get(source) or Shape.of(source, between_batches)
+    shape = _shapes[source] = _shapes.get(source) or _shape_of(source, between_batches)
+    types = map(_arrow_type, shape.names, shape.types, map(shape.decimals.get, shape.names))
+    schema = pyarrow.schema(list(zip(shape.names, types, strict=True)))
     laid_out = source.map(partial(buffers_of, shape))
-    schema = pyarrow.schema(zip(shape.names, map(_ARROW_TYPES.get, shape.types), strict=True))
     batches = (_record_batch(schema, rows, columns) for rows, columns in laid_out if between_batches() or rows)
     return pyarrow.RecordBatchReader.from_batches(schema, all_of([batch] for batch in batches))
 
@@ -38,6 +39,23 @@ def arrow_stream(source: Source, requested_schema: object) -> object:
     if cut := next((name for name in reader.schema.names if "\0" in name), None):
         raise InvalidInput(f"Arrow cannot name the field {cut[:80]!r}, which has a NUL. Choose others with fields=.")
     return reader.__arrow_c_stream__(requested_schema)
+
+
+def _shape_of(source: Source, between_batches: Callable[[], object]) -> Shape:
+    shape = Shape.of(source, between_batches)
+    return shape._replace(decimals=shape.digits(source, between_batches))
+
+
+def _arrow_type(name: str, type: ColumnType, digits: Digits | None) -> Any:
+    if digits is None:
+        return _ARROW_TYPES[type]
+    if sum(digits) > WIDE_DECIMAL:
+        raise InvalidInput(
+            f"Arrow and Parquet would round the numbers of {name[:80]!r}, which together span over {WIDE_DECIMAL} "
+            "digits. Choose other fields with --fields, or fields=, or export as CSV or JSON Lines."
+        )
+    decimal = pyarrow.decimal128 if digits.precision == NARROW_DECIMAL else pyarrow.decimal256
+    return decimal(digits.precision, digits.places)
 
 
 def _record_batch(schema: Any, rows: int, columns: list[Buffers]) -> Any:

@@ -1,6 +1,6 @@
 """Records as rows: a column for the key, and one for each field. CSV, Arrow and Parquet all have this shape."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from functools import partial
 from itertools import chain
@@ -14,7 +14,21 @@ from bucketlog.protocol.numbers import fits_a_float
 from bucketlog.questions.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
 from bucketlog.questions.search import Source
 
-ColumnType = Literal["text", "bool", "int", "float", "json"]
+
+class Digits(NamedTuple):
+    """The most that a column's numbers have on each side of the point."""
+
+    whole: int
+    places: int
+
+    @property
+    def precision(self) -> int:
+        """That of the narrower of Arrow's two decimal types that holds them."""
+        return NARROW_DECIMAL if sum(self) <= NARROW_DECIMAL else WIDE_DECIMAL
+
+
+NARROW_DECIMAL, WIDE_DECIMAL = 38, 76
+ColumnType = Literal["text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
 
 _MOST_COLUMNS: Final = 2000
@@ -24,6 +38,7 @@ _HOLDS: Final[dict[ColumnType, set[str]]] = {
     "bool": {"true or false"},
     "int": {_SHORT, _LONG},
     "float": {_SHORT, _FRACTION},
+    "decimal": {_SHORT, _LONG, _HUGE, _FRACTION},
 }
 
 
@@ -32,6 +47,7 @@ class Shape(NamedTuple):
     fields: list[_Field]
     names: list[str]  # of the columns, with the key's first
     types: list[ColumnType]
+    decimals: Mapping[str, Digits] = {}  # only Arrow needs them
 
     @classmethod
     def of(cls, source: Source, between_batches: Callable[[], object] = bool) -> "Shape":
@@ -44,6 +60,15 @@ class Shape(NamedTuple):
             _require_few(len(met))
         names = [_unused("key", met), *(_unused("value", met) if field is None else field for field in met)]
         return cls(source.fields, list(met), names, ["text", *map(_type_for, met.values())])
+
+    def digits(self, source: Source, between_batches: Callable[[], object]) -> dict[str, Digits]:
+        """Of each decimal column, by its name. Few tables have one, so this takes another pass."""
+        found = {name: Digits(0, 0) for name, type in zip(self.names, self.types, strict=True) if type == "decimal"}
+        for more in source.map(partial(_digits_by_name, self)) if found else ():
+            between_batches()
+            for name, digits in more.items():
+                found[name] = Digits(*map(max, found[name], digits))
+        return found
 
     def columns(self, values: list[bytes]) -> list[list[Any]]:
         """Those after the key's, with `UNSET` where a record lacks the field."""
@@ -76,6 +101,17 @@ def _kinds(column: list[Any]) -> set[str]:
     if len(integers) < len(column) and (fractions := [each for each in column if type(each) is Decimal]):
         kinds.add(_FRACTION if all(map(fits_a_float, fractions)) else _HUGE)
     return kinds - {"a number"}
+
+
+def _digits_by_name(shape: Shape, batch: Columns) -> dict[str, Digits]:
+    columns = zip(shape.names[1:], shape.types[1:], shape.columns(batch[1]), strict=True)
+    return {name: _digits(cells) for name, type, cells in columns if type == "decimal"}
+
+
+def _digits(cells: list[Any]) -> Digits:
+    numbers = [Decimal(each) for each in cells if each is not UNSET and each]
+    whole, places = [it.adjusted() + 1 for it in numbers], [-int(it.as_tuple().exponent) for it in numbers]
+    return Digits(max([0, *whole]), max([0, *places]))
 
 
 def _type_for(kinds: set[str]) -> ColumnType:
