@@ -11,6 +11,6 @@ Cause: A connection also stopped reading at 16 MiB of calls.
 
 Fix: That limit does not apply while the client holds a lease.
 
-Cost: Such a client can make `serve` hold up to 256 messages of any allowed size.
+Cost: Such a client can make `serve` hold 128 MiB of calls. At first there was no such bound: see pier-02.
 
 Test: `test_a_few_large_writes_hold_up_no_renewal` in `tests/cli/test_rpc.py`.

@@ -374,3 +374,48 @@ async def test_a_few_large_writes_hold_up_no_renewal(client, node, other):
     for n in range(6):
         client.send("put", key=f"k{n}", value="x" * (MOST_BYTES // 5))
     assert "left_s" in await client.call("lease.renew", name="x", generation=generation)
+
+
+@with_a_client
+async def test_a_holders_unanswered_calls_are_bounded(client, node, other):
+    generation = (await client.call("lease", name="x", ttl=6))["generation"]
+    node.machine.world.bucket.inject("hold", "PUT", "lineages/", client="server")
+    client.send("put", key="k", value="x" * (MOST_BYTES // 5))
+    ids = [client.send("put", key="k", value="x" * (MOST_BYTES - 1000)) for _ in range(8)]
+    refusal = await client.lines.get()
+    assert refusal["id"] == ids[-1] and "MiB of calls unanswered" in refusal["error"]["message"]
+    assert "left_s" in await client.call("lease.renew", name="x", generation=generation)
+
+
+QUEUED_READS = [("get", {"key": "a"}), ("scan", {}), ("sync", {}), ("jobs.wait", {"id": "no"}), ("watch", {})]
+
+
+@with_a_client
+async def test_ordered_reads_share_their_trips(client, node, other):
+    await client.call("sync")
+    node.machine.world.bucket.inject("latency", client="server", seconds=0.1)
+    for method, params in QUEUED_READS:
+        saved = await other.put("a", method)
+        began_at, ids = true_time(), [client.send(method, **params, max_staleness=0) for _ in range(100)]
+        replies = [await client.lines.get() for _ in ids]
+        assert [it["id"] for it in replies if "result" in it] == ids and true_time() - began_at < 2, method
+        assert all(it["result"]["commit"] == saved.commit for it in replies if isinstance(it["result"], dict))
+
+
+@with_a_client
+async def test_queued_calls_share_one_timeout_in_an_outage(client, node, other):
+    await client.call("sync")
+    node.machine.world.bucket.inject("outage")
+    await asyncio.sleep(10)
+    for calls in QUEUED_READS * 3, [("lease", {"name": name}) for name in "abc"]:
+        began_at, ids = true_time(), [client.send(method, **params) for method, params in calls]
+        assert all(["error" in await client.lines.get() for _ in ids]) and true_time() - began_at < 35
+
+
+@with_a_client
+async def test_a_watch_holds_up_only_the_reads_of_its_own_keys(client, node, other):
+    await client.call("sync")
+    node.machine.world.bucket.inject("outage")
+    watch = client.send("watch", prefix="t/", max_staleness=0)
+    inside, outside = (client.send("get", key=key, max_staleness=None) for key in ("t/a", "a"))
+    assert [(await client.lines.get())["id"] for _ in range(3)] == [outside, watch, inside]

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import traceback
-from contextlib import aclosing, suppress
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Any, Final
 
@@ -26,16 +27,19 @@ from bucketlog.tasks import stop
 _MOST_CALLS: Final = 256  # under way, after which it reads no more for now
 _MOST_WAITS: Final = 1000  # after which it refuses them, since it must still hear `cancel` and renewals
 _MOST_IN_BATCH: Final = 1000
+_MOST_HOLDERS_BYTES: Final = 8 * MOST_BYTES  # after which it refuses large calls, since it must still hear renewals
+_SMALL_BYTES: Final = MOST_BYTES // _MOST_CALLS
 _EVENTS_BETWEEN_PAUSES: Final = 64
 
 _Turn = asyncio.Future[None]  # done once the calls that must follow it may begin
+_Earlier = dict[_Turn, bool]  # the turns that a call must follow, and whether each may write
 
 
 class Connection:
     def __init__(self, db: AsyncDatabase, channel: Channel, writes: ServedWrites) -> None:
         self._channel, self._reader, self._writer = channel, channel.input, channel.output
         self._writes, self._env = writes, checkout_of(db).env
-        self._client = Client(db, ClientLeases(checkout_of(db), self._end_turn), self._cancel, self._end_turn)
+        self._client = Client(db, db, ClientLeases(checkout_of(db), self._end_turn), self._cancel, self._end_turn)
         self._calls: dict[asyncio.Task[None], int] = {}  # by message, with its size
         self._waits: dict[asyncio.Task[None], Call] = {}
         self._turns: dict[asyncio.Task[None] | None, tuple[list[Call], _Turn]] = {}
@@ -79,10 +83,14 @@ class Connection:
                     await asyncio.wait([*self._calls, *self._waits], return_when=asyncio.FIRST_COMPLETED)
 
     def _is_full(self) -> bool:
-        """A lease's holder is held up only by its number of calls, since its renewals come behind the large ones."""
-        if len(self._calls) >= _MOST_CALLS:
-            return True
-        return sum(self._calls.values()) > MOST_BYTES and not self._client.leases.holds_any()
+        """A lease's holder is read further, since its renewals come behind its large calls."""
+        most_bytes = MOST_BYTES + (_MOST_HOLDERS_BYTES if self._client.leases.holds_any() else 0)
+        return len(self._calls) >= _MOST_CALLS or sum(self._calls.values()) > most_bytes
+
+    def _has_no_room_for(self, calls: list[Call], size: int) -> bool:
+        """A notification is always taken, since nobody would hear its refusal."""
+        is_refusable = size > _SMALL_BYTES and all(call.id is not UNSET for call in calls)
+        return is_refusable and sum(self._calls.values()) + size > _MOST_HOLDERS_BYTES
 
     def _start(self, message: object, size: int) -> None:
         is_batch = isinstance(message, list) and 0 < len(message) <= _MOST_IN_BATCH
@@ -90,11 +98,17 @@ class Connection:
             message = InvalidRequest(f"A batch has from 1 to {_MOST_IN_BATCH:,} requests.")
         members = [self._call_or_refusal(it, is_batch) for it in (message if isinstance(message, list) else [message])]
         calls = [member for member in members if isinstance(member, Call)]
-        earlier = [
-            turn
+        if self._has_no_room_for(calls, size):
+            full = Unavailable(
+                f"A lease's holder may have {_MOST_HOLDERS_BYTES >> 20} MiB of calls unanswered, so this one was not "
+                "run. Nothing was written. Send it again once others are answered."
+            )
+            members, calls, size = [error_reply(it.id, full) if isinstance(it, Call) else it for it in members], [], 0
+        earlier = {
+            turn: any(other.may_write for other in others)
             for others, turn in self._turns.values()
             if is_batch or any(call.must_follow(other) for call in calls for other in others)
-        ]
+        }
         task = asyncio.create_task(self._answer(members, is_batch, earlier))
         self._turns[task] = calls, asyncio.get_running_loop().create_future()
         task.add_done_callback(self._end_turn)
@@ -122,7 +136,7 @@ class Connection:
         except Error as error:
             return error_reply(id, error)
 
-    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: list[_Turn]) -> None:
+    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: _Earlier) -> None:
         replies, size = [], 0
         for member in members:
             if isinstance(member, Call) and size > MOST_BYTES:
@@ -134,13 +148,11 @@ class Connection:
                 await asyncio.sleep(0)
         self._send(b"[%b]" % b",".join(replies) if is_batch and replies else b"".join(replies))
 
-    async def _reply_to(self, call: Call, earlier: list[_Turn]) -> bytes:
+    async def _reply_to(self, call: Call, earlier: _Earlier) -> bytes:
         failure = partial(error_reply, call.id)
         try:
             if earlier:
-                await asyncio.wait(earlier)
-                earlier.clear()
-                await self._room_to_send()
+                await self._await_turn(call, earlier)
             if not isinstance(result := await self._run(call), AsyncWatch):
                 return result_reply(call.id, result)
             async with aclosing(result) as feed:
@@ -160,15 +172,31 @@ class Connection:
         except Exception:
             return failure(Bug(f"This is a bug in bucketlog. A write may have been saved.\n{traceback.format_exc()}"))
 
+    async def _await_turn(self, call: Call, earlier: _Earlier) -> None:
+        """Reads wait for the bucket side by side, and take turns only at the local copy."""
+        if call.reads_the_copy:
+            if writes := [turn for turn, may_write in earlier.items() if may_write]:
+                await asyncio.wait(writes)
+            with self._running():
+                await call.catch_up(self._client.db)
+        await asyncio.wait(earlier)
+        earlier.clear()
+        await self._room_to_send()
+
     async def _run(self, call: Call) -> object:
-        self.running += 1
-        try:
-            if self._is_refusing or self._channel.has_gone():
-                raise Unavailable("`serve` is ending, so this call was not run. Nothing was written.")
+        with self._running():
             if call.kind is not Kind.WRITE:
                 return await call.run(self._client)
             async with self._writes.on_behalf_of(self._channel):
                 return await call.run(self._client)
+
+    @contextmanager
+    def _running(self) -> Iterator[None]:
+        self.running += 1
+        try:
+            if self._is_refusing or self._channel.has_gone():
+                raise Unavailable("`serve` is ending, so this call was not run. Nothing was written.")
+            yield
         finally:
             self.running -= 1
             self.progress += 1

@@ -2,6 +2,7 @@
 
 import enum
 import inspect
+import math
 from argparse import ArgumentTypeError
 from collections.abc import AsyncIterable, Callable
 from contextlib import suppress
@@ -9,13 +10,18 @@ from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
 from bucketlog.api.arguments import require_positive
-from bucketlog.api.database import AsyncDatabase, with_max_staleness
+from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.results import Position
 from bucketlog.cli.options import commit_or_moment, dated, moment
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.model import MAX_WAIT_S, require_number
+
+_ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
+_READS_OF_THE_COPY: Final = {"get", "get_many", "scan", "ls", "watch", "jobs.list", "jobs.show", *_ALWAYS_CURRENT}
+_PLACES: Final = "at", "after"  # the parameters that turn such a read to the log
 
 
 class Kind(enum.Enum):
@@ -26,7 +32,8 @@ class Kind(enum.Enum):
 
 
 class Client(NamedTuple):
-    db: AsyncDatabase
+    db: AsyncDatabase  # with the call's own freshness
+    usual_db: AsyncDatabase
     leases: ClientLeases
     cancel: Callable[[object], bool]
     end_turn: Callable[[], None]
@@ -68,20 +75,40 @@ class Call:
             raise InvalidInput('Give parameters by name, as in "params": {"key": "a"}.')
         method.require_fit(request.method, params)
         self.id, self.kind, self.keys = request.id, method.kind, _keys_of(request.method, params)
-        self._method, self._params = method, params
+        self._name, self._method, self._params = request.method, method, params
+        self.may_write = self.kind is Kind.WRITE or self._name == "lease"
+        self.reads_the_copy = self._name in _READS_OF_THE_COPY and all(params.get(it) is None for it in _PLACES)
+        self._caught_up: AsyncDatabase | None = None
 
     def must_follow(self, earlier: "Call") -> bool:
         """Reads take turns too, or a later one could show an older commit."""
         if self.kind is Kind.URGENT:
             return False
+        if self._name == earlier._name == "lease":
+            return bool(self._params["name"] == earlier._params["name"])
+        if earlier._name == "watch" and self.kind is Kind.READ and self.keys is not None:
+            return any(key.startswith(earlier._params.get("prefix", "")) for key in self.keys)
         return self.keys is None or earlier.keys is None or not self.keys.isdisjoint(earlier.keys)
+
+    async def catch_up(self, db: AsyncDatabase) -> None:
+        """Makes the local copy as fresh as this read asks, so that `run` need not ask the bucket."""
+        max_staleness = self._with_freshness(db)._max_staleness
+        await checkout_of(db).read(lambda _: None, max_staleness)
+        # Given a bound, `jobs.show` still asks the bucket about a job that the copy lacks.
+        self._caught_up = with_max_staleness(db, math.inf if max_staleness else None)
+
+    def _with_freshness(self, db: AsyncDatabase) -> AsyncDatabase:
+        if (max_staleness := self._params.get("max_staleness")) not in (None, 0):
+            require_positive(max_staleness, "max_staleness")
+        if self._name in _ALWAYS_CURRENT:
+            return with_max_staleness(db, 0)
+        return with_max_staleness(db, max_staleness) if "max_staleness" in self._params else db
 
     async def run(self, client: Client) -> object:
         method, params = self._method, self._params
-        if "max_staleness" in params:
-            if (max_staleness := params.pop("max_staleness")) not in (None, 0):
-                require_positive(max_staleness, "max_staleness")
-            client = client._replace(db=with_max_staleness(client.db, max_staleness))
+        if (db := self._caught_up or self._with_freshness(client.db)) is not client.db:
+            client = client._replace(db=db)
+        params.pop("max_staleness", None)
         for name, text in params.items():
             if name in ("at", "commit", "since", "until") and isinstance(text, str):
                 with suppress(ArgumentTypeError):  # the API refuses it
@@ -142,6 +169,12 @@ async def _ls(db: AsyncDatabase, prefix: str = "", limit: int | None = None, at:
     return [{"name": name, **place} for name in names] or Noted([], place)
 
 
+async def _sync(db: AsyncDatabase, to: int | None = None, lineage: str | None = None) -> Position:
+    if to is None and lineage is None:
+        return await checkout_of(db).read(lambda view: Position.of(view.position), db._max_staleness)
+    return await db.sync(to, lineage=lineage)
+
+
 async def _add(
     db: AsyncDatabase, key: str, amount: float = 1, at_least: Any = None, at_most: Any = None, message: str = ""
 ) -> object:
@@ -153,10 +186,10 @@ async def _add(
 async def _wait_for_job(client: Client, id: str, timeout: float | None = None) -> object:
     if timeout is not None:
         require_number(timeout, "timeout", 0, MAX_WAIT_S)
-    if (job := await client.db.jobs.wait(id, 0)) is None or job.has_ended:
+    if (job := await client.db.jobs.show(id)) is None or job.has_ended:
         return job
     client.end_turn()
-    return await client.db.jobs.wait(id, timeout)
+    return await client.usual_db.jobs.wait(id, timeout)
 
 
 def _of_database(kind: Kind, *names: str, is_fenceable: bool = False) -> dict[str, Method]:
@@ -168,7 +201,8 @@ def _of_ledger(kind: Kind, *names: str) -> dict[str, Method]:
 
 
 METHODS: Final = {
-    **_of_database(Kind.READ, "get", "get_many", "get_at", "log", "show", "sync", "status", "leases"),
+    **_of_database(Kind.READ, "get", "get_many", "get_at", "log", "show", "status", "leases"),
+    "sync": Method(Kind.READ, _sync),
     "scan": Method(Kind.READ, _scan),
     "ls": Method(Kind.READ, _ls),
     **_of_database(Kind.WRITE, "put", "patch", "delete", "delete_prefix", "commit", is_fenceable=True),
