@@ -13,6 +13,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 import bucketlog
+import bucketlog.aio
 from bucketlog import Corrupt, InvalidInput
 from bucketlog.questions import arrow
 from bucketlog_lab.simulation import virtual
@@ -21,14 +22,27 @@ from bucketlog_lab.simulation.world import World
 RECORDS = {f"k/{n:03}": {"n": n} for n in range(400)}
 
 
-@virtual
-async def test_an_iterator_in_a_filter_serves_every_try():
-    with World(tuning=ON_REQUEST) as world:
-        await bulk_import(db := (await world.start("a")).db, RECORDS)
-        await db.snapshot()
-        await (thin := world.machine("thin").new_node()).join(on_demand=True)
-        await thin.open()
-        assert len(list(await thin.db.scan(where=[("n", "in", iter([1, 300]))]))) == 2
+@pytest.fixture
+def thin(url, tmp_path):
+    bucketlog.init(url, tmp_path / "full")
+    with bucketlog.open(tmp_path / "full", follow=False) as db:
+        lines = "".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in RECORDS.items())
+        db.import_file(io.BytesIO(lines.encode()))
+        db.snapshot()
+    bucketlog.join(url, tmp_path / "thin", on_demand=True)
+    return tmp_path / "thin"
+
+
+@pytest.mark.parametrize("is_counted", [False, True])
+def test_an_iterator_in_a_filter_serves_every_try(thin, is_counted):
+    """A count fetches from a thread, which the simulation lacks."""
+
+    async def matches():
+        async with bucketlog.aio.open(thin, follow=False) as db:
+            scan = db.scan(where=[("n", "in", iter([1, 300]))])
+            return await scan.count() if is_counted else len([it async for it in scan])
+
+    assert asyncio.run(matches()) == 2
 
 
 @virtual
@@ -47,15 +61,9 @@ async def test_an_arrow_stream_that_has_failed_keeps_failing(monkeypatch):
                 list(reader)
 
 
-def test_a_view_or_scan_on_demand_keeps_its_database_open(url, tmp_path):
-    bucketlog.init(url, tmp_path / "full")
-    with bucketlog.open(tmp_path / "full", follow=False) as db:
-        lines = "".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in RECORDS.items())
-        db.import_file(io.BytesIO(lines.encode()))
-        db.snapshot()
-    bucketlog.join(url, tmp_path / "thin", on_demand=True)
+def test_a_view_or_scan_on_demand_keeps_its_database_open(thin):
     for begin in lambda db: db.view().scan(), lambda db: iter(db.scan(fields=["n"])), lambda db: db.scan().keys():
-        records, thread = begin(db := bucketlog.open(tmp_path / "thin")), weakref.ref(db._thread)
+        records, thread = begin(db := bucketlog.open(thin)), weakref.ref(db._thread)
         del db
         gc.collect()
         assert thread() and len(list(records)) == len(RECORDS)
