@@ -17,6 +17,8 @@ _OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
 _PYTHON_NAME = r"(?i)(platform-)?python[\d.]*[dt]*(-dbg|-intel64)?"
 _OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
+_known_pythons: set[str] = set()
+
 
 def share_memory_among_threads() -> None:
     """Stops glibc from keeping each thread's peak for that thread. Only for a process that is all ours."""
@@ -100,11 +102,19 @@ def _cpu_quotas() -> Iterator[float]:
                         yield quota / period
 
 
+def note_run_as_command() -> None:
+    """An executable that took the command's script or `-m` from its arguments is Python, whatever its name."""
+    if len(sys.orig_argv) > len(sys.argv):
+        _known_pythons.add(sys.executable)
+
+
 def find_python() -> str | None:
     """The interpreter to start a child with. In a packaged or embedding program, `sys.executable` is that program."""
     is_packaged = getattr(sys, "frozen", False) or "__compiled__" in globals()  # the second is Nuitka's mark
-    is_python = re.fullmatch(_PYTHON_NAME, os.path.basename(sys.executable or ""))
-    return sys.executable if is_python and not is_packaged else None
+    if is_packaged or not (path := sys.executable):
+        return None
+    names = map(os.path.basename, (path, os.path.realpath(path)))
+    return path if path in _known_pythons or any(re.fullmatch(_PYTHON_NAME, name) for name in names) else None
 
 
 def require_python() -> str:

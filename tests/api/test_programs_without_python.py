@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from upkeep_helpers import ON_REQUEST
 
 import bucketlog
 from bucketlog.api.database import checkout_of
+from bucketlog.operating_system import find_python, with_python_path
 from bucketlog.questions import parallel
 from bucketlog.supervisor.commands import watchdog
 from bucketlog_lab.simulation import virtual
@@ -47,6 +49,20 @@ def test_no_watchdog_is_started(no_python):
     watchdog.dismiss()
     with pytest.raises(OSError, match="no Python"):
         watchdog.start()
+
+
+def test_a_link_to_python_may_have_any_name(tmp_path, monkeypatch):
+    (link := tmp_path / "runner").symlink_to(sys.executable)
+    monkeypatch.setattr(sys, "executable", str(link))
+    assert find_python() == str(link)
+
+
+def test_the_command_runs_under_a_python_of_any_name(url, tmp_path):
+    bucketlog.init(url, tmp_path / "a")
+    python = shutil.copy(sys.executable, tmp_path / "runner")
+    home = {"PYTHONHOME": sys.base_prefix, "LD_LIBRARY_PATH": f"{sys.base_prefix}/lib"}
+    command = [python, "-m", "bucketlog", "lock", "x", "--", "true"]
+    subprocess.run(command, cwd=tmp_path / "a", env=with_python_path(os.environ) | home, check=True, timeout=100)
 
 
 def test_botocore_is_asked_in_this_process(url, no_python, tmp_path, monkeypatch):

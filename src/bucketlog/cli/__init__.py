@@ -23,6 +23,8 @@ def main() -> None:
 
         with shaking_hands(connections):
             from bucketlog.cli.running import run_and_report
+            from bucketlog.operating_system import note_run_as_command
+        note_run_as_command()
         gc.freeze()
         gc.enable()
         code = run_and_report(sys.argv[1:], call)
