@@ -7,12 +7,12 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from bucketlog.api.results import Record
+from bucketlog.api.typed_values import unrounded
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, decode_value, encode_key
 from bucketlog.protocol.numbers import read_fraction
 from bucketlog.protocol.records import Entry
-from bucketlog.protocol.typed_values import unrounded
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
