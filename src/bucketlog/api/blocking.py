@@ -8,7 +8,7 @@ import os
 import sys
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
@@ -30,6 +30,7 @@ from bucketlog.errors import Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import running_jobs
 from bucketlog.leases.grants import DEFAULT_TTL_S
+from bucketlog.leases.leaving import always_left
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import encode_key
 from bucketlog.tasks import call_on
@@ -257,7 +258,7 @@ class Database(Writes):
 
         return Watch(self._thread.run(start()), self._thread)
 
-    @contextmanager
+    @always_left
     @_documented_as(AsyncDatabase.lease)
     def lease(self, name: str, ttl: float = DEFAULT_TTL_S, wait: float | None = 0) -> Iterator[Lease]:
         checkout = self._inner._checkout
@@ -267,24 +268,33 @@ class Database(Writes):
             granted.append(LeaseBlock(checkout, lease := await self._inner._acquire(name, ttl, wait)))
             return lease
 
+        def can_release() -> bool:
+            return bool(granted and granted[0].is_own and self._inner._open_checkout and not sys.is_finalizing())
+
         try:
             lease = self._thread.run(acquire())
             with granted[0].entered():
                 yield Lease(AsyncLease(checkout, lease), self._thread)
-                if self._inner._open_checkout and not sys.is_finalizing():
+                if can_release():
                     self._thread.run(lease.goes_on_after(0))  # one that is only suspended is not lost
         except BaseException:
-            if granted and self._inner._open_checkout and not sys.is_finalizing():
+            if can_release():
                 self._thread.run(granted[0].release(has_returned=False))
             raise
         else:
+            if not granted[0].is_own:
+                return
             if not self._inner._open_checkout or sys.is_finalizing():
                 lease.check()
             if not sys.is_finalizing():
                 self._thread.run(granted[0].release(has_returned=True))
         finally:
             if granted:
-                granted[0].leave()
+                try:
+                    granted[0].leave()
+                except BaseException:  # from a signal's handler
+                    granted[0].leave()
+                    raise
 
     @_documented_as(AsyncDatabase.forget_lost_leases)
     def forget_lost_leases(self) -> None:

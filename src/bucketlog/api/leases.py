@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import math
+import os
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from bucketlog.api.results import LeaseInfo
@@ -13,9 +13,10 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
-from bucketlog.leases.fences import inside, known_fences, new_block, note_left
+from bucketlog.leases.fences import Surroundings, inside, known_fences, new_block, note_left
+from bucketlog.leases.leaving import always_left
 from bucketlog.protocol.documents import is_number
-from bucketlog.tasks import retrieve_failure, start_lazily
+from bucketlog.tasks import call_on, retrieve_failure, start_lazily
 
 if TYPE_CHECKING:
     from bucketlog.leases.regaining import Holding
@@ -29,11 +30,18 @@ class LeaseBlock:
         from bucketlog.supervisor.renewer.many_threads import guard_from_threads
 
         self._lease, self._block = lease, new_block(checkout, lease)
+        self._checkout, self._loop = checkout, asyncio.get_running_loop()
+        self._has_release_begun = False  # and so stops the renewals, however it ends
         self._releasing: asyncio.Task[None] | None = None
         if isinstance(lease, HeldLease):  # a job's has a renewer already
             guard_from_threads(lease.heartbeat)
 
-    @contextmanager
+    @property
+    def is_own(self) -> bool:
+        """False in a forked child, which leaves the block, and leaves the lease to its parent."""
+        return self._block.pid == os.getpid()
+
+    @always_left
     def entered(self) -> Iterator[None]:
         from bucketlog.leases.tenure import Tenure
 
@@ -41,11 +49,13 @@ class LeaseBlock:
             try:
                 yield
             finally:
-                held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
-                self._block.note_release(held.coming_release())
+                if self.is_own:
+                    held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
+                    self._block.note_release(held.coming_release())
 
     async def release(self, has_returned: bool) -> None:
         """Only a release that the log has confirmed lets the block's work go."""
+        self._has_release_begun = True
         try:
             await (self._lease.finish() if has_returned else self._lease.abandon())
         finally:
@@ -53,16 +63,27 @@ class LeaseBlock:
 
     async def release_even_if_cancelled(self, has_returned: bool) -> None:
         """Cut short, it would count as a loss, and so refuse the rest of the process's writes."""
+        if not self.is_own:
+            return
         self._releasing = start_lazily(self.release(has_returned))
         self._releasing.add_done_callback(retrieve_failure)
         self._releasing.add_done_callback(lambda _: self._block.settle(was_held=False))  # if it never began
         await asyncio.shield(self._releasing)
 
     def leave(self) -> None:
-        """Last of all, in the caller's context."""
+        """Last of all, in the caller's context. It can be repeated."""
+        if not self.is_own:
+            return
         if self._releasing is None:
             self._block.settle(was_held=False)
+            if not self._has_release_begun:
+                call_on(self._loop, self._give_up)
         note_left(self._block)
+
+    def _give_up(self) -> None:
+        if not (self._has_release_begun or self._lease.is_lost):
+            self._has_release_begun = True
+            self._checkout.in_background(self._lease.abandon())
 
 
 class Held:
@@ -100,6 +121,7 @@ class AsyncLease(Held, AsyncWrites):
     def __init__(self, checkout: Checkout, lease: Holding) -> None:
         super().__init__(checkout, 0)
         self._lease, self._generation = lease, lease.generation
+        self._surroundings = Surroundings(checkout, lease)
 
     async def held(self) -> None:
         """Like `check`, but inside a job it first waits to learn whether a lease that has lapsed can be regained."""
@@ -117,7 +139,8 @@ class AsyncLease(Held, AsyncWrites):
         await self._lease.lost()
 
     def _fences(self) -> Sequence[Fence]:
-        return [self._lease, *(fence for fence in known_fences(self._checkout) if fence is not self._lease)]
+        callers = [fence for fence in known_fences(self._checkout) if fence is not self._lease]
+        return [self._lease, *callers, *self._surroundings.fences()]
 
 
 async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:

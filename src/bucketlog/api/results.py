@@ -150,7 +150,7 @@ class LeaseInfo(Struct, frozen=True):
     @classmethod
     def of(cls, grant: Grant, is_abandoned: bool | None = False) -> "LeaseInfo":
         kind, name = grant.name.split("/", 1)[0], grant.name.split("/", 1)[-1]
-        terms = grant.generation, grant.holder, grant.pid, grant.ttl_s, grant.granted_at
+        terms = grant.holders_generation, grant.holder, grant.pid, grant.ttl_s, grant.granted_at
         if is_abandoned or grant.broken_by is not None:
             return cls(name, kind, *terms, "abandoned" if is_abandoned else "broken", grant.broken_by)
         return cls(name, kind, *terms, "unchecked" if is_abandoned is None else "held")

@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence, internal_writes, may_write_again, require_fences
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
@@ -59,16 +61,19 @@ async def obtain(
     fences: Sequence[Fence] = (),
     revoked: Grant | None = None,
     on_pending: Callable[[HeldLease], None] | None = None,
+    first_generation: int = 0,
 ) -> HeldLease:
     """Commit a grant together with `extra`. Raises `Conflict` unless the lease is free, or is held by `revoked`.
 
     That is a grant whose holder has stopped: its heartbeat says so, or it was this process's own and is lost.
-    The new lease may be lost already, if its grant was slow to land.
+    The new lease may be lost already, if its grant was slow to land. A holder that is getting its lease back
+    gives the `first_generation`, by which its work knows the lease.
     """
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
     holdings = holdings_of(checkout)
     while True:
-        lease = holdings.begin(name, terms := _new_terms(checkout, ttl_s))
+        terms = replace(_new_terms(checkout, ttl_s), first_generation=first_generation)
+        lease = holdings.begin(name, terms)
         if on_pending:
             on_pending(lease)
         try:
@@ -308,7 +313,8 @@ class _Contender:
             wait_s = min(wait_s, observations.marker_due_in_s(grant))
             self._look_at = self._env.now() + wait_s
         raise LeaseHeld(
-            f"{grant.holder} (process {grant.pid}) holds {describe(self._name)}, generation {grant.generation}. "
+            f"{grant.holder} (process {grant.pid}) holds {describe(self._name)}, "
+            f"generation {grant.holders_generation}. "
             f"Wait for it, or try again: it can be taken {grant.ttl_s:g} s after its holder is seen to stop."
         )
 

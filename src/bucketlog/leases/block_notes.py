@@ -3,6 +3,7 @@
 import fcntl
 import os
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Protocol, runtime_checkable
@@ -33,7 +34,8 @@ class BlockNote:
     def __init__(self, folder: Path, lease: Stamped, env: Environment) -> None:
         self.path = folder / f"{_PREFIX}{os.getpid()}-{os.urandom(16).hex()}"
         self._lease, self._env = lease, env
-        self._lock, self._ended = threading.Lock(), threading.Event()
+        self._lock = threading.Lock()
+        self._has_ended = False  # not an `Event`, which stays locked if a signal's handler raises in `set`
         self._written: Stamp | None = None
         self._is_undecided = False
         self.ending_at = reserve_ending(self.path)
@@ -51,7 +53,8 @@ class BlockNote:
     def end(self, ending: BlockEnding) -> None:
         """Records the ending. Unless that lets them go, the block's programs can save nothing more."""
         with self._lock:
-            self._ended.set()
+            if self._has_ended:
+                return
             write_ending(self.path, self.ending_at, ending)
             if ending is BlockEnding.RETURNED:
                 _remove(self.path)
@@ -59,16 +62,18 @@ class BlockNote:
                 with suppress(OSError):
                     self._write(replace(self._lease.stamp(), deadline=0.0, can_resume=False))
                     self._remove_old()
-        self.disown()
+            self.disown()
+            self._has_ended = True
 
     def disown(self) -> None:
         self._marker.close()
 
     def _keep_current(self) -> None:
-        while not self._ended.wait(_LOOK_S):
+        while not self._has_ended:
+            time.sleep(_LOOK_S)
             with self._lock, suppress(OSError):  # the disk may recover in time
                 stamp = self._lease.stamp()
-                if not self._ended.is_set() and (stamp.deadline or not self._is_undecided):  # a release is no loss
+                if not self._has_ended and (stamp.deadline or not self._is_undecided):  # a release is no loss
                     self._write(stamp)
 
     def _write(self, stamp: Stamp) -> None:

@@ -91,19 +91,22 @@ class Block:
         if self._held:
             self._held.on_change = self._note_change
 
-    def end(self, error: BaseException | None) -> None:
-        """Its work stays bound until `settle`, since only the log knows whether the lease is still held."""
+    def end(self, has_returned: bool) -> None:
+        """Its work stays bound until `settle`, since only the log knows whether the lease is still held.
+
+        A second call of either only finishes what a signal's handler may have cut short.
+        """
         if not (self.fence and self.pid == os.getpid()):
             return
         with _changing:
-            self.is_open = False
-            if self._is_lost():
+            if self.is_open and self._is_lost():
                 self.settle(was_held=False)
-            if not self._is_settled:
-                self._ending_if_held = BlockEnding.RETURNED if error is None else BlockEnding.RAISED
+            if self.is_open and not self._is_settled:
+                self._ending_if_held = BlockEnding.RETURNED if has_returned else BlockEnding.RAISED
                 self._ending = BlockEnding.UNDECIDED
-                if self._note:
-                    self._note.await_ending()
+            self.is_open = False
+            if self._note and self.is_releasing:
+                self._note.await_ending()
             self._note_change()
 
     @property
@@ -119,12 +122,14 @@ class Block:
     def settle(self, was_held: bool) -> None:
         """Call it after the release. Only the log can show that it `was_held`, and only the first call counts."""
         with _changing:
-            if self.pid == os.getpid() and not self._is_settled:
-                self._is_settled = True
+            if self.pid != os.getpid():
+                return
+            if not self._is_settled:
                 self._ending = self._ending_if_held if was_held else BlockEnding.NONE
-                if self._note:
-                    self._note.end(self._ending)
-                self._note_change()
+                self._is_settled = True
+            if self._note:
+                self._note.end(self._ending)
+            self._note_change()
 
     @property
     def is_releasing(self) -> bool:
@@ -180,9 +185,8 @@ class Block:
             if self.is_open or not self._is_settled:
                 return self._list()
             was_lost = self.binds(is_certain=False)
-            if was_lost and not self._is_forgotten:  # first, so that a write finds either the block or its loss
+            if was_lost and not (self._is_forgotten or self.loss):
                 self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._period, self._runner)
-            del held_blocks[self]
             if self._held:  # a cycle would keep the checkout until the next garbage collection
                 self._held.on_change = lambda: None
             with suppress(OSError):
@@ -190,7 +194,9 @@ class Block:
                     _publish(self.scope, _latest_loss(self.scope))
                 elif was_lost and self._listed:
                     _publish_forgotten(self.scope, self.name, losses.get(self.scope, Losses()).count + 1, self._period)
-            _publish(self.scope, Unlisted(self._period))
+            with suppress(OSError):
+                _publish(self.scope, Unlisted(self._period))
+            del held_blocks[self]  # last, so that a write finds the block or its loss, and a second call the rest to do
 
     def _list(self) -> None:
         generation = self.fence.generation if self.fence else 0

@@ -24,12 +24,13 @@ async def break_lease(
     """The broken grant. None if the lease is free, or has another generation. A later holder is never touched."""
     await checkout.settle_abandoned_writes()
     found = await checkout.read(lambda view: grants.read_grant(view, name), 0)
-    if found is None or generation not in (None, found.generation):
+    if found is None or generation not in (None, found.holders_generation):
         return None
 
     def current(view: LocalView) -> Grant | None:
         grant = grants.read_grant(view, name)
-        return grant if grant and grant.token == found.token else None
+        is_same_holder = grant and (grant.token == found.token or grant.first_generation == found.holders_generation)
+        return grant if is_same_holder else None
 
     def plan(view: LocalView) -> Request | None:
         if (grant := current(view)) is None or grant.broken_by is not None:

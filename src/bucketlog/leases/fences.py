@@ -26,6 +26,7 @@ from bucketlog.leases.blocks import (
     is_labelled,
     losses,
     not_opted_out,
+    opted_out_stores,
     origin,
     own_blocks,
     possible_blocks,
@@ -35,6 +36,7 @@ from bucketlog.leases.blocks import (
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holders_above import HoldersFence, Refusal, holders_fences, own_descent
 from bucketlog.leases.labels import callers_holders, for_own_writes
+from bucketlog.leases.leaving import always_left
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.leases.releases import Release, ReleaseWait
@@ -120,7 +122,7 @@ class PlainFence(NamedTuple):
         return False
 
 
-@contextmanager
+@always_left
 def unfenced(checkout: Checkout) -> Iterator[None]:
     """Takes this thread's or task's writes to the store, and the work that it starts, out of every block."""
     _wrap_standard_library()
@@ -132,26 +134,33 @@ def new_block(checkout: Checkout, fence: Fence | None) -> Block:
     return Block(checkout, fence, _scope(checkout))
 
 
-@contextmanager
+@always_left
 def inside(block: Block) -> Iterator[None]:
     """Fences this thread's or task's writes to the store, and the process's unlabelled ones. `settle` it afterwards."""
     if block.fence:
         _wrap_standard_library()
-    entry = None
+    entry, has_returned = None, False
     try:
         entry = entered.set((*entered.get(), block))
         if block.fence:
             block.begin()
         yield
-    except BaseException as error:
-        block.end(error)
-        if isinstance(error, GeneratorExit):
-            block.dropped_entry = entry
+        has_returned = True
+    except GeneratorExit:
+        block.dropped_entry = entry
         raise
-    else:
-        block.end(None)
-    finally:  # blocks need not end in the order that they began
-        entered.set(tuple(other for other in entered.get() if other is not block))
+    finally:
+        try:
+            _leave(block, has_returned)
+        except BaseException:  # from a signal's handler
+            _leave(block, has_returned)
+            raise
+
+
+def _leave(block: Block, has_returned: bool) -> None:
+    """It can be repeated. Blocks need not end in the order that they began."""
+    block.end(has_returned)
+    entered.set(tuple(other for other in entered.get() if other is not block))
 
 
 def forget_lost_leases(checkout: Checkout) -> None:
@@ -200,6 +209,24 @@ def known_fences(checkout: Checkout) -> list[Fence]:
     """The `own_fences` of one write, with those of the blocks that handed its work to a pool."""
     handed = [block for block in not_opted_out(own_blocks()) if block not in entered.get()]
     return [*own_fences(checkout), *_borrowed(checkout, handed, is_certain=True)]
+
+
+class Surroundings:
+    """The blocks around the one that holds a lease. A write through that lease is their work too, from any thread."""
+
+    def __init__(self, checkout: Checkout, lease: Fence) -> None:
+        self._checkout, self._lease = checkout, lease
+        self._blocks = [block for block in not_opted_out(own_blocks()) if block.fence is not lease]
+        self._parents = without_opted_out(origin.get().parents)
+
+    def fences(self) -> list[Fence]:
+        """Those that the caller's `known_fences` lack. Each lets go once its block has ended with its lease held."""
+        checkout, own = self._checkout, own_blocks()
+        if checkout.store_id.hex() in opted_out_stores() or any(block.fence is self._lease for block in own):
+            return []
+        blocks = [block for block in self._blocks if block not in own and block.binds(is_certain=False)]
+        parents = [parent.as_likely() for parent in self._parents if parent not in origin.get().parents]
+        return [*inherited_fences(checkout, parents), *_borrowed(checkout, blocks, is_certain=False)]
 
 
 def entered_fences() -> list[Fence]:

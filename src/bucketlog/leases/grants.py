@@ -47,6 +47,7 @@ class Terms(Struct, frozen=True, gc=False, omit_defaults=True):
     is_in_job: bool = False  # a job took it for itself
     heartbeat_round: int = 0  # no grant that shares its heartbeat is decided later; 0 before format 3
     first_token: str = ""  # of the grant that began that heartbeat, if it was another
+    first_generation: int = 0  # if its holder has regained the lease
 
     @property
     def heartbeat(self) -> str:
@@ -61,6 +62,11 @@ class Grant(Terms, frozen=True, gc=False):
     @property
     def key(self) -> bytes:
         return lease_key(self.name)
+
+    @property
+    def holders_generation(self) -> int:
+        """The one that its holder was told. A broken grant has its own, which nobody holds."""
+        return self.first_generation if self.first_generation and self.broken_by is None else self.generation
 
     @property
     def may_be_regained(self) -> bool:

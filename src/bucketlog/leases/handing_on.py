@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context
 from functools import partial
+from importlib import import_module
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -33,7 +34,7 @@ from bucketlog.leases.blocks import (
 )
 from bucketlog.leases.labels import Label, for_another_process, label_for_program
 from bucketlog.leases.programs import wrap_starters
-from bucketlog.leases.wrapping import Function, wrap_method
+from bucketlog.leases.wrapping import Function, wrap_function, wrap_method
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
@@ -70,18 +71,31 @@ def wrap_standard_library() -> None:
         wrap_method(multiprocessing.pool.Pool, method, submit)
     wrap_method(multiprocessing.process.BaseProcess, "start", _start_process)
     wrap_starters()
+    for name in "start_new_thread", "start_new":
+        wrap_function("_thread", name, _start_bare_thread)
+    _wrap_gevent()
+
+
+def _wrap_gevent() -> None:
+    if greenlet := getattr(sys.modules.get("gevent"), "Greenlet", None):
+        greenlet.add_spawn_callback(_label_greenlet)
+        for module in "gevent", "gevent.hub":
+            wrap_function(module, "spawn_raw", _spawn_raw)
+        wrap_method(import_module("gevent.threadpool").ThreadPool, "spawn", _submit)
 
 
 def _run_for(came_from: Origin, function: Function, /, *args: Any, **kwargs: Any) -> Any:
     """In the thread's own context, so that what a pool's initializer has set there stays."""
     before = origin.get(), entered.get()
-    origin.set(came_from)
-    entered.set(())
     try:
+        origin.set(came_from)
+        entered.set(())
         return function(*args, **kwargs)
     finally:
-        origin.set(before[0])
-        entered.set(before[1])
+        try:
+            origin.set(before[0])
+        finally:  # a signal's handler may raise in between
+            entered.set(before[1])
 
 
 class _Arriving:
@@ -254,10 +268,33 @@ def _shared_origin() -> Origin:
     )
 
 
+def _origin_of_thread() -> Origin | None:
+    """For a thread or greenlet that the caller starts, if it needs one."""
+    came_from = _shared_origin()
+    return None if came_from == Origin() or origin.get().starts_worker else came_from
+
+
+def _label_greenlet(greenlet: Any) -> None:
+    """One that was given a context is the work of whichever blocks that names."""
+    if greenlet.gr_context is None and (came_from := _origin_of_thread()):
+        (context := Context()).run(origin.set, came_from)
+        greenlet.gr_context = context
+
+
+def _spawn_raw(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    _label_greenlet(greenlet := original(*args, **kwargs))
+    return greenlet
+
+
+def _start_bare_thread(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    if args and callable(args[0]) and (came_from := _origin_of_thread()):
+        args = partial(_run_for, came_from, args[0]), *args[1:]
+    return original(*args, **kwargs)
+
+
 def _start_thread(original: Function, thread: threading.Thread) -> None:
     before_thread()
-    came_from = _shared_origin()
-    if came_from != Origin() and thread.ident is None and not origin.get().starts_worker:
+    if thread.ident is None and (came_from := _origin_of_thread()):
         run = thread.run
 
         def run_for_blocks() -> None:

@@ -83,6 +83,7 @@ class RegainedLease(Tenure):
             await stop(self._regaining)
             await self.lease.abandon()
         finally:
+            self.lease.stop("it was released")  # in case it was cancelled before that
             self.end("it was released")
 
     def _end_if_lapsed(self) -> None:
@@ -110,7 +111,10 @@ class RegainedLease(Tenure):
                 # By its token too, since a recovered log may give a generation again.
                 if await checkout.read(lambda view: read_grant(view, old.name), 0) != old.grant:
                     break
-                return await obtain(checkout, old.name, old.ttl_s, fences=own_fences(checkout), revoked=old.grant)
+                fences, first = own_fences(checkout), old.grant.holders_generation
+                return await obtain(
+                    checkout, old.name, old.ttl_s, fences=fences, revoked=old.grant, first_generation=first
+                )
             except (Unavailable, OutcomeUnknown):
                 await retry.pause(longest_s=2.0)
             except Error:

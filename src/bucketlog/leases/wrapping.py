@@ -27,12 +27,23 @@ def wrap_method(owner: object, name: str, wrapper: Function) -> None:
     _seen[owner, name] = getattr(owner, name, ())
 
 
+def wrap_function(module: str, name: str, wrapper: Function) -> None:
+    """Likewise for a function of a module, if that is loaded."""
+    original: Any = getattr(sys.modules.get(module), name, None)
+    if not _is_wrapper(original) and str(getattr(original, "__module__", "")).partition(".")[0] in _LIBRARIES:
+        _replace(sys.modules[module], name, original, wrapper)
+
+
 def _wrap(owner: type, name: str, wrapper: Function) -> None:
     inner = inspect.unwrap(original := getattr(owner, name), stop=_is_wrapper)
     own_names = [f"{base.__qualname__}.{name}" for base in owner.__mro__]
     if not _is_wrapper(inner) and getattr(inner, "__qualname__", "") in own_names:
-        _wrappers.add(method := wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs)))
-        setattr(owner, name, method)
+        _replace(owner, name, original, wrapper)
+
+
+def _replace(owner: object, name: str, original: Function, wrapper: Function) -> None:
+    _wrappers.add(wrapped := wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs)))
+    setattr(owner, name, wrapped)
 
 
 def _is_wrapper(function: object) -> bool:

@@ -90,7 +90,7 @@ async def _break(session: Session, db: AsyncDatabase, name: str) -> int:
     if grant := await checkout.read(lambda view: read_grant(view, user_lease(name)), 0):
         holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.clock.time() - grant.granted_at)
         session.require_consent("Break it", f"{holder} has held {name!r} for {age}. This stops its work.")
-        if broken := await db.break_lease(name, generation=grant.generation, message=session.args.message):
+        if broken := await db.break_lease(name, generation=grant.holders_generation, message=session.args.message):
             outcome = f"{holder} can save nothing more, and {name!r} can be taken in {broken.ttl:g} s."
             session.console.done(broken, f"Broken in commit {broken.generation}. {outcome}")
             return 0

@@ -1,0 +1,83 @@
+"""What a block starts stays its work, whether it is a greenlet, a bare thread, or a write through an inner lease."""
+
+import subprocess
+import sys
+from contextlib import suppress
+from contextvars import Context
+
+import pytest
+
+import bucketlog
+
+HOLDER = """
+import _thread, bucketlog, contextlib, os, time
+
+def write():
+    while not os.path.exists("go"):
+        time.sleep(0.01)
+    try:
+        db.put("k", 1)
+        said.append("saved")
+    except bucketlog.LeaseLost:
+        said.append("refused")
+
+def after(block):
+    said.clear()
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
+        {start}
+        block()
+    db.forget_lost_leases()
+    open("go", "w").close()
+    while not said:
+        time.sleep(0.01)
+    os.remove("go")
+    return said[0]
+
+with bucketlog.open() as db:
+    said = []
+    print(after(lambda: None), after(lambda: db.break_lease("x")))
+"""
+PATCHED = "import gevent.monkey, gevent.pool; gevent.monkey.patch_all()"
+
+
+@pytest.mark.parametrize(
+    ("first", "start"),
+    [
+        ("", "_thread.start_new_thread(write, ())"),
+        (PATCHED, "_thread.start_new_thread(write, ())"),
+        (PATCHED, "gevent.spawn(write)"),
+        (PATCHED, "gevent.spawn_later(0.01, write)"),
+        (PATCHED, "gevent.spawn_raw(write)"),
+        (PATCHED, "gevent.pool.Pool().spawn(write)"),
+        ("import gevent", "gevent.get_hub().threadpool.spawn(write)"),
+    ],
+)
+def test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgotten(url, tmp_path, first, start):
+    bucketlog.init(url, tmp_path)
+    program = [sys.executable, "-c", first + HOLDER.format(start=start)]
+    assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "saved refused\n"
+
+
+@pytest.fixture
+def db(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        yield db
+
+
+def test_any_threads_write_through_a_lease_is_fenced_by_the_blocks_around_it(db):
+    with suppress(bucketlog.LeaseLost), db.lease("outer"), db.lease("inner") as inner:
+        Context().run(inner.put, "k", "in time")
+        with db.unfenced():
+            db.break_lease("outer")
+            inner.put("unfenced", 1)
+        with pytest.raises(bucketlog.LeaseLost):
+            Context().run(inner.put, "k", "late")
+    assert (db.get("k").value, db.get("unfenced").value) == ("in time", 1)
+
+
+def test_a_lease_can_outlast_the_block_that_it_was_taken_in(db):
+    with db.lease("outer"):
+        inner = (block := db.lease("inner")).__enter__()
+    Context().run(inner.put, "k", 1)
+    block.__exit__(None, None, None)
