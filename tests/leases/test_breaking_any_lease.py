@@ -2,8 +2,12 @@
 
 import asyncio
 
-from lease_stage import TTL
+import pytest
+from lease_stage import TTL, checkout_of, open_names, sweep, take
 
+from bucketlog import Conflict, InvalidInput
+from bucketlog.leases.acquire import acquire
+from bucketlog.leases.grants import MAINTENANCE
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -30,3 +34,56 @@ async def test_a_regained_lock_is_shown_and_broken_by_the_generation_that_its_ho
         shown = await admin.run(admin.db.leases())
         assert [it.generation for it in shown if it.name == "x"] == [lease.generation]
         assert (await admin.run(admin.db.break_lease("x", generation=lease.generation))).state == "broken"
+
+
+@virtual
+async def test_the_lease_for_upkeep_is_broken_only_by_its_kind():
+    with World() as world:
+        holder, admin = await world.start("holder"), await world.start("admin")
+        lease = await holder.run(acquire(checkout_of(holder), MAINTENANCE))
+        assert await admin.run(admin.db.break_lease("upkeep")) is None
+        assert await admin.run(admin.db.break_lease("other", kind="upkeep")) is None
+        with pytest.raises(InvalidInput):
+            await admin.run(admin.db.break_lease("upkeep", kind="any"))
+        assert (await admin.run(admin.db.break_lease("upkeep", kind="upkeep"))).state == "broken"
+        await admin.run(acquire(checkout_of(admin), MAINTENANCE, wait_s=TTL + 5))
+        assert lease.is_lost
+
+
+@pytest.mark.parametrize("wakes", [False, True])
+@virtual
+async def test_a_jobs_lease_is_broken_once_it_is_cancelled_and_no_retry_overlaps_it(wakes):
+    with World() as world:
+        runner, admin = await world.start("runner"), await world.start("admin")
+        started = asyncio.Event()
+
+        async def job(_):
+            started.set()
+            await asyncio.sleep(1000)
+
+        await admin.run(admin.db.jobs.submit("j", "j"))
+        runner.spawn(runner.db.work({"j": job}))
+        await started.wait()
+        runner.machine.freeze()
+        with pytest.raises(Conflict, match="Cancel the job first"):
+            await admin.run(admin.db.break_lease("j", kind="job"))
+        await admin.run(admin.db.jobs.cancel("j"))
+        assert (await admin.run(admin.db.break_lease("j", kind="job"))).state == "broken"
+        with pytest.raises(Conflict):
+            await admin.run(admin.db.jobs.retry("j"))
+        runner.machine.thaw() if wakes else sweep(admin)
+        await asyncio.sleep(3 * TTL)
+        assert await open_names(admin) == []
+        assert (await admin.run(admin.db.jobs.show("j"))).state == "cancelled"
+
+
+@virtual
+async def test_a_run_of_breaks_costs_a_far_holder_no_other_lease():
+    with World() as world:
+        holder, admin = await world.start("holder"), await world.start("admin")
+        kept, *others = await asyncio.gather(*(take(holder, str(n)) for n in range(120)))
+        world.bucket.inject("latency", prefix="leases/", client="holder", seconds=0.8)
+        for n in range(len(others)):
+            assert await admin.run(admin.db.break_lease(str(n + 1)))
+            await asyncio.sleep(0.25)
+        assert not kept.is_lost

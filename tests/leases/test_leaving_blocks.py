@@ -1,5 +1,7 @@
 """A block ends whole, wherever a signal's handler raises in that, and in a forked child."""
 
+import dis
+import gc
 import itertools
 import subprocess
 import sys
@@ -12,6 +14,7 @@ from waiting import until
 import bucketlog
 from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.blocks import entered_blocks
+from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.holder_files import read_listing
 
 
@@ -20,11 +23,12 @@ class OutOfTime(Exception):
 
 
 def raise_at(step):
-    """Python runs a handler as a function begins, or as a built-in one returns."""
+    """Python runs a handler as a function begins or resumes, or as a built-in one returns."""
     steps = itertools.count()
 
     def count(frame, event, _):
-        if event in ("call", "c_return") and next(steps) == step:
+        is_resumed = event == "call" and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "RESUME"  # not thrown into
+        if (is_resumed or event == "c_return") and next(steps) == step:
             raise OutOfTime
 
     sys.setprofile(count)
@@ -87,7 +91,9 @@ def test_an_interrupted_end_of_a_block_stops_its_renewals_and_its_fence(db, endi
         assert not entered_blocks()
         assert not [it for it in read_listing(own_id()).leases.values() if it.store_id == store_id]
         db.forget_lost_leases()
-        db.put("k", step)
+        assert not ambient_fences(db._inner._checkout), step
+    db.put("k", 1)
+    gc.collect()  # while its warnings are filtered
 
 
 def test_a_block_can_still_be_entered_by_hand_by_a_stack_or_as_a_decorator(db):

@@ -45,7 +45,7 @@ from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Un
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.job_clock import current_clock
 from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
-from bucketlog.leases.grants import DEFAULT_TTL_S, user_lease
+from bucketlog.leases.grants import DEFAULT_TTL_S, lease_of_kind, user_lease
 from bucketlog.local.folder import kept_copies
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.divergence import require_kept, require_lineage
@@ -447,17 +447,21 @@ class AsyncDatabase(AsyncAdministration):
         return await open_grants(self._checkout, offline)
 
     @ordered
-    async def break_lease(self, name: str, *, generation: int | None = None, message: str = "") -> LeaseInfo | None:
+    async def break_lease(
+        self, name: str, *, generation: int | None = None, message: str = "", kind: str = "lock"
+    ) -> LeaseInfo | None:
         """Commit that the holder may save nothing more, and stop its renewals. The lease is free a TTL later.
 
-        None if nobody holds it, or if it does not have that `generation`.
+        None if nobody holds it, or if it does not have that `generation`. A job must be cancelled first.
         """
+        from bucketlog.jobs.ledger.manage import with_broken_grant
         from bucketlog.leases.breaking import break_lease
 
         message = require_message(message)
         if generation is not None:
             require_commit_number(generation, "generation")
-        broken = await break_lease(self._checkout, user_lease(name), generation, message, self._fences())
+        lease, complete = lease_of_kind(kind, name), partial(with_broken_grant, id=name) if kind == "job" else None
+        broken = await break_lease(self._checkout, lease, generation, message, self._fences(), complete)
         return LeaseInfo.of(broken) if broken else None
 
     async def run_locked(

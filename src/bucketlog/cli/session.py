@@ -12,6 +12,7 @@ from bucketlog.api.arguments import DEFAULT_TIMEOUT_S
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.api.results import Position, Record
+from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, left_in_doubt
 from bucketlog.cli import text
 from bucketlog.cli.background_upkeep import start_background_upkeep
@@ -76,7 +77,10 @@ class Session:
             with optional:
                 await stop(hosting)
             with optional:
-                await db.close()
+                try:
+                    await db.close()
+                except Exception as error:  # the command's own result stands, even if it removed the installation
+                    logger.warning("could not tidy up after the command: %s", error)
 
     @asynccontextmanager
     async def open_to_write(self) -> AsyncIterator[AsyncDatabase]:

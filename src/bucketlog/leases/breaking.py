@@ -4,13 +4,15 @@ A commit refuses the holder's writes, and a swap of the heartbeat excludes it fr
 lease: a watcher takes it over a TTL after it saw that swap, when the holder's deadline has passed.
 """
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Callable, Sequence
 
 from bucketlog.bucket.client import Action, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
+from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import Grant
 from bucketlog.leases.heartbeat import Damaged, Departed, Exclusion, Heartbeat, Renewed, Revoked
 from bucketlog.leases.observations import Observations
@@ -19,9 +21,17 @@ from bucketlog.protocol.proposals import Request
 
 
 async def break_lease(
-    checkout: Checkout, name: str, generation: int | None, message: str, fences: Sequence[Fence]
+    checkout: Checkout,
+    name: str,
+    generation: int | None,
+    message: str,
+    fences: Sequence[Fence],
+    complete: Callable[[LocalView, Request], Request] | None = None,
 ) -> Grant | None:
-    """The broken grant. None if the lease is free, or has another generation. A later holder is never touched."""
+    """The broken grant. None if the lease is free, or has another generation. A later holder is never touched.
+
+    `complete` adds whatever else must change in the same commit.
+    """
     await checkout.settle_abandoned_writes()
     found = await checkout.read(lambda view: grants.read_grant(view, name), 0)
     if found is None or generation not in (None, found.holders_generation):
@@ -35,7 +45,8 @@ async def break_lease(
     def plan(view: LocalView) -> Request | None:
         if (grant := current(view)) is None or grant.broken_by is not None:
             return None
-        return grants.breaking(grant, checkout.env.author(), message or f"Break {grants.describe(name)}")
+        request = grants.breaking(grant, checkout.env.author(), message or f"Break {grants.describe(name)}")
+        return complete(view, request) if complete else request
 
     with naming_writes():
         try:
@@ -46,8 +57,20 @@ async def break_lease(
                 f"it{checkout.client.reason()}. Break it again to finish."
             ) from error
         if broken := await checkout.read(current, None):
+            await _let_holder_renew(checkout, broken)
             await _refuse_renewals(checkout, broken)
     return broken
+
+
+async def _let_holder_renew(checkout: Checkout, grant: Grant) -> None:
+    """Each break's swap fails a renewal, so a run of them pauses once one is overdue, until the holder must be dead."""
+    heartbeat, timing = Heartbeat(checkout, grant.heartbeat), Timing(grant.ttl_s, grant.ttl_s)
+    left_s = checkout.env.patience(min(timing.renewal_s, checkout.timeout_s) / 2)
+    while (timeout_s := left_s()) and isinstance(found := await heartbeat.read(timeout_s), Renewed):
+        is_overdue = timing.renewal_s < checkout.clock.time() - found.first_break_at < timing.ttl_s
+        if grant.token in found.exclusions or not (found.first_break_at and is_overdue):
+            return
+        await asyncio.sleep(timing.longest_retry_s)
 
 
 async def _refuse_renewals(checkout: Checkout, grant: Grant) -> None:

@@ -22,6 +22,7 @@ USER_LEASES: Final = "lock/"
 JOB_LEASES: Final = "job/"
 STRAGGLER_LEASES: Final = USER_LEASES + "code of job "  # locks, so that a person can wait for one or break it
 MAINTENANCE: Final = "upkeep"
+KINDS: Final = "lock", "job", MAINTENANCE
 
 TOO_LATE: Final = "no renewal was confirmed in time"
 BROKEN: Final = "it was broken, and `bucketlog log --system` shows by whom"
@@ -94,6 +95,14 @@ def user_lease(text: object) -> str:
 
 def job_lease(id: str) -> str:
     return JOB_LEASES + id
+
+
+def lease_of_kind(kind: object, name: object) -> str:
+    """By the words that `leases` shows."""
+    if kind not in KINDS:
+        raise InvalidInput(f"A lease's kind must be one of {', '.join(KINDS)}, not {kind!r}.")
+    name = user_lease(name).removeprefix(USER_LEASES)
+    return MAINTENANCE if kind == name == MAINTENANCE else f"{kind}/{name}"
 
 
 def lease_key(name: str) -> bytes:

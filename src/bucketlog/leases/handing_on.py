@@ -41,7 +41,7 @@ _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take c
 _JOBLIBS_POOL: Final = "joblib.externals.loky.process_executor"  # it keeps its workers from one block to the next
 _PROCESS_POOLS: Final = "concurrent.futures.process", "multiprocessing.pool", _JOBLIBS_POOL
 
-before_thread: Callable[[], object] = bool  # is called before any thread is started
+before_thread: Callable[[], object] = bool  # is called before the program starts a thread
 
 
 def wrap_standard_library() -> None:
@@ -293,7 +293,8 @@ def _start_bare_thread(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _start_thread(original: Function, thread: threading.Thread) -> None:
-    before_thread()
+    if not thread.name.startswith("bucketlog"):  # a block starts its own under a lock that the renewer's start needs
+        before_thread()
     if thread.ident is None and (came_from := _origin_of_thread()):
         run = thread.run
 

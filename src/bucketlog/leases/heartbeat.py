@@ -44,6 +44,7 @@ class _Excluding(Struct, array_like=True):
     counter: int
     exclusions: Exclusions
     stands_for: str
+    first_break_at: float = 0.0
 
 
 class Renewed(Struct, frozen=True):
@@ -51,6 +52,7 @@ class Renewed(Struct, frozen=True):
     counter: int  # equal bytes share an ETag, so no two renewals may have the same; 0 in a move's `arrival`
     exclusions: Exclusions = {}
     stands_for: str = ""  # the ETag of an earlier version, to which only breaks have been added
+    first_break_at: float = 0.0  # the `made_at` of the first of those
 
 
 class Revoked(Struct, frozen=True):
@@ -85,9 +87,10 @@ def outdating(store_id: bytes, key: str) -> bytes:
     return _body(store_id, key, _OUTDATED + b" to format %d" % FORMAT_VERSION, 1)
 
 
-def _renewal(counter: int, exclusions: Exclusions, stands_for: str = "") -> bytes:
+def _renewal(counter: int, exclusions: Exclusions, stands_for: str = "", first_break_at: float = 0.0) -> bytes:
     if exclusions:
-        return _EXCLUDING + pack(_Excluding(counter, exclusions, "" if stands_for == CREATE else stands_for))
+        stands_for = "" if stands_for == CREATE else stands_for
+        return _EXCLUDING + pack(_Excluding(counter, exclusions, stands_for, first_break_at))
     return counter.to_bytes(_COUNTER_BYTES)
 
 
@@ -140,7 +143,8 @@ class Heartbeat:
 
     async def exclude(self, found: Renewed, more: Exclusions, timeout_s: float) -> Stored | Unknown:
         """Names broken grants in the heartbeat. Watchers of its other grants go on counting."""
-        state = _renewal(found.counter, found.exclusions | more, found.stands_for or found.etag)
+        first_break_at = found.first_break_at or min(exclusion.made_at for exclusion in more.values())
+        state = _renewal(found.counter, found.exclusions | more, found.stands_for or found.etag, first_break_at)
         return await self._put(state, found.etag, timeout_s)
 
     async def read(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Reading:
@@ -165,7 +169,7 @@ class Heartbeat:
             return Departed()
         if state.startswith(_EXCLUDING):
             found = unpack(state.removeprefix(_EXCLUDING), _Excluding)
-            return Renewed(reply.etag, found.counter, exclusions=found.exclusions, stands_for=found.stands_for)
+            return Renewed(reply.etag, found.counter, found.exclusions, found.stands_for, found.first_break_at)
         counter = int.from_bytes(state) if len(state) == _COUNTER_BYTES else 0
         return Renewed(reply.etag, counter)
 

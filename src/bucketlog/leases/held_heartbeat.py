@@ -7,7 +7,7 @@ from typing import Generic, Protocol, TypeVar
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline, Timing
-from bucketlog.leases.grants import Grant, Terms
+from bucketlog.leases.grants import MAINTENANCE, Grant
 from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat
@@ -59,7 +59,7 @@ L = TypeVar("L", bound=SharingLease)
 class HeldHeartbeat(Generic[L]):
     """A `Renewable`, made before its first grant is sent. It is renewed until all of its leases have ended."""
 
-    def __init__(self, checkout: Checkout, side: SideLoop, first: Terms) -> None:
+    def __init__(self, checkout: Checkout, side: SideLoop, first: Grant) -> None:
         self.checkout, self._side = checkout, side
         self.loop = asyncio.get_running_loop()
         self.first, self.key, self.place = first, first.heartbeat, checkout.bucket
@@ -75,6 +75,7 @@ class HeldHeartbeat(Generic[L]):
         self._delegate: Delegate | None = None
         self._lapsed: LapsedRenewal | None = None
         self._stirred_at = self._refreshed_at = -math.inf
+        self._loop_asked_at = math.inf  # until it has answered
 
     @property
     def etag(self) -> str:
@@ -159,10 +160,28 @@ class HeldHeartbeat(Generic[L]):
 
     def keep_renewing(self) -> None:
         """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
-        is_needed = not (self._delegate and self._delegate.is_renewing())
+        is_needed = not (self._delegate and self._delegate.is_renewing()) and not self._is_upkeep_stalled()
         if is_needed != self._is_renewing:
             self._is_renewing = is_needed
             (self._side.start if is_needed else self._side.cancel)(self._renewal.run)
+
+    def _is_upkeep_stalled(self) -> bool:
+        """Upkeep needs the loop. While that is blocked, renewals would only keep other checkouts from doing it."""
+        if self.first.name != MAINTENANCE:
+            return False
+        now, asked_at = self.checkout.env.now(), self._loop_asked_at
+        if asked_at == math.inf:
+            self._loop_asked_at = now
+            call_on(self.loop, self._note_loop_running)
+        return now - asked_at > self.deadline.timing.renewal_s
+
+    def _note_loop_running(self) -> None:
+        self._loop_asked_at = math.inf
+
+    def renew_for_command(self) -> None:
+        """A command is stopped a grace before the deadline. Renewed that much sooner, it outlasts the same outages."""
+        self._renewal.lead_s = self.deadline.timing.grace_s
+        self._side.wake()
 
     def stop(self, reason: str) -> None:
         """End the renewals, and all of its leases."""

@@ -202,12 +202,12 @@ class HeldLease:
             raise
         try:
             await self._close(self.ttl_s)
-        except (Unavailable, OutcomeUnknown) as error:
-            logger.warning("could not release %s, which will expire by itself: %s", describe(self.name), error)
         except LeaseLost:
             if self.deadline.left_s > 0 or await self._is_broken():  # no takeover comes before the deadline
                 raise
             logger.warning("could not release %s before it expired, after its work had ended", describe(self.name))
+        except Exception as error:  # the work was done, and any error would say otherwise
+            logger.warning("could not release %s, which will expire by itself: %s", describe(self.name), error)
 
     async def _is_broken(self) -> bool:
         """As far as can be found out. Otherwise it is as if the release had got no answer."""
@@ -221,7 +221,7 @@ class HeldLease:
         if self.state is not LeaseState.CLOSED:
             try:
                 await self._close(min(self.ttl_s, _LONGEST_FAREWELL_S))
-            except Error as error:
+            except Exception as error:  # which must not replace the one that the caller has to report
                 logger.debug("did not close %s: %s", describe(self.name), error)
 
     async def wait_for_borrowers(self, timeout_s: float) -> None:

@@ -64,6 +64,7 @@ class Renewal:
         self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
+        self.lead_s = 0.0  # by which each comes early. After a change, `wake` the side loop
         self.on_renewed: Callable[[], object] = lambda: None
 
     @property
@@ -85,7 +86,7 @@ class Renewal:
         try:
             while not deadline.has_ended:
                 due_s = self._env.random.uniform(self._timing.soonest_renewal_s, self._timing.renewal_s)
-                while (wait_s := due_s - self._env.age_s(deadline.renewed_at)) > 0.001:
+                while (wait_s := due_s - self.lead_s - self._env.age_s(deadline.renewed_at)) > 0.001:
                     await self._side.overslept.wait(wait_s)
                 with self._side.hurrying(), self._side.bucket.needing_keys_within(self._timing.login_pause_s):
                     await self._renew()

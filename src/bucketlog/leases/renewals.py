@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import Final, Generic, Protocol, TypeVar
 
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
-from bucketlog.bucket.interface import Fetched, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import LOG_GONE
@@ -70,13 +70,19 @@ class Renewals(Generic[H]):
             if self._env.age_s(began_at) > timers_now() - timers_at + TICK_S / 2:
                 self._side.overslept.notify()
             for heartbeat in self._heartbeats.copy():
-                if heartbeat.deadline.has_ended:
-                    del self._heartbeats[heartbeat]
-                    self._on_lost(heartbeat)
-                else:
-                    heartbeat.keep_renewing()
+                self._look_after(heartbeat)
             if any(map(self._is_overdue, self._heartbeats.copy())):
                 self._side.start(self._check_head)
+
+    def _look_after(self, heartbeat: H) -> None:
+        try:
+            if heartbeat.deadline.has_ended:
+                del self._heartbeats[heartbeat]
+                self._on_lost(heartbeat)
+            else:
+                heartbeat.keep_renewing()
+        except Exception as error:  # every other lease, now or later, needs the next tick
+            self._side.note_failure("renew a lease", Unknown(Hint.FAILED, repr(error)))
 
     def _is_overdue(self, heartbeat: H) -> bool:
         deadline = heartbeat.deadline

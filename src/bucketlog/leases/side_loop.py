@@ -68,6 +68,10 @@ class SideLoop:
     def cancel(self, work: Work) -> None:
         call_on(self._loop, self._cancel, work)
 
+    def wake(self) -> None:
+        """Has renewals look again at when they are due."""
+        call_on(self._loop, self.overslept.notify)
+
     def close(self) -> None:
         call_on(self._loop, self._closed.set)
 

@@ -87,7 +87,13 @@ class DeadlineTable:
 
     def _pass_on(self, relays: list["DeadlineRelay"]) -> None:
         parents: dict[ParentLease, Stamp] = {}
-        content = b"".join([relay.step(parents) for relay in relays])
+        rows: dict[DeadlineRelay, bytes] = {}
+        for relay in relays:
+            try:
+                rows[relay] = relay.step(parents)
+            except Exception as error:  # every other command, now or later, needs this thread
+                logger.warning("cannot pass a lease's deadline on to its command: %r", error)
+        content = b"".join(rows.values())
         try:
             with self._lock:
                 if self._relays and content != self._written:
@@ -99,7 +105,7 @@ class DeadlineTable:
             self._is_failing = True
         else:
             self._is_failing = False
-            for relay in relays:
+            for relay in rows:
                 relay.note_listed()
 
 

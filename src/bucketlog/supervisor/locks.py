@@ -102,6 +102,8 @@ async def run_locked(checkout: Checkout, name: str, argv: Sequence[str], ttl_s: 
 
 async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interrupts: _Interrupts) -> int:
     holding, had_terminal = kept_through_outages(checkout, lease), asyncio.Event()
+    if holding is lease:  # in a job the command is frozen, and only at the deadline
+        lease.heartbeat.renew_for_command()
     try:
         status, killed_by, _ = await run_child(
             checkout,

@@ -15,7 +15,7 @@ from bucketlog.cli.console import STDERR
 from bucketlog.cli.options import MESSAGE, OFFLINE, TTL, YES, Option, seconds, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Error, InvalidInput, LeaseHeld
-from bucketlog.leases.grants import read_grant, user_lease
+from bucketlog.leases.grants import KINDS, lease_of_kind, read_grant, user_lease
 
 _NOTICEABLE_WAIT_S = 1.0
 
@@ -64,7 +64,8 @@ async def _explain_the_wait(session: Session, checkout: Checkout) -> None:
 
 @takes(
     OFFLINE,
-    Option("--break NAME", "fence the holder of this lock; it is free once its TTL has passed", excludes="time"),
+    Option("--break NAME", "fence the holder of this lease; it is free once its TTL has passed", excludes="time"),
+    Option(f"--kind {'|'.join(KINDS)}", "the kind of lease to break; lock", choices=list(KINDS), default="lock"),
     YES,
     MESSAGE,
     example="bucketlog leases --break deploy -m 'hung since noon'",
@@ -85,14 +86,20 @@ def _row(now: float, it: LeaseInfo) -> tuple[object, ...]:
 
 
 async def _break(session: Session, db: AsyncDatabase, name: str) -> int:
-    checkout = checkout_of(db)
+    checkout, kind = checkout_of(db), session.args.kind
     await checkout.settle_abandoned_writes()
-    if grant := await checkout.read(lambda view: read_grant(view, user_lease(name)), 0):
+    if grant := await checkout.read(lambda view: read_grant(view, lease_of_kind(kind, name)), 0):
         holder, age = f"{grant.holder} (pid {grant.pid})", text.duration(checkout.clock.time() - grant.granted_at)
         session.require_consent("Break it", f"{holder} has held {name!r} for {age}. This stops its work.")
-        if broken := await db.break_lease(name, generation=grant.holders_generation, message=session.args.message):
+        generation, message = grant.holders_generation, session.args.message
+        if broken := await db.break_lease(name, generation=generation, message=message, kind=kind):
             outcome = f"{holder} can save nothing more, and {name!r} can be taken in {broken.ttl:g} s."
             session.console.done(broken, f"Broken in commit {broken.generation}. {outcome}")
             return 0
         return session.absent(f"That holder has just let go of {name!r}, so nothing was broken.", db.position)
-    return session.absent(f"Nobody holds the lock {name!r}. To end a job, use `bucketlog job cancel`.", db.position)
+    others = await checkout.read(lambda view: [it for it in KINDS if read_grant(view, lease_of_kind(it, name))], None)
+    advice = "To end a job, use `bucketlog job cancel`."
+    if others:
+        advice = f"To break the {others[0]} lease of that name, use `--kind {others[0]}`."
+    what = "lock" if kind == "lock" else f"{kind} lease"
+    return session.absent(f"Nobody holds the {what} {name!r}. {advice}", db.position)

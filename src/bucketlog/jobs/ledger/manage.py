@@ -57,6 +57,16 @@ def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     return request
 
 
+def with_broken_grant(view: LocalView, request: Request, id: str) -> Request:
+    """The claim follows its grant to the new generation. Otherwise the job would count as ended while it may run."""
+    if not ((entry := ledger.load(view, id)) and entry.is_held):
+        return request
+    if entry.stored.state != "cancelled":
+        raise Conflict(f"Job {id!r} is running, so its runner would take its lease again. Cancel the job first.")
+    claim = ledger.writes_of({keys.running_key(id): ledger.encode(entry.claim)})
+    return ledger.joined(request, Request(claim, expect=entry.unchanged()))
+
+
 def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     """A job that ended without a result gets its attempts and retries anew. A pending one's delay ends."""
     if (stored := entry.moved(Move.RETRY, now)) == entry.settled(now) and stored.due_at is None:

@@ -1,0 +1,21 @@
+"""Work that a block starts unseen."""
+
+from contextlib import suppress
+
+from greenlet import greenlet
+from open_bugs import expect, open_bug
+
+import bucketlog
+
+
+@open_bug("labels-01")
+def test_a_lost_blocks_plain_greenlet_stays_refused(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        with suppress(bucketlog.LeaseLost), db.lease("x"):
+            work = greenlet(lambda: db.put("k", 1))
+            db.break_lease("x")
+        db.forget_lost_leases()
+        with suppress(bucketlog.LeaseLost):
+            work.switch()
+        expect(db.get("k").value is None, "its write was saved")
