@@ -61,7 +61,7 @@ def test_a_damaged_checkout_in_an_image_is_set_aside(damaged_in_an_image, url):
 def test_a_lock_whose_checkout_is_removed_says_so(cli):
     locking = cli.start("lock", "deploy", "--", "sh", "-c", "rm -rf .bucketlog; sleep 1")
     _, said = locking.communicate(timeout=PATIENCE_S)
-    assert locking.returncode == 9
+    assert locking.returncode == 0
     assert b"was removed while it was in use" in said and b"git clean" in said and b"never finished" not in said
 
 

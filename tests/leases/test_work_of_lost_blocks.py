@@ -2,8 +2,10 @@
 
 import subprocess
 import sys
+import threading
 from contextlib import suppress
 from contextvars import Context
+from functools import partial
 
 import pytest
 
@@ -81,3 +83,24 @@ def test_a_lease_can_outlast_the_block_that_it_was_taken_in(db):
         inner = (block := db.lease("inner")).__enter__()
     Context().run(inner.put, "k", 1)
     block.__exit__(None, None, None)
+
+
+def test_a_lost_blocks_thread_does_not_escape_by_taking_a_lease_of_its_own(db):
+    is_lost = threading.Event()
+
+    def work():
+        is_lost.wait()
+        with db.lease("own") as own:
+            for put in db.put, own.put, partial(Context().run, own.put):
+                with suppress(bucketlog.LeaseLost):
+                    put("k", 1)
+            with db.unfenced():
+                db.put("unrelated", 1)
+
+    with suppress(bucketlog.LeaseLost), db.lease("x"):
+        (thread := threading.Thread(target=work)).start()
+        db.break_lease("x")
+    db.forget_lost_leases()
+    is_lost.set()
+    thread.join()
+    assert (db.get("k").value, db.get("unrelated").value) == (None, 1)

@@ -314,16 +314,16 @@ def own_blocks() -> list[Block]:
 
 def possible_blocks() -> list[Block]:
     """Those that it may work for, on the stores where it has none of its own."""
-    return _unclaimed(dict.fromkeys([*origin.get().likely, *held_blocks.copy()]))
+    blocks = dict.fromkeys([*origin.get().likely, *held_blocks.copy()])
+    return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
 
 
 def likely_blocks() -> list[Block]:
-    """Those of the `possible_blocks` that started the caller's thread."""
-    return _unclaimed(origin.get().likely)
-
-
-def _unclaimed(blocks: Iterable[Block]) -> list[Block]:
-    return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
+    """Those that started the caller's thread. A lease of its own does not take it out of them, as `unfenced` does."""
+    if not (likely := origin.get().likely):
+        return []
+    own = own_blocks()
+    return [it for it in not_opted_out([*likely, *own]) if it not in own and it.binds(is_certain=False)]
 
 
 def is_labelled(scope: Scope) -> bool:

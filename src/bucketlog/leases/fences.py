@@ -24,6 +24,7 @@ from bucketlog.leases.blocks import (
     held_blocks,
     inherited_in_force,
     is_labelled,
+    likely_blocks,
     losses,
     not_opted_out,
     opted_out_stores,
@@ -206,9 +207,14 @@ def own_fences(checkout: Checkout) -> list[Fence]:
 
 
 def known_fences(checkout: Checkout) -> list[Fence]:
-    """The `own_fences` of one write, with those of the blocks that handed its work to a pool."""
+    """The `own_fences` of one write, with those of the blocks that handed its work to a pool.
+
+    A block in a thread is also inside those that started the thread.
+    """
+    starters = likely_blocks() if is_labelled(_scope(checkout)) else []
     handed = [block for block in not_opted_out(own_blocks()) if block not in entered.get()]
-    return [*own_fences(checkout), *_borrowed(checkout, handed, is_certain=True)]
+    borrowed = *_borrowed(checkout, handed, is_certain=True), *_borrowed(checkout, starters, is_certain=False)
+    return [*own_fences(checkout), *borrowed]
 
 
 class Surroundings:
@@ -216,7 +222,7 @@ class Surroundings:
 
     def __init__(self, checkout: Checkout, lease: Fence) -> None:
         self._checkout, self._lease = checkout, lease
-        self._blocks = [block for block in not_opted_out(own_blocks()) if block.fence is not lease]
+        self._blocks = [it for it in (*likely_blocks(), *not_opted_out(own_blocks())) if it.fence is not lease]
         self._parents = without_opted_out(origin.get().parents)
 
     def fences(self) -> list[Fence]:
