@@ -4,7 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
-from expiry_helpers import keys_of, set_keeps
+from expiry_helpers import keys_of, life_of_a_held_write, set_keeps
 from msgspec import json
 from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
@@ -273,13 +273,21 @@ async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(t
             await (a if then == "its own write" else b).db.put("u", 1)
         await asyncio.sleep(saved_at + 99.5 - true_time())
         assert (await b.db.gc(dry_run=True)).expired == 0
-        if trouble == "a pause of days" or then == "a move":  # the next round gives no amount, so a later one dates it
+        if trouble == "a pause of days":  # the next round gives no amount, so a later one dates it
             for _ in range(2):
                 await b.db.put("u", 2)
             await asyncio.sleep(103)
         else:
             await asyncio.sleep(300 / 8 + 3)  # a doubt is rounded up by at most an eighth
         assert (await b.db.gc()).expired == 1
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize(("as_built_s", "as_stored_s"), [(-60, -60), (-5, -5), (-DAY_S, -DAY_S), (0, -60)])
+@virtual
+async def test_a_bucket_that_is_behind_hides_no_delay_of_a_round(as_built_s, as_stored_s, is_followed):
+    with World(tuning=UNASKED) as world:
+        assert 15 <= await life_of_a_held_write(world, as_built_s, as_stored_s, is_followed) < 25
 
 
 @pytest.mark.parametrize("next_writer", [None, "a", "b"])

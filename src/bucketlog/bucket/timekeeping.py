@@ -161,9 +161,9 @@ class Timekeeper:
         return min(self.earliest(), self._env.wall_time()) if is_disputed else self.earliest()
 
     def fine_time(self) -> float:
-        """`time` can lag by a second. This machine's clock fills that in when it agrees so far."""
+        """Rounding puts `time` up to a second out, either way. This machine's clock serves if it agrees so far."""
         coarse, own = self.time(), self._env.wall_time()
-        return own if coarse <= own < coarse + 1 else coarse
+        return own if abs(own - coarse) <= _ROUNDING_S else coarse
 
     def latest_likely(self) -> float:
         """It is no later than this, unless dates that have settled are wrong."""
@@ -187,6 +187,11 @@ class Timekeeper:
         """
         dates, own = (self.time(), self.bucket.time() or self.time()), self._env.wall_time()
         return min(*dates, own), max(max(dates) + _ROUNDING_S, own)
+
+    def date_lag_s(self) -> int:
+        """The most by which the bucket's date is behind this machine's; 0 if its rounding explains the difference."""
+        lag_s = self._env.wall_time() - (self.bucket.time() or self.time())
+        return math.ceil(lag_s) if lag_s > _ROUNDING_S else 0
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""

@@ -349,9 +349,10 @@ class _Mover:
         found, index = await self._hand_over(last, handover.heartbeats)
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
-        stored_at = self._checkout.head_stored_at()
+        index, (_, made_by) = replace(index, date_lag_s=to.clock.date_lag_s()), to.clock.widest_bounds()
+        delay_s = last.delay_s(self._checkout.head_stored_at(), made_by)
         left = recording([Departure.of(self._old.bucket.url, self._forward_from(at), at)])
-        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, stored_at, left)
+        opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, made_by, delay_s, left)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)
         spare = names.spare_after(at)

@@ -5,6 +5,7 @@ just the rounds that it lacks, with a trailer that stands in for the header. The
 old rounds, and each trailer says where it will move next.
 """
 
+import math
 from itertools import takewhile
 from typing import Final
 
@@ -180,9 +181,11 @@ class Head(Struct, frozen=True):
         at = frame.position(self.position.store_id)
         return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), mirror=self.mirror)
 
-    def delay_s(self, stored_at: float) -> float:
+    def delay_s(self, stored_at: float, seen_by: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
-        stored_by = int(stored_at) + 1
+        stored_by: float = int(stored_at) + 1 + self.index.date_lag_s
+        if stored_by + 1 < self.position.time:  # more than rounding explains, so the bucket's clock has gone back
+            stored_by = seen_by
         return stored_by - self.position.time if self.frames and stored_by > self.frames[-1].made_by else 0.0
 
     def then_noting(
@@ -192,7 +195,8 @@ class Head(Struct, frozen=True):
         index: Index,
         time: float,
         tuning: Tuning,
-        stored_at: float = 0.0,
+        made_by: float = math.inf,
+        previous_delay_s: float = 0.0,
         added: Writes | None = None,
     ) -> "Head":
         """The head after a commit that changes no record. Any that are `added` must have new keys, in order."""
@@ -203,7 +207,7 @@ class Head(Struct, frozen=True):
             records = zip(added.keys, added.values, strict=True)
             hashes = (record_hash(key, value, draft.commit) for key, value in records if value)
             draft.digest = digest_bytes(int.from_bytes(draft.digest) + sum(hashes))
-        frame = draft.frame(self.position, time, index.waits_for_spares, previous_delay_s=self.delay_s(stored_at))
+        frame = draft.frame(self.position, time, index.waits_for_spares, False, made_by, previous_delay_s)
         return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 
 

@@ -84,6 +84,7 @@ class Index(Struct, frozen=True, array_like=True):
     home: Home | None = None  # only a store of the first release has none, until it is upgraded
     waits_for_spares: bool = True  # a write is saved only once its round is stored outside `head` too
     layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
+    date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
 
     @property
     def first_round(self) -> int:

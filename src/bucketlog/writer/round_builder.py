@@ -141,12 +141,13 @@ class RoundBuilder:
         after = replace(head.position, time=credible_time)
         follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
         _, made_by = self._client.clock.widest_bounds()
-        time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at())
+        time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at(), made_by)
         frame = draft.frame(after, time, index.waits_for_spares, follows_spares, made_by, delay_s)
         is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
         self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
+        index = replace(index, date_lag_s=self._client.clock.date_lag_s())
         is_kept = index.collected == head.index.collected  # or the names in access logs would outlive an erasure
         name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
         combining = replace(combining, name_key=name_key if combining.combiner or combining.crowd else b"")
