@@ -12,6 +12,7 @@ Fix: The mark needs an answer from the checkout's own URL and store, at one of t
 other answer only clears the copy's confirmation. The anchor's date decided at first, but an older clone has that too.
 A checkout that has never used a listed endpoint is marked by the one that it follows, or a rollback would never show.
 
-Cost: A checkout whose store was deleted and created again still answers offline, from the old store's log.
+Cost: A checkout whose store was deleted and created again still answered offline, until
+[wrong-54](wrong-54-offline-read-of-a-deleted-store.md).
 
 Test: `tests/checkout/test_divergence_mark.py`, the first five.

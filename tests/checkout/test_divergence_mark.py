@@ -60,6 +60,21 @@ async def test_a_command_at_a_server_with_another_store_leaves_offline_reads_wor
         assert await read_in_an_outage(world) == 1
 
 
+@virtual
+async def test_a_store_that_was_deleted_and_made_again_stops_offline_reads():
+    with World() as world:
+        a = await world.start("a", follow=False)
+        await a.db.put("k", 1)
+        await a.db.close()
+        a, world.bucket.objects = await world.start("a", follow=False), {}
+        other = world.machine("other").new_node()
+        await aio.init(world.bucket.url, other.machine.path, environment=other.env, bucket=other.bucket)
+        with pytest.raises(Diverged, match="belongs to store"):
+            await a.db.sync()
+        with pytest.raises(Diverged):
+            await read_in_an_outage(world)
+
+
 @pytest.mark.parametrize("other_is", ["listed", "shown to be an alias", "a clone", "a copy"])
 @virtual
 async def test_an_older_state_at_another_endpoint_stops_offline_reads_only_if_that_is_the_stores(other_is):

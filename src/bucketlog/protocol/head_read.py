@@ -16,17 +16,13 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from bucketlog.errors import Corrupt, Diverged, Error
+from bucketlog.errors import Corrupt, Error
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head, HeadBytes, HeadHeader, Origins, Tail
 from bucketlog.protocol.position import Position
 
 _MOST_OFFSETS = 3  # the origin, where it was to move, and where a trailer says that it is
-
-
-class OtherStore(Diverged):
-    """The place holds another store, which shows nothing about this copy's own log."""
 
 
 class Step(enum.Enum):
@@ -105,10 +101,7 @@ class HeadRead:
         return Finding(Step.APPLY, fetched.header, frames, head)
 
     def _require_not_behind(self, position: Position) -> None:
-        try:
-            divergence.require_same_store(self._store_id, position)
-        except Diverged as error:
-            raise OtherStore(str(error)) from None
+        divergence.require_same_store(self._store_id, position)
         for earlier in self._held, self._seen:
             if earlier:
                 divergence.require_not_ahead(earlier, position)

@@ -23,7 +23,7 @@ from bucketlog.places.whereabouts import is_own_server
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
-from bucketlog.protocol.head_read import Finding, HeadRead, OtherStore, Step
+from bucketlog.protocol.head_read import Finding, HeadRead, Step
 from bucketlog.protocol.places import Closed
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import TAG_BYTES
@@ -120,8 +120,7 @@ class Replica:
             self.known = self.known.distrusted()
             with suppress(Corrupt, DiskError):
                 self._local.unconfirm()
-                if not isinstance(error, OtherStore):
-                    self._mark_diverged(error)
+                self._mark_diverged(error)
                 if (held := self._local.status()) and held.position.round < self._local.owed.highest().round:
                     raise divergence.lost_write() from error  # an export, the usual advice, would be refused
             raise
@@ -298,7 +297,7 @@ class Replica:
     async def _follow_move(self, closed: Closed) -> Answer | Unknown:
         if closed.store_id != self.store_id:
             finding = f"the bucket has the forwarding address of store {closed.store_id.hex()}"
-            raise OtherStore(str(divergence.diverged(finding)))
+            raise divergence.diverged(finding)
         self._client.note_failure("read head", Unknown(Hint.FAILED, str(closed)))
         if isinstance(moved := await find_moved(self._client.bucket, closed, self._env), Unknown):
             return moved
