@@ -44,7 +44,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
     if await has_remains(client):
         raise _store_exists(url)
     await require_conditional_writes(client.bucket, env, client.patience_s)
-    start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.time())
+    start = genesis(env.random.randbytes(16), env.random.randbytes(8), client.clock.fine_time())
     body, may_have_landed = first_head(start, await new_home(client)).encode(), False
 
     async def attempt() -> Stored | Unknown:
@@ -176,6 +176,8 @@ async def _restore_while_testing(checkout: Checkout, found: FoundStore) -> Posit
 
 def _holds_a_position(checkout: Checkout) -> bool:
     """False for an empty folder or an unfinished join. Raises if there are records that no position accounts for."""
+    with closing(LocalCopy(checkout.folder, checkout.env)) as of_any_store:
+        had_files = of_any_store.has_files()  # first, since another join may give it a position at any moment
     try:
         with closing(LocalCopy(checkout.folder, checkout.env)) as of_any_store:
             status = of_any_store.status()
@@ -194,7 +196,7 @@ def _holds_a_position(checkout: Checkout) -> bool:
         return True
     except Corrupt as error:
         raise divergence.diverged(f"its files have been edited or damaged ({error})") from error
-    if checkout._local.has_files():
+    if had_files:
         raise divergence.diverged(f"{checkout.folder} holds records with no position in any log")
     return False
 

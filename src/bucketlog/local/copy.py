@@ -83,13 +83,21 @@ class LocalCopy:
                 return True
         except Corrupt:
             return True
+        has_tables = has_sealed_table_set(self.folder)  # first, since a join writes its note before any
         note = read_membership(self.folder)  # damage can take the state back to before its first position
-        return has_sealed_table_set(self.folder) and not (note and note.is_joining)
+        return has_tables and not (note and note.is_joining)
 
     def status(self) -> CopyStatus | None:
         """None if the copy has never been restored."""
         state = self._state()
         return self._status_of(state) if state else None
+
+    def identity(self) -> tuple[object, Position | None]:
+        """What tells it from other copies that the folder has held, and its position. Neither, if it is unreadable."""
+        with suppress(Corrupt):
+            if state := self._database.state():
+                return state.began, state.position
+        return None, None
 
     def _status_of(self, state: CopyState) -> CopyStatus:
         known, boot_id = self._status, self.env.boot_id()

@@ -71,7 +71,8 @@ class OwedRound:
         """For a folder that is about to be given its first copy."""
         with disk_errors(self.folder):
             for owed in self._noted():
-                os.unlink(owed.path)
+                with suppress(FileNotFoundError):  # another join is doing the same
+                    os.unlink(owed.path)
             self._file()
 
     def _file(self) -> Owed:
