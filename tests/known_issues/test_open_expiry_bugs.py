@@ -2,7 +2,7 @@
 
 import asyncio
 
-from maintenance.expiry_helpers import set_keeps
+from maintenance.expiry_helpers import life_of_a_held_write, set_keeps
 from open_bugs import expect, open_bug
 
 from bucketlog_lab.simulation import true_time, virtual
@@ -21,3 +21,10 @@ async def test_upkeep_is_late_by_under_a_tenth_of_the_shortest_keep(world):
         ages_s.append(true_time() - saved_at)
     assert all(10 <= age_s < 14 for age_s in ages_s)  # as the manual says
     expect(max(ages_s) <= 11, f"a record went after {max(ages_s):.1f} s")
+
+
+@open_bug("loss-73")
+@virtual
+async def test_a_bucket_whose_clock_goes_back_under_a_held_write_does_not_shorten_its_keep(world):
+    life_s = await life_of_a_held_write(world, 0, -7)
+    expect(life_s >= 15, f"the record went after {life_s:.1f} s")

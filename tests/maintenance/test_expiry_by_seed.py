@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from random import Random
 
 import pytest
@@ -12,9 +12,9 @@ from upkeep_helpers import UNASKED, bulk_import, records
 
 from bucketlog import Conflict, Error, HistoryGone, aio
 from bucketlog.bucket.timekeeping import Timekeeper
+from bucketlog.history import dates
 from bucketlog.maintenance.expiry import expired, sweep
 from bucketlog.protocol.dates import DateTable
-from bucketlog.protocol.frames import Frame
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -171,10 +171,19 @@ def backdating(add=DateTable.add):
     return DateTable, "add", lambda table, commit, made_by: add(table, commit, made_by - 10)
 
 
+def undoubting(saved_rounds=dates.saved_rounds):
+    async def by_their_times(*arguments):
+        async with aclosing(saved_rounds(*arguments)) as rounds:
+            async for frame, _ in rounds:
+                yield frame, frame.time + 1
+
+    return dates, "saved_rounds", by_their_times
+
+
 PLANTS = {
     "trusts the machine": (Timekeeper, "widest_bounds", lambda clock: (clock._env.wall_time(),) * 2),
     "trusts the bucket": (Timekeeper, "widest_bounds", lambda clock: (clock.time(), clock.time() + 1)),
-    "trusts the log's times": (Frame, "made_by", property(lambda frame: frame.time + 1)),
+    "trusts the log's times": undoubting(),
     "dates old commits early": backdating(),
     "forgets rewinds": (expired, "restored_since", lambda *_: []),
     "forgets longer prefixes": (expired, "ranges_of", lambda _, it: [(it.encode(), it.encode() + b"\xff")]),

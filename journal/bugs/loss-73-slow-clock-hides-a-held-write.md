@@ -1,0 +1,28 @@
+# loss-73: a bucket's clock that is behind hides the delay of a write
+
+State: open
+
+Found by: a tester, a model.
+
+Showed: With the bucket's clock a minute behind while one write took 8 s to arrive, a record with a `keep` of 15 s went
+7 s after it was stored.
+
+Cause: `Head.delay_s` compared the bucket's `Last-Modified` with a time that came from the builder's clock, so the error
+hid the delay.
+
+Tried: The index now states by how much the bucket's date was behind the builder's, and that is added to
+`Last-Modified`. A date from before the round's own time is disproved, and the round then counts from when the next
+builder saw it. That closes the case as found, for an error that was there when the round was built, or that is larger
+than the delay. The frame's doubt could not hold the lag: it also carries the previous round's delay, so the sum would
+grow with each round.
+
+Why it is open: If the bucket's clock steps back while the write is on its way, by no more than about the delay, the
+record still goes early by that step. The bucket then holds the same bytes and dates as after a quicker write, and the
+writer may be dead. Dating each round only by the next would close it, but the last write of a quiet store would then
+never expire at the first `gc`. An error under a second is lost in the rounding of dates in the same way.
+
+Cost: One more field in the index, of a byte while the clocks agree. Earlier releases ignore it, and drop it when they
+write.
+
+Test: `test_a_bucket_that_is_behind_hides_no_delay_of_a_round` in `tests/maintenance/test_expiry.py`. What is open:
+`test_a_bucket_whose_clock_goes_back_under_a_held_write_does_not_shorten_its_keep`.
