@@ -26,7 +26,7 @@ from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Collected
-from bucketlog.errors import Error, LeaseLost
+from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import running_jobs
 from bucketlog.leases.grants import DEFAULT_TTL_S
@@ -352,18 +352,27 @@ class _PastView(View):
     def __init__(self, database: Database, past: Past) -> None:
         self.commit, self.lineage = past.commit, past.lineage.hex()
         self._database = database
+        self._footing = past.footing
+
+    def _checked(self, answer: T) -> T:
+        """In another history, the commit's number means other records."""
+        try:
+            self._database._thread.run(self._footing.require())
+        except Diverged as error:
+            raise Corrupt(error.problem, advice="Take a new view.") from error
+        return answer
 
     def get(self, key: str, *, type: Any = None) -> Record:
-        return self._database.get_at(key, self.commit, type=type)
+        return self._checked(self._database.get_at(key, self.commit, type=type))
 
     def get_many(self, keys: Iterable[str], *, type: Any = None) -> list[Record]:
-        return self._database.get_many(keys, at=self.commit, type=type)
+        return self._checked(self._database.get_many(keys, at=self.commit, type=type))
 
     def scan(self, prefix: str = "", **options: Any) -> Scan:
-        return self._database.scan(prefix, at=self.commit, **options)
+        return self._checked(self._database.scan(prefix, at=self.commit, **options))
 
     def ls(self, prefix: str = "", *, limit: int | None = None) -> Names:
-        return self._database.ls(prefix, limit=limit, at=self.commit)
+        return self._checked(self._database.ls(prefix, limit=limit, at=self.commit))
 
 
 async def _close_and_stop(database: AsyncDatabase) -> None:
@@ -378,12 +387,15 @@ _opened_by: weakref.WeakKeyDictionary[Database, int] = weakref.WeakKeyDictionary
 
 @atexit.register
 def _hand_over() -> None:
-    """A script that ends with the combiner's role would leave other writers waiting for it.
+    """A script that ends with the combiner's role would leave other writers waiting. It may owe a repair too.
 
     It closes nothing, since a later exit handler may still write.
     """
     for database, process in list(_opened_by.items()):
         checkout = database._inner._open_checkout
-        if process == os.getpid() and checkout and checkout.health.has_role:
+        if process == os.getpid() and checkout:
             with suppress(Error):  # another thread has closed it
-                database._thread.run(checkout.retire())
+                if checkout.health.has_role:
+                    database._thread.run(checkout.retire())
+                if checkout.health.is_damaged:
+                    database._thread.run(checkout.sync())

@@ -399,7 +399,8 @@ class AsyncDatabase(AsyncAdministration):
         checkout = self._checkout
         if isinstance(commit, datetime | timedelta):
             commit = await commit_at(checkout, commit)
-        archive = self._archive = self._archive or Archive(checkout)
+        if not (archive := self._archive) or not archive.footing.is_firm:
+            archive = self._archive = Archive(checkout)
         max_staleness = math.inf if self._max_staleness is None else self._max_staleness
         await archive.refresh(require_commit_number(commit, "commit"), max_staleness)
         return Past(archive, commit)

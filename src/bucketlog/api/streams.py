@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 from bucketlog.api.results import Position
 from bucketlog.checkout.mark import Mark
 from bucketlog.history.events import Event
+from bucketlog.history.footing import Footing
 from bucketlog.protocol.position import Position as LogPosition
 
 if TYPE_CHECKING:
@@ -73,13 +74,14 @@ class AsyncWatch(AsyncStream[Event]):
     def __init__(
         self,
         database: "AsyncWrites",
-        start: Callable[[int | LogPosition], "Feed"],
+        start: Callable[[int | LogPosition, Footing], "Feed"],
         after: int | LogPosition | None,
     ) -> None:
         super().__init__(database)
         self._commit: int | None = None
         self._complete_through = 0  # once the batch has been handed out
         self._start = start
+        self._footing = Footing(database._checkout)
         self._after = database._checkout.mark_now() if after is None else after
         self._feed: Feed | None = None
 
@@ -101,7 +103,7 @@ class AsyncWatch(AsyncStream[Event]):
         if self._feed is None:
             after = await self._after.position_or_failure() if isinstance(self._after, Mark) else self._after
             self._commit = after.commit if isinstance(after, LogPosition) else after
-            self._feed = self._start(after)
+            self._feed = self._start(after, self._footing)
         return self._feed
 
     async def _next_batch(self) -> list[Event] | None:

@@ -11,6 +11,7 @@ from bucketlog.bucket.interface import Fetched
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.history import reading
+from bucketlog.history.footing import Footing
 from bucketlog.local.merge import select
 from bucketlog.local.table import Table
 from bucketlog.protocol import names
@@ -80,6 +81,7 @@ class Archive:
     def __init__(self, checkout: Checkout, head: Head | None = None, *, keeps: bool = True) -> None:
         """Without `keeps` it is for one pass, and holds nothing between its steps but a few outlines."""
         self.checkout = checkout
+        self.footing = Footing(checkout)
         if head:
             self.head = head
         self._keeps = keeps
@@ -103,7 +105,9 @@ class Archive:
         if not (
             is_fresh and header and header.history_round == kept_from and (commit or 0) <= self.head.position.commit
         ):
-            self.head, self._asked_at = await self.checkout.head(), now
+            head = await self.checkout.head()
+            await self.footing.require(head.position)
+            self.head, self._asked_at = head, now
             if self.head.index.history_round != kept_from:
                 self.forget()
         return self.head
@@ -112,9 +116,12 @@ class Archive:
         """Run `work` again, with a newer `head`, whenever an object that it needs seems to be gone."""
 
         async def work_at(head: Head) -> T:
+            await self.footing.require(head.position)
             if head.position.round > self.head.position.round:
                 self.head = head
-            return await work()
+            result = await work()
+            await self.footing.require()  # it may have read the local copy
+            return result
 
         if self._timer:
             self._timer.cancel()

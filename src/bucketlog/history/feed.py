@@ -10,6 +10,7 @@ from bucketlog.errors import HistoryGone, Unavailable
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive
 from bucketlog.history.events import Change, Event, LineageChanged
+from bucketlog.history.footing import Footing
 from bucketlog.history.sieve import Sieve, Sleeper
 from bucketlog.protocol import divergence
 from bucketlog.protocol.documents import decode_value
@@ -33,9 +34,15 @@ class Feed(reading.Resumable[Batch]):
     """The changes to a range of keys, after one commit and through another, or for ever."""
 
     def __init__(
-        self, checkout: Checkout, keys: tuple[bytes, bytes], after: int | Position, through: int | None
+        self,
+        checkout: Checkout,
+        keys: tuple[bytes, bytes],
+        after: int | Position,
+        footing: Footing,
+        through: int | None,
     ) -> None:
         self._checkout = checkout
+        self._footing = footing  # from when it was asked for, which may be long before it is read
         self._start, self._end = keys
         self._through = math.inf if through is None else through
         self._commit = after.commit if isinstance(after, Position) else after  # all up to here has been given
@@ -57,6 +64,7 @@ class Feed(reading.Resumable[Batch]):
         """It raises if it cannot start. From then on it waits out any outage."""
         if not self._is_placed:
             head = await self._checkout.head()
+            await self._footing.require(head.position)
             reading.require_made(head, self._commit)
             self._find_place(head)
         retry, is_lost = Retry(self._checkout.env), False
@@ -64,6 +72,7 @@ class Feed(reading.Resumable[Batch]):
             try:
                 if is_lost:  # the rounds that are gone may have held no commit, or be the gap before a recovery
                     lost_at, head = self._round, await self._checkout.head()
+                    await self._footing.require(self._read_to)
                     self._find_place(head)
                     if self._round <= lost_at:
                         raise reading.history_gone(head, self._commit + 1)
@@ -103,6 +112,7 @@ class Feed(reading.Resumable[Batch]):
                     return
                 except HistoryGone:
                     raise _RoundsGone from None
+                await self._footing.require(self._read_to)
                 for frame in frames:
                     if self._chain not in (None, frame.previous):
                         raise divergence.diverged(f"the bucket has a different history up to commit {self._commit}")

@@ -51,6 +51,7 @@ class Past:
         snapshot_for(archive.head, commit)
         self._archive = archive
         self._checkout = archive.checkout
+        self.footing = archive.footing
         self.commit = commit
         self.lineage = next(it.id for it in reversed(archive.head.index.lineages) if it.commit <= commit)
 
