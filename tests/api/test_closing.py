@@ -167,6 +167,11 @@ class Saver(Store):
         with contextlib.suppress(bucketlog.Error):
             self.db.put("too late", 1)
 
+class Opener:
+    def __del__(self, open=bucketlog.open, path=sys.argv[1]):
+        with contextlib.suppress(bucketlog.Error):
+            open(path)
+
 class Holder(contextlib.ExitStack):
     def __del__(self):
         self.close()
@@ -184,6 +189,7 @@ db.put("k", 1)
 LEFTOVERS = {
     "closed by __del__": "left = Store()",
     "written by __del__": "left = Saver()",
+    "opened by __del__": "db.close(); left = Opener()",
     "database": "next(left := inside(db))",
     "lease": "next(left := inside(db.lease('etl')))",
     "lease ended by __del__": "(left := Holder()).enter_context(db.lease('etl'))",

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from upkeep_helpers import UNASKED, fill, head_of, until
 
+import bucketlog
 from bucketlog import aio
 from bucketlog.api.database import checkout_of
 from bucketlog.operating_system import with_python_path
@@ -104,3 +105,17 @@ async def test_a_message_may_be_of_a_subclass_of_str(write):
         await db.put("first", 1)
         await write(db, Text("note"))
         assert (await anext(db.log())).message == "note"
+
+
+def test_a_blocking_transaction_refuses_an_async_function_inside_a_loop(url, tmp_path):
+    async def change(tx):
+        tx.put("k", 1)
+
+    async def main():
+        db.transact(change)
+
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path, follow=False) as db:
+        with pytest.raises(bucketlog.InvalidInput, match="running event loop"):
+            asyncio.run(main())
+        assert not db.get("k").exists

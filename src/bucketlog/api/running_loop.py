@@ -1,10 +1,12 @@
 """An event loop on a thread of its own."""
 
 import asyncio
+import sys
 import threading
 from contextlib import suppress
 
 from bucketlog.bucket.forks import hold_during_forks
+from bucketlog.errors import Error
 from bucketlog.standard_streams import fill_closed_streams
 from bucketlog.tasks import stop
 
@@ -13,6 +15,8 @@ class RunningLoop:
     """It runs until it is stopped."""
 
     def __init__(self) -> None:
+        if sys.is_finalizing():  # a new thread would never run, and starting it would wait for ever
+            raise Error("Python is exiting, so nothing was done. Make this call before the program ends.")
         fill_closed_streams()
         self.loop = asyncio.new_event_loop()
         hold_during_forks(self.loop)

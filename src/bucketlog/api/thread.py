@@ -14,7 +14,7 @@ from typing import Any, TypeVar, cast
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
-from bucketlog.errors import Error
+from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock
 from bucketlog.leases.fences import borrowed_clock
 from bucketlog.tasks import call_on
@@ -169,4 +169,12 @@ class _Call:
 def call_plainly(function: Callable[[A], Any], argument: A) -> Any:
     """Call a blocking caller's function on its own thread, to its end even if it is async."""
     result = function(argument)
-    return asyncio.run(result) if inspect.iscoroutine(result) else result
+    if not inspect.iscoroutine(result):
+        return result
+    if asyncio._get_running_loop():
+        result.close()
+        raise InvalidInput(
+            "A blocking call cannot run an async function inside a running event loop. Nothing was written. "
+            "Give a plain function, or use `bucketlog.aio`."
+        )
+    return asyncio.run(result)
