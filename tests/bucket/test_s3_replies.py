@@ -233,3 +233,10 @@ async def test_a_strangers_date_is_ignored(scripted):
     bucket, _ = scripted(reply(502, b"<html>", date="Mon, 01 Jan 2001 00:00:00 GMT"))
     await bucket.get("k", **WAIT)
     assert bucket.time() is None
+
+
+async def test_a_listing_that_ends_with_its_connection_is_read_only_if_whole(scripted):
+    body = f"<ListBucketResult>{COMPLETE}</ListBucketResult>".encode()
+    for length in len(body), len(body) - 1, body.index(b"</List"), 0:
+        bucket, _ = scripted(then_hang_up(reply(body=body[:length], content_length=None)))
+        assert isinstance(await bucket.list("", **WAIT), Page) == (length == len(body))
