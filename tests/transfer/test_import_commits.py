@@ -212,3 +212,13 @@ async def test_runs_are_merged_in_passes_on_a_tight_disk():
         a.machine.set_free_bytes(300_000)
         await a.db.import_file(io.BytesIO(lines_of(numbered(3000, "old")) + lines_of(records)), duplicates="last")
         assert await contents(a.db) == records
+
+
+@virtual
+async def test_gc_removes_abandoned_work_at_once():
+    with World(tuning=CHUNKED) as world:
+        await interrupt_at_the_swap(world, a := await world.start("a", timeout=3))
+        (kept,) = leftovers(a.machine.path)
+        os.utime(kept, (a.env.wall_time(),) * 2)
+        await a.db.gc()
+        assert leftovers(a.machine.path) == []

@@ -8,10 +8,10 @@ from bucketlog.environment import Environment
 from bucketlog.local.disk import disk_errors, entries, remove_tree, try_lock
 
 IMPORTS: Final = "imports"
-_KEPT_S: Final = 24 * 3600
+KEPT_FOR_A_RERUN_S: Final = 24 * 3600
 
 
-def sweep_workspaces(folder: Path, env: Environment, older_than_s: float = _KEPT_S) -> None:
+def sweep_workspaces(folder: Path, env: Environment, older_than_s: float = KEPT_FOR_A_RERUN_S) -> None:
     """Delete what interrupted imports have left."""
     with disk_errors(folder):
         paths = entries(folder / IMPORTS)

@@ -21,7 +21,7 @@ from bucketlog.history import erasures, setting
 from bucketlog.history.dates import saved_rounds
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
-from bucketlog.local.imports import sweep_workspaces
+from bucketlog.local.imports import KEPT_FOR_A_RERUN_S, sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.expiry.due import timed_rules
@@ -205,7 +205,8 @@ class _Collector:
             await self._delete(head, remains)
             garbage = list({entry.key: entry for entry in garbage + remains}.values())
         heartbeats = await delete_dead_heartbeats(checkout)
-        await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env))
+        kept_s = 0 if is_asked_for else KEPT_FOR_A_RERUN_S
+        await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env, kept_s))
         with checkout.noting_damage():
             await checkout.fetching.move_on_if_due()
             if not await checkout.env.offload(checkout.local.purge) and self._is_erasure:
