@@ -11,6 +11,7 @@ Cause: A regained lock is a new grant, which did not record the generation that 
 
 Fix: The grant has a `first_generation`. `leases`, `LeaseHeld` and `break_lease` use it, and a break follows a holder
 that regains the lock meanwhile.
+A job's own lease has it too.
 
 Cost: One more field in a regained grant. Release 0.3.0 ignores it.
 

@@ -87,3 +87,23 @@ async def test_a_run_of_breaks_costs_a_far_holder_no_other_lease():
             assert await admin.run(admin.db.break_lease(str(n + 1)))
             await asyncio.sleep(0.25)
         assert not kept.is_lost
+
+
+@virtual
+async def test_a_regained_job_is_shown_by_the_generation_that_it_was_given():
+    with World() as world:
+        runner, admin = await world.start("runner"), await world.start("admin")
+
+        async def job(_):
+            await asyncio.sleep(1000)
+
+        await admin.run(admin.db.jobs.submit("j", "j"))
+        runner.spawn(runner.db.work({"j": job}))
+        await asyncio.sleep(TTL)
+        [before] = await admin.run(admin.db.leases())
+        world.bucket.inject("internal")
+        await asyncio.sleep(2 * TTL)
+        world.bucket.heal()
+        await asyncio.sleep(TTL)
+        [after] = await admin.run(admin.db.leases())
+        assert after.granted_at > before.granted_at and after.generation == before.generation

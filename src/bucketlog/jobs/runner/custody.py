@@ -244,7 +244,14 @@ class Custody:
         request = ledger.joined(request, claiming)
         name, noting = job_lease(self.id), None if self.claim.first_generation else self._late.add
         return await obtain(
-            self._checkout, name, self._ttl_s, request, fences=fences, revoked=replaces, on_pending=noting
+            self._checkout,
+            name,
+            self._ttl_s,
+            request,
+            fences=fences,
+            revoked=replaces,
+            on_pending=noting,
+            first_generation=self.claim.first_generation,
         )
 
     async def _read(self) -> OwnJob | None:
