@@ -78,7 +78,8 @@ class _Causes:
             return True
         # A clock that has stood still makes an earlier renewal look recent.
         freezes = history.freezes[_checkout_of(runner)]
-        since = min([last.at, until, *(it.began - last.lasts_s for it in freezes if it.began <= last.at <= it.at + 1)])
+        misled_since = (it.began - last.lasts_s for it in freezes if it.began <= min(last.at, until) <= it.at + 1)
+        since = min([last.at, until, *misled_since])
         has_lapsed = (until - since) * _FASTEST_CLOCK >= last.lasts_s
         is_handed_back = bool(closing and closing.author == runner) or self._gave_up_work(runner, since)
         return (has_lapsed or is_handed_back) and self._was_troubled(runner, since, until)

@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from bucketlog_lab.checker import check, load
 from bucketlog_lab.checker.events import (
@@ -397,6 +398,13 @@ GOOD = {
         logged(99, at=4, recovered_from=0),
         *saved("x", 100, 5, put={"b": 1}),
         logged(100, "x", put={"b": 1}),
+    ],
+    "a runner renews long after it thaws, though its job was lost while it was frozen": [
+        *attempt(1, 1),
+        Frozen(began=2, at=50, checkout="a"),
+        replace(logged(2, closed=["job/j"], jobs={"j": "lost"}), at=35),
+        Troubled(began=2, at=50, checkout="a"),
+        renewed(55),
     ],
     "a frozen holder believes in its lease": [
         *TWO_GRANTS,
