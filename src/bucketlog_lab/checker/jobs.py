@@ -101,8 +101,9 @@ def _check_times(history: History, jobs: Jobs) -> None:
             history.fail("started too soon", f"{early[0]}, though it was due at {due.at}")
     for schedule in history.all(Scheduled):
         firsts = [starts[0].at for starts in jobs.starts.values() if starts and starts[0].name == schedule.name]
-        if len(firsts) > (slots := math.ceil((schedule.at - schedule.began) / schedule.period_s)):
-            history.fail("slot run twice", f"{schedule} had at most {slots} slots, but jobs started at {firsts}")
+        for end in schedule.at, *(at for at in firsts if at > schedule.at):  # runners go on for a while afterwards
+            if sum(at <= end for at in firsts) > (slots := math.ceil((end - schedule.began) / schedule.period_s)):
+                history.fail("slot run twice", f"{schedule} had {slots} slots by {end}, but jobs started at {firsts}")
         marks = [schedule.served_from, *sorted(at for at in firsts if at > schedule.served_from), schedule.at]
         if any(later - earlier > 1.5 * schedule.period_s for earlier, later in pairwise(marks)):
             history.fail("schedule silenced", f"{schedule}, but jobs started only at {firsts}")

@@ -145,7 +145,11 @@ def the_deadline_counts_from_the_reply(note_renewal, deadline, sent_at):
     note_renewal(deadline, deadline._env.moment())
 
 
-@plant(Observations, "time_left_s", breaks=["two holders"], needs=["hold lock"])
+def no_read_must_follow_the_ttl():
+    return mock.patch.object(Observations, "has_outlasted_ttl", lambda *_: True)
+
+
+@plant(Observations, "time_left_s", breaks=["two holders"], needs=["hold lock"], given=no_read_must_follow_the_ttl)
 def expiry_counts_from_the_grant_not_the_last_renewal(time_left_s, observations, grant):
     return grant.granted_at + grant.ttl_s - observations._checkout.env.wall_time()
 
