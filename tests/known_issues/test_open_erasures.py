@@ -1,0 +1,159 @@
+"""Open bugs in which a value outlasts its erasure."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+
+import pytest
+from copies.places import BACKUP, NEW, open_places, recover_to, start_at
+from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_left_out import idle
+from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
+from mirror.mirror_world import founder
+from open_bugs import expect, open_bug
+from upkeep_helpers import ON_REQUEST
+
+from bucketlog import Unfinished
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import EXPRESS
+
+
+@open_bug("spares-02")
+@pytest.mark.parametrize("folder", ["/segments/", "/parts/", "inbox/"])
+@virtual
+async def test_a_late_upload_of_a_killed_process_brings_no_erased_value_back(world, folder):
+    async def write():
+        await b.db.put("token", SECRET)
+        await b.db.snapshot()
+
+    world.tuning = ON_REQUEST
+    a, b = await idle(world, "a", "b")
+    if folder == "inbox/":
+        world.bucket.inject("conflict", "PUT", "head", client="b")
+    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: folder in key)
+    b.spawn(write())
+    await upload.reached()
+    b.crash()
+    await a.db.commit(delete=["token"])
+    await erase(a.db)
+    world.bucket.heal()
+    await asyncio.sleep(1)
+    expect(not holding(world.bucket), "the value is back in the bucket")
+
+
+def die_as_the_new_place_opens(world, mover):
+    world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
+
+
+@open_bug("admin-07")
+@virtual
+async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_move(world):
+    a, mover = await idle(world, "a", "mover")
+    await a.db.put("token", SECRET)
+    await a.db.snapshot()
+    new = world.bucket.place(NEW)
+    copied = world.bucket.inject("hold", "LIST", "inbox/", count=1, when=lambda _: bool(holding(new)))
+    moving = mover.spawn(mover.db.move(NEW))
+    await copied.reached()
+    await a.run(erase(a.db))
+    die_as_the_new_place_opens(world, mover)
+    copied.release()
+    await asyncio.wait([moving], timeout=60)
+    assert open_places(world) == [NEW]
+    expect(not holding(new), "the new place holds the value")
+
+
+@open_bug("leak-13")
+@virtual
+async def test_an_erasure_empties_a_forwarding_address_that_still_holds_the_last_head(world):
+    [mover] = await idle(world, "mover")
+    await mover.db.put("token", SECRET)
+    die_as_the_new_place_opens(world, mover)  # which leaves the address as an older release did
+    await asyncio.wait([mover.spawn(mover.db.move(NEW))], timeout=60)
+    with suppress(Unfinished):
+        await erase((await start_at(world, "b", NEW)).db)
+        expect(not holds_secret(world.bucket.read("head")), "the old place's head holds the value")
+
+
+@open_bug("closing-04")
+@virtual
+async def test_a_recovery_onto_a_backup_keeps_no_value_whose_erasure_left_no_trace(world):
+    a, backup = await backed_up(world)
+    await a.db.delete("token")
+    [asleep] = await idle(world, "asleep")
+    await a.run(erase(a.db))
+    await asyncio.sleep(5)
+    world.bucket.objects.clear()
+    await recover_to(asleep, BACKUP, discard=True)
+    assert not (await (await start_at(world, "c", BACKUP)).db.get("token")).exists
+    expect(not holding(backup), "the live store's prefix holds the value")
+
+
+@open_bug("vault-03")
+@virtual
+async def test_a_backup_drops_erased_values_from_a_finished_rehearsal_whose_head_was_put_back(world):
+    a, backup = await backed_up(world)
+    head = backup.read("head")
+    await recover_to(rehearser := await start_at(world, "r", BACKUP, follow=False), BACKUP, force=True)
+    await rehearser.db.put("rehearsed", 1)
+    await rehearser.db.close()
+    backup.write("head", head)
+    await a.run(erase(a.db))
+    with suppress(Unfinished):
+        await a.run(a.db.backup(BACKUP))
+        expect(not holding(backup), "the backup holds the value")
+
+
+@open_bug("lead-23")
+@virtual
+async def test_an_erasure_clears_or_names_the_copy_that_its_checkout_set_aside(world, caplog):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("token", SECRET)
+    await b.db.sync()
+    await a.db.put("lost", 1)
+    await asyncio.sleep(1)
+    world.bucket.objects.clear()
+    await recover_to(b, None)
+    await a.db.close()
+    await a.run(a.join(set_aside=True))
+    db = (await world.start("a")).db
+    await db.delete("token")
+    await db.snapshot()
+    caplog.clear()
+    with suppress(Unfinished):
+        said = repr(await db.gc(keep_history=0)) + caplog.text
+        expect(not (left := files_with_secret(a.machine.path)) or ".bucketlog" in said, f"it stays in {left}")
+
+
+@open_bug("lead-23")
+@virtual
+async def test_an_erasure_reaches_the_cache_of_a_deleted_checkout(world):
+    [a] = await idle(world, "a")
+    await a.db.put("token", SECRET)
+    await a.db.snapshot()
+    machine = world.machine("gone").with_cache()
+    await (await world.start("gone")).db.close()
+    shutil.rmtree(machine.path)
+    await erase(a.db)
+    expect(not files_with_secret(machine.cache), "the cache holds the value")
+
+
+@open_bug("tide-04")
+@virtual
+async def test_an_erasure_reaches_a_post_that_came_late_to_a_removed_mirror(world):
+    async def write(db):
+        async with db:
+            while not is_removed:
+                await db.put("token", SECRET)
+
+    (a, mirror), is_removed = await founder(world), False
+    writers = [await world.start(name) for name in "bcd"]
+    posts = world.bucket.inject("late_write", "PUT", f"{EXPRESS}inbox/", seconds=6)
+    writing = [node.spawn(write(node.db)) for node in writers]
+    await asyncio.wait_for(posts.reached(), 30)
+    await a.run(a.db.remove_mirror())
+    is_removed = True
+    await asyncio.gather(*writing)
+    await asyncio.sleep(30)
+    await a.run(erase(a.db))
+    expect(not holding(mirror), "the former mirror holds the value")

@@ -1,0 +1,109 @@
+"""Open bugs after `head`, or the whole store, was lost or put back."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from copies.places import recover_to
+from copies.test_head_from_before_a_collection import go_on
+from copies.test_late_spares import lose_head_during_a_write
+from copies.test_left_out import idle
+from copies.test_recovery_numbers import recover_and_write
+from copies.test_rival_rounds import in_step
+from open_bugs import expect, open_bug
+from upkeep_helpers import ON_REQUEST, fill, joined_records
+
+from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
+from bucketlog.resets import recovery
+from bucketlog_lab.simulation import true_time, virtual
+
+
+@open_bug("loss-79")
+@pytest.mark.parametrize("gap", ["collected by 0.3.0", "unreadable anchor at a fork"])
+@virtual
+async def test_a_head_from_before_a_collection_takes_no_write(world, gap):
+    world.tuning = ON_REQUEST
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    if gap != "collected by 0.3.0":
+        await ahead.db.rewind(0)
+    await go_on(ahead)
+    for _ in range(2):
+        await fill(ahead.db, 30)
+        await asyncio.sleep(2 * 3600)
+        await ahead.db.gc()
+    world.bucket.write("head", head)
+    if gap == "collected by 0.3.0":
+        world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    else:
+        world.bucket.inject("internal", "GET", names.ANCHOR)
+    with suppress(OutcomeUnknown, Unavailable):
+        expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
+
+
+@open_bug("loss-79")
+@virtual
+async def test_no_reader_shows_a_round_that_was_built_on_a_head_from_before_a_collection(world):
+    world.bucket.is_like_minio = True
+    (behind, ahead, reader), _ = await in_step(world, "behind", "ahead", "reader")
+    head = world.bucket.objects["head"]
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.objects["head"] = head
+    world.bucket.on_write = lambda key, _: key == "head" and behind.crash()
+    behind.spawn(behind.db.put("owner", "second", if_absent=True))
+    await asyncio.sleep(5)
+    assert b"second" in world.bucket.read("head")
+    with suppress(Unavailable):
+        await reader.db.sync()
+        expect((await reader.db.get("owner")).value != "second", "it showed an unsaved write")
+
+
+@open_bug("loss-81")
+@virtual
+async def test_a_live_head_of_another_history_is_not_known_by_its_records(world):
+    world.tuning = ON_REQUEST
+    a, b = await idle(world, "a", "b")
+    await b.db.put("balance", 0)
+    earlier = dict(world.bucket.objects)
+    await a.db.add("balance", 1000)
+    await asyncio.sleep(1)
+    other_history, world.bucket.objects = world.bucket.objects, earlier
+    for _ in range(300):
+        await b.db.add("balance", 1)
+    await asyncio.sleep(5)
+    world.bucket.objects = other_history
+    with suppress(Diverged):
+        expect(not await recover_to(b, None), "a saved add was dropped without --discard")
+
+
+@open_bug("recover-22")
+@virtual
+async def test_a_wait_for_a_bare_number_fails_if_that_commit_was_lost_with_two_recoveries(world, monkeypatch):
+    world.tuning = ON_REQUEST
+    a, b = await idle(world, "a", "b")
+    await a.db.put("shared", 1)
+    await b.db.put("later", 1)
+    for _ in range(2):
+        await recover_and_write(world, a)
+    lost = await a.db.put("lost", 1)
+    monkeypatch.setattr(recovery, "lowest_commit", lambda *_: lost.commit - 2)  # as when the dates fall just so
+    assert await recover_and_write(world, b) == lost.commit
+    with suppress(HistoryGone):
+        expect(not await b.db.sync(lost.commit), "the wait for a lost write succeeded")
+
+
+@open_bug("rows-05")
+@virtual
+async def test_a_recovery_that_can_store_no_end_mark_misses_no_write_of_a_machine_with_a_slow_clock(world):
+    slow = world.machine("a", clock_rate=0.01)
+    _, b, writing, spare = await lose_head_during_a_write(world, after_s=0)
+    world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
+    began_at = true_time()
+    await recover_to(b, None, timeout=2)
+    slow.clock.wall_error_s = began_at - true_time()  # its date lags as well
+    world.bucket.heal(spare)
+    with suppress(OutcomeUnknown):
+        await writing
+        expect("late" in await joined_records(world), "a saved write is missing")

@@ -1,0 +1,72 @@
+"""Open bugs in which two servers or places both take writes."""
+
+import asyncio
+from contextlib import suppress
+
+from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
+from copies.test_left_out import idle
+from copies.test_rival_rounds import in_step
+from open_bugs import expect, open_bug
+
+from bucketlog import Error, NotLive
+from bucketlog.places.departures import recording
+from bucketlog_lab.simulation import virtual
+
+
+async def wins(node):
+    with suppress(Error):
+        return bool(await node.run(node.db.put("owner", node.name, if_absent=True)))
+    return False
+
+
+@open_bug("loss-60")
+@virtual
+async def test_a_clone_under_a_listed_name_takes_no_write(world):
+    (a, b), _ = await in_step(world, "a", "b")
+    clone = dict(world.bucket.objects)
+    assert await wins(a)
+    world.bucket.objects = clone  # where that name leads on the other machine
+    expect(not await wins(b), "two writers won one key")
+
+
+@open_bug("rows-01")
+@virtual
+async def test_an_alias_that_now_leads_to_a_clone_takes_no_write(world):
+    (a, b), _ = await in_step(world, "a", "b")
+    await b.db.close()
+    world.bucket.place(HOME, FAR).objects = world.bucket.objects
+    async with (await start_at(world, "b", HOME, FAR)).db as db:
+        await db.put("through the alias", 1)
+    world.bucket.place(HOME, FAR).objects = dict(world.bucket.objects)
+    assert await wins(a)
+    expect(not await wins(await start_at(world, "b", HOME, FAR)), "two writers won one key")
+
+
+@open_bug("extra-01")
+@virtual
+async def test_a_server_that_ignores_the_conditions_of_a_swap_and_its_spare_gives_one_winner(world):
+    world.bucket.is_like_minio = True
+    (a, b), _ = await in_step(world, "a", "b")
+    await b.db.put("second", 2)
+    assert await wins(a)
+    world.bucket.inject("ignore_if_match", "PUT", "head")
+    world.bucket.inject("ignore_if_none_match", "PUT", "lineages/")
+    expect(not await wins(b), "two writers won one key")
+
+
+@open_bug("loss-82")
+@virtual
+async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeypatch):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    earlier = dict(world.bucket.objects)
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: recording([]))
+        await a.run(a.db.move(NEW))
+    joiner = await start_at(world, "joiner", NEW, follow=False)
+    await asyncio.sleep(1)
+    world.bucket.objects = earlier
+    world.bucket.place(NEW).objects.clear()
+    with suppress(NotLive):
+        await recover_to(joiner, None)
+    expect(len(open_places(world)) == 1, "two places are live")

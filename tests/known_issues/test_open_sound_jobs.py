@@ -1,0 +1,181 @@
+"""Open bugs in which a sound job fails, is started again, or runs beside itself."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from jobs.job_world import Starts, outcomes, start_runner, until
+from open_bugs import comes_true, expect, open_bug
+
+import bucketlog
+from bucketlog import DiskError, JobDefinition
+from bucketlog.api.database import checkout_of
+from bucketlog_lab.simulation import true_time, virtual
+
+FULL_FOR_A_MINUTE = """
+import errno, pathlib, time
+
+def main(job):
+    waited_s, now, write = [0], time.monotonic, pathlib.Path.write_bytes
+
+    def write_bytes(path, data):
+        if waited_s[0] < 60:
+            waited_s[0] += 20
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, data)
+
+    pathlib.Path.write_bytes, time.monotonic = write_bytes, lambda: now() + waited_s[0]
+    return {"put": {"paid": True}}
+"""
+BESIDE_A_HOG = """
+import ctypes, threading
+import bucketlog
+
+def hog():
+    started.wait()
+    ctypes.PyDLL(None).sleep(300)
+
+def task(job):
+    started.set()
+    threading.Event().wait(0.5)
+
+started = threading.Event()
+threading.Thread(target=hog).start()
+with bucketlog.open() as db:
+    db.work({"task": bucketlog.JobDefinition(function=task, timeout=5)}, ttl=3)
+"""
+
+WITHOUT_A_RENEWER = """
+import ctypes
+import bucketlog
+
+def task(job):
+    input()
+    (libc := ctypes.PyDLL(None)).write(1, b"started\\n", 8)
+    libc.sleep(300)
+
+with bucketlog.open() as db:
+    db.work({"task": task}, ttl=3)
+"""
+
+
+@open_bug("standin-02")
+@pytest.mark.parametrize("after", ["a closed database", "a lost lease"])
+@virtual
+async def test_a_job_does_not_start_beside_its_code_that_cannot_be_stopped(world, after):
+    starts = []
+
+    async def stubborn(_):
+        starts.append(true_time())
+        while true_time() < starts[0] + 200:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+
+    db, jobs = (await world.start("director", max_staleness=0)).db, {"job": stubborn}
+    holder = await start_runner(world, "holder", jobs, ttl=10)
+    await db.jobs.submit("job", "one")
+    await until(lambda: starts)
+    await start_runner(world, "other", jobs, ttl=10)
+    if after == "a lost lease":
+        world.bucket.inject("outage", client="holder")
+    else:
+        await db.jobs.cancel("one")
+        await asyncio.sleep(15)
+        await db.jobs.retry("one")
+        holder.control.drain()
+        await holder.working
+        holder.spawn(holder.db.close())
+    await asyncio.sleep(250)
+    expect(starts[1] >= starts[0] + 200, "two starts of one job ran at once")
+
+
+@open_bug("large-03")
+@virtual
+async def test_a_claim_that_never_started_spends_no_attempt_though_its_runner_cannot_commit(world):
+    world.waits_for_spares = False  # with the wait, so slow a runner would send no claim
+    db, starts = (await world.start("director", max_staleness=0)).db, Starts()
+    await start_runner(world, "slow", starts.definition(attempts=1), ttl=3)
+    slowness = world.bucket.inject("latency", "GET,PUT", "head", client="slow", seconds=4)
+    await db.jobs.submit("job", "one")
+    while (await db.jobs.show("one")).state != "running":
+        await asyncio.sleep(0.1)
+    world.bucket.heal(slowness)
+    for prefix in "head", "inbox/":
+        world.bucket.inject("outage", "PUT", prefix, client="slow")
+    await start_runner(world, "quick", starts.definition(attempts=1), ttl=3)
+    await asyncio.sleep(200)
+    expect(starts, f"the job is {(await db.jobs.show('one')).state}, and never ran")
+
+
+@open_bug("hang-15")
+@virtual
+async def test_a_job_that_has_ended_on_a_full_disk_is_not_started_again(world, monkeypatch):
+    def refuse(*_, **__):
+        raise DiskError("The disk is full.")
+
+    db, starts = (await world.start("director", max_staleness=0)).db, Starts()
+    await db.jobs.submit("job", "one", {"seconds": 10})
+    holder = await start_runner(world, "holder", starts.definition(), ttl=10)
+    await until(lambda: starts)
+    await start_runner(world, "heir", starts.definition(), ttl=10)
+    with monkeypatch.context() as patch:
+        patch.setattr(checkout_of(holder.db)._local, "append", refuse)
+        await db.put("k", 1)
+        await asyncio.sleep(120)
+    assert (await db.jobs.wait("one", timeout=60)).state == "done"
+    expect(len(starts) == 1, "it ran twice")
+
+
+@open_bug("plain-03")
+def test_a_function_that_returns_while_the_disk_is_full_for_a_minute_does_not_fail(cli):
+    (cli.folder / "filler.py").write_text(FULL_FOR_A_MINUTE)
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("job", "one")
+        db.work({"job": JobDefinition(function="filler:main", share_output=True)}, until_idle=True)
+        job = db.jobs.show("one")
+    expect("No space left" not in repr(job), "the job failed with the disk's error")
+    assert job.state == "done"
+
+
+@open_bug("wraps-02")
+@pytest.mark.skipif(sys.platform != "linux", reason="only there has a runner a renewer")
+def test_a_job_is_not_timed_out_for_another_thread_that_keeps_the_gil_for_ten_ttls(cli):
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("task", "one")
+        cli.start(command=[sys.executable, "-c", BESIDE_A_HOG])
+        expect("timeout" not in outcomes(db.jobs.wait("one", 120)), "a job of half a second was timed out")
+
+
+def renewers(cli):
+    """The ids of those that run in its folder."""
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if (process / "cwd").samefile(cli.folder) and b"renewer.serving" in (process / "cmdline").read_bytes():
+                found.append(int(process.name))
+    return found
+
+
+@open_bug("renewer-03")
+@pytest.mark.skipif(sys.platform != "linux", reason="only there has a runner a renewer")
+def test_a_job_that_keeps_the_gil_is_not_started_again_if_its_renewer_is_killed(cli):
+    (cli.folder / "runner.py").write_text(WITHOUT_A_RENEWER)
+    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["touch", "again"]\n')
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("task", "one")
+    runner = cli.start("runner.py", command=[sys.executable], stdin=subprocess.PIPE, bufsize=0)
+    assert comes_true(120, lambda: len(renewers(cli)) == 1)
+    runner.stdin.write(b"go\n")
+    assert runner.stdout.readline()
+    for renewer in renewers(cli):
+        with suppress(ProcessLookupError):
+            os.kill(renewer, signal.SIGKILL)
+    cli.start("work")
+    is_started_again = comes_true(25, (cli.folder / "again").exists)
+    assert runner.poll() is None
+    expect(not is_started_again, "it started beside its first run")
