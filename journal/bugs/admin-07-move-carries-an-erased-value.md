@@ -1,6 +1,6 @@
 # admin-07: a value that is erased during a move stays at the new place
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -17,3 +17,7 @@ Cost: One more listing, in such a move.
 Later: oncall-01 and oncall-02 were gaps in this fix.
 
 Test: `tests/copies/test_erasure_during_a_move.py`.
+
+Still open: If the mover is killed as the new place opens, the value stays there, as does the output of a deleted job
+(oncall-02). Nothing more was tried. The opening round could note that a collection is owed. The test of this is in
+`tests/known_issues/test_open_erasures.py`.

@@ -1,6 +1,6 @@
 # apis-10: a very large commit that repeats a key corrupts the store's digest
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -17,3 +17,7 @@ Cost: A set of each commit's keys.
 
 Test: `test_a_very_large_commit_keeps_the_last_value_of_a_key_that_its_mapping_repeats`, in
 `tests/api/test_unusual_programs.py`.
+
+Still open: A store that has such a commit is not mended. The test makes the commit with this release's writer, after
+which a snapshot fails on the repeated key. Nothing more was tried. `upgrade` could detect such a store, and say how to
+export it. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.

@@ -1,6 +1,6 @@
 # closing-04: `recover --to` keeps erased values if its checkout slept through the erasure
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the last fixes, a model.
 
@@ -19,3 +19,7 @@ Limit: If the trail is lost too, nothing shows that there was an erasure.
 
 Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased`, in
 `tests/copies/test_erasure_after_recovery.py`.
+
+Still open: If neither the bucket nor the checkout shows the erasure, the backup's old objects stay in the live prefix,
+with the value (rescue-03). Nothing more was tried. Nothing is left to tell by, so a recovery could only say so whenever
+old objects stay. The test of this is in `tests/known_issues/test_open_erasures.py`.

@@ -1,6 +1,6 @@
 # core-01: a prefix delete of over 256 MiB of keys writes a commit that nobody can decode
 
-State: fixed
+State: partly fixed
 
 Found by: the core tester, a model.
 
@@ -16,3 +16,6 @@ Cost: none known.
 
 Test: `test_a_prefix_whose_keys_no_reader_would_expand_is_not_deleted_in_one_commit` in
 `tests/writer/test_write_guards.py`.
+
+Still open: A store that has such a commit is not mended. Nothing more was tried. `upgrade` could detect it, or readers
+could take such an attachment a page at a time. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.

@@ -1,6 +1,6 @@
 # dates-03: a delay that is submitted while the bucket's date is behind is cut short
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -17,3 +17,7 @@ Test: `test_a_delay_that_is_submitted_while_the_buckets_date_is_behind_the_logs_
 `tests/jobs/test_job_clocks.py`.
 
 Limit: A log that has been silent for longer than the date is wrong by cannot contradict it.
+
+Still open: After such a silence, the delay is cut short by the date's error. Nothing more was tried. A delay could
+always count from the later of the two dates, which would make it late when the machine's is ahead. The test of this is
+in `tests/known_issues/test_open_wrong_dates.py`.

@@ -1,6 +1,6 @@
 # extra-01: MinIO stalling disk
 
-State: fixed
+State: partly fixed
 
 Found by: the project's own check from outside.
 
@@ -20,3 +20,7 @@ Later: Testers found gaps in this fix: spares-03 and spares-04.
 
 Test: `test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_write` in `tests/replica/test_spares.py`. In
 `tests/replica/test_spares_on_minio.py` a proxy applies the swap late, since no real stall has done it again.
+
+Still open: A server that ignores the conditions of both a swap and its spare lets two writers win. Only the virtual
+bucket has been made to do that. No fix in the client is known, since each proof rests on a conditional write. The test
+of this is in `tests/known_issues/test_open_second_stores.py`.

@@ -1,6 +1,6 @@
 # fences-15: another user's program passes a lost lease once the holder has exited
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of [failing safe](../failing-safe.md), a model.
 
@@ -13,3 +13,7 @@ Fix: A file counts unless a living holder shows that it is someone else's. Root'
 Cost: Another user of the machine can have an orphan's writes refused, by making a file in its dead ancestor's name.
 
 Test: `test_another_users_file_counts_unless_a_living_holder_shows_it_to_be_forged` in `tests/leases/test_unlabelled_programs.py`.
+
+Still open: A stranger's file in a dead holder's name has its orphans' writes refused. Nothing more was tried. The
+holder's user could be part of the trace that they inherit. The test of this is in
+`tests/known_issues/test_open_untraced_work.py`.

@@ -1,6 +1,6 @@
 # fences-17: a job starts again because a process above its runner lost a lease
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of [failing safe](../failing-safe.md), a model.
 
@@ -16,3 +16,7 @@ Rejected: Saving the result would let a runner that a block started by unusual m
 until the loss is forgotten would hang a block that waits for its runner.
 
 Test: `test_a_job_does_not_start_again_because_a_process_above_its_runner_lost_a_lease` in `tests/leases/test_unlabelled_programs.py`.
+
+Still open: The job is sound, and fails for a lease that has nothing to do with it. Nothing more was tried. No fix is
+known that still fences a runner which the block did start. The test of this is in
+`tests/known_issues/test_open_untraced_work.py`.

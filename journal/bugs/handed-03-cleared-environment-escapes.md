@@ -1,6 +1,6 @@
 # handed-03: `env -i` escapes a block's fence unless the holder's `subprocess` starts it
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -28,3 +28,8 @@ Fixed in 0.3.0: A holder [names itself in a resource limit](../failing-safe.md#a
 which an orphan inherits, and its file is in no checkout. That is on Linux. The shell of `os.system` no longer notes itself.
 `test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fenced` is in
 `tests/leases/test_unlabelled_programs.py`.
+
+Still open: A program writes past a lost lease if it has dropped the variable, its ancestors and the limit, or cannot
+see the holder's file, as in a container. Nothing more was tried. With no trace nothing can be known. With a trace and
+no file it could refuse, if a holder that ended well could be told apart. The test of this is in
+`tests/known_issues/test_open_untraced_work.py`.

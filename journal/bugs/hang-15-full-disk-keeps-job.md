@@ -1,6 +1,6 @@
 # hang-15: on a full disk a job stays running, past its timeout and `job cancel`
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `jobs`, a model.
 
@@ -18,3 +18,7 @@ Cost: A job that has ended on such a runner can start again elsewhere, as after 
 
 Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` and
 `test_a_runner_whose_disk_is_full_stops_only_the_job_that_is_cancelled`, in `tests/jobs/test_job_failures.py`.
+
+Still open: A job that has ended runs again elsewhere if its runner's disk stays full for 30 s. Nothing more was tried.
+The runner could post its completion without the local copy. The test of this is in
+`tests/known_issues/test_open_sound_jobs.py`.

@@ -1,6 +1,6 @@
 # job-30: cancelling one job fails another that writes from a pool
 
-State: no fix can exist for what remains
+State: partly fixed
 
 Found by: the suspects tester, a model.
 
@@ -25,3 +25,6 @@ In 0.3.0: [Fences now fail safe](../failing-safe.md), so the refusal lasts until
 [manual](../../docs/leases.md#writes-that-are-refused-although-they-are-unrelated), and
 `test_cancelling_one_job_refuses_only_the_bare_threads_that_may_have_had_its_work` in `tests/leases/test_lost_leases.py`
 requires it.
+
+Still open: That refusal can fail a sound job. By the argument above, no fix exists. The test of this is in
+`tests/known_issues/test_open_untraced_work.py`.

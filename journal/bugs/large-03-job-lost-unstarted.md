@@ -1,6 +1,6 @@
 # large-03: a job ends `lost` without ever running, though its runner lives
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, a model, in the simulation's seeds 701306 and 702063, and then on real processes. Seed 4516 had shown it before.
 
@@ -19,3 +19,7 @@ do better. The real case passed 20 of 20 runs, where c3f3903 failed 4 of 16 besi
 **Failed attempt.** Beginning only once the verdict was heard. A verdict can come over a TTL after others have seen the grant.
 
 **Test.** `tests/jobs/test_job_late_claims.py`.
+
+Still open: If its runner cannot commit for a minute, a job that never started still spends an attempt. Nothing more was
+tried. The heartbeat could state whether the job has started, for the sweeper to go by. The test of this is in
+`tests/known_issues/test_open_sound_jobs.py`.

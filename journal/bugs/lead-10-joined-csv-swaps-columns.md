@@ -1,6 +1,6 @@
 # lead-10: two joined CSV files import with their columns swapped
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, a model, with no script. A developer, a model, then showed it on real processes.
 
@@ -16,3 +16,7 @@ is still a record, since refusing it would break imports that work. A header wit
 column to import it.
 
 **Test.** `test_a_second_file_with_its_columns_in_another_order_is_refused`.
+
+Still open: A second file's header with other names is imported as a record, and its rows get the first file's names. No
+fix exists, since the same bytes are a sound table. A repeated header is wrong-58. The test of this is in
+`tests/known_issues/test_open_ambiguous_tables.py`.

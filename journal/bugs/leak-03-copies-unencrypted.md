@@ -1,6 +1,6 @@
 # leak-03: `backup` and `move` stored objects unencrypted
 
-State: fixed
+State: partly fixed
 
 Found by: the `connector` tester, a model.
 
@@ -17,3 +17,6 @@ Cost: A few more small requests for each backup or move. `recover --to` waits up
 
 Test: In `tests/bucket/test_traits.py`, `test_a_copy_takes_an_encryption_that_the_checkout_has_not_met` and
 `test_an_earlier_backup_takes_the_encryption_that_its_store_gains`.
+
+Still open: The objects that a backup already holds stay unencrypted. Nothing more was tried. It could send them again
+when its encryption changes. The test of this is in `tests/known_issues/test_open_exposed_values.py`.

@@ -1,6 +1,6 @@
 # leak-13: after a move, an erased value stays in the old place's `head`
 
-State: fixed
+State: partly fixed
 
 **Found by** the tester of suspected bugs, a model.
 
@@ -16,3 +16,7 @@ does it. The address left by an earlier release is emptied only by a `move` in a
 **Cost.** A move makes three more requests, after writes have resumed.
 
 **Test.** In `tests/copies/test_move.py`, `test_a_finished_move_leaves_no_commit_in_the_forwarding_address`.
+
+Still open: An address that an earlier release or a killed mover left keeps its last `head` through later erasures.
+Nothing more was tried. An erasure could empty the address at each place that the store has left. The test of this is in
+`tests/known_issues/test_open_erasures.py`.

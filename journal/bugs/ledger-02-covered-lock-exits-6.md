@@ -1,6 +1,6 @@
 # ledger-02: `lock` exits 6 though the lease covered all of the work
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -16,3 +16,7 @@ Cost: A break that a takeover has followed by then is not reported, though nobod
 Since the two cannot be told apart, work that such a block left running is not let go.
 
 Test: `test_a_release_that_comes_after_the_deadline_raises_only_for_a_break` in `tests/leases/test_outages.py`.
+
+Still open: A break is not reported if a takeover has followed it before the release gets through. Nothing more was
+tried. The release could look for the break in the history. The test of this is in
+`tests/known_issues/test_open_partial_answers.py`.

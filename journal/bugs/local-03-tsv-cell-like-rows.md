@@ -1,6 +1,6 @@
 # local-03: a sound TSV whose quoted cell looked like rows was split into them
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -23,3 +23,6 @@ Also tried: 222 variants of small CSV, TSV and JSON Lines files, as people and s
 Each was stored as written or refused. A row of totals is a record like any other.
 
 Test: `test_a_tsv_with_two_readings_is_refused_until_one_is_chosen`.
+
+Still open: A TSV cell whose text is in quotes, and has a comma, loses them. No fix exists, since the same bytes are a
+spreadsheet's quoting of that text. The test of this is in `tests/known_issues/test_open_ambiguous_tables.py`.

@@ -1,6 +1,6 @@
 # loss-58: two dates that are both ahead drop history and ended jobs
 
-State: fixed
+State: partly fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -22,3 +22,6 @@ in `tests/jobs/test_job_clocks.py`.
 
 Limit: Two dates that stay wrong together for over an hour are believed. Every clock and the log then show just what
 they would if the store had been silent for that long, so no rule can tell the two apart. It can only wait longer.
+
+Still open: Two dates that stay wrong for an hour drop history, expire records, and prune jobs, whose ids can then run
+again. By the argument above, no fix exists. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.

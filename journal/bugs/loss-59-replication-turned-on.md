@@ -1,6 +1,6 @@
 # loss-59: turning on two-way replication under open databases lost saved writes
 
-State: fixed
+State: partly fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -19,3 +19,8 @@ until `head` next changed there. That is up to one more GET a second for each pr
 noticing. `BUCKETLOG_REPLICATION` turns all of these off.
 
 Test: `tests/bucket/test_s3_new_replication.py`, with two real sites.
+
+Still open: In the second after replication begins, a swap is still sent unchecked, so both sites may accept one. No
+client can [rule that out](../replicated-sites.md). Test: none. Two confirmed writes have not been reproduced since the
+fix: `test_a_swap_is_not_confirmed_if_replication_has_just_begun` shows such a swap left unconfirmed if the site marks
+it.

@@ -1,6 +1,6 @@
 # loss-60: cloned server
 
-State: fixed
+State: partly fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -16,3 +16,7 @@ Limit: A clone under a listed name cannot be told, by the argument there. It is 
 Cost: A name for the server that new checkouts use must be added once.
 
 Test: `tests/copies/test_clones.py` and `tests/copies/test_endpoints.py`.
+
+Still open: A clone under a listed name takes writes and grants leases. [No client can tell
+it](../endpoints.md#what-cannot-be-told) from an idle original. `init` could refuse to list a loopback name unasked,
+which was not tried. For an alias, see rows-01. The test of this is in `tests/known_issues/test_open_second_stores.py`.

@@ -1,6 +1,6 @@
 # loss-72: two dates that leap ahead expire new records
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -18,3 +18,7 @@ Cost: After a silence of over two hours, expiry can be an hour later, or wait fo
 
 Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` and the next, in
 `tests/maintenance/test_expiry.py`.
+
+Still open: Two dates that leap together by under two hours are believed at once, so a record can go that much early.
+Nothing more was tried. A tighter bound would narrow it, and make expiry late after shorter silences. The test of this
+is in `tests/known_issues/test_open_wrong_dates.py`.

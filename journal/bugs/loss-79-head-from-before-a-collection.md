@@ -1,6 +1,6 @@
 # loss-79: a `head` from before a collection takes a write
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -19,3 +19,9 @@ Cost: One LIST, one PUT and two GETs for a collection. None for a write. A colle
 spares that it deletes are covered only from this release's next collection.
 
 Test: `tests/copies/test_head_from_before_a_collection.py`.
+
+Still open: Three cases are not covered. A collection by 0.3.0 states no floor. With an unreadable anchor, a `head` that
+is put back to a rewind's fork has no later segment in its lineage. And on a server like MinIO, a reader does not read
+the anchor, so it shows a round that a killed writer built on such a `head`. Nothing more was tried. A writer could list
+all lineages whenever the anchor states nothing, and a reader could read the anchor before it stores a spare. The test
+of this is in `tests/known_issues/test_open_rollbacks.py`.

@@ -1,6 +1,6 @@
 # recover-22: a recovery can repeat the commit numbers of one that was lost whole
 
-State: fixed
+State: partly fixed
 
 Found by: a seeded test of chained recoveries, and the model that checked its changes. 0.2.0 has it too.
 
@@ -29,3 +29,7 @@ is 64 random bits, and raises `HistoryGone` at once unless the log has that comm
 numbers is among the guarantees' assumptions.
 
 Test: `tests/copies/test_recovery_numbers.py`.
+
+Still open: Within that limit, commit numbers and fencing tokens can repeat, and `sync --to` a bare number succeeds for
+a lost write (wrong-15). Refusing a bare number in a store that was lost whole would end the second, and was not tried.
+The test of this is in `tests/known_issues/test_open_rollbacks.py`.

@@ -1,6 +1,6 @@
 # renewer-03: after an outage, a retry starts beside a cancelled thread that keeps the GIL
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model, as the limit of the fix for [renewer-01](renewer-01-heartbeat-dropped-too-soon.md). 0.2.3 has it too.
 
@@ -16,3 +16,7 @@ started again under a new lease, and the first run saved nothing. A process that
 well, so this is among the [assumptions](../../docs/guarantees.md#what-is-assumed).
 
 Test: `test_an_outage_lets_no_retry_start_beside_a_cancelled_thread_that_then_keeps_the_gil` in `tests/cli/test_cli_renewer.py`.
+
+Still open: A job starts again beside its first run if the renewer is killed while a call keeps the GIL. A process that
+restarts the renewer would only narrow that, and was not tried. The test of this is in
+`tests/known_issues/test_open_sound_jobs.py`.

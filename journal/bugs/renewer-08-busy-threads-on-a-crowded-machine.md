@@ -1,6 +1,6 @@
 # renewer-08: dozens of busy threads on a crowded machine cost a Python process its leases
 
-State: fixed
+State: partly fixed
 
 Found by: a test, and traced by a tester, a model.
 
@@ -37,3 +37,7 @@ Left: Threads that `threading` did not start are not counted, and other systems 
 with the GIL now keeps its locks, as one that hangs in any other way does.
 
 Test: `tests/cli/test_cli_threaded_holders.py`, and with `OVERLOAD=1`, `tests/cli/test_cli_starved_holders.py`.
+
+Still open: A call that keeps the GIL for a TTL costs its lease in a program of under 16 threads, and in any process off
+Linux. A renewer for each lease that lasts to its first renewal would close the first, for 15 MB. It was not tried. The
+test of this is in `tests/known_issues/test_open_starved_renewals.py`.

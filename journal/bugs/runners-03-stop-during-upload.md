@@ -1,6 +1,6 @@
 # runners-03: a stop while a finished job's output is uploading makes the job run again
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `runners`, a model.
 
@@ -13,3 +13,6 @@ Fix: The upload gets half of that, and then the completion goes without it.
 Cost: Output that needs more than those 5 s is cut short in the bucket.
 
 Test: `test_a_runner_that_must_end_saves_the_verdict_before_the_output` in `tests/jobs/test_job_failures.py`.
+
+Still open: A runner that is stopped gives up output that needs over 5 s. Nothing more was tried. The checkout's next
+runner could upload what is left. The test of this is in `tests/known_issues/test_open_job_output.py`.

@@ -1,6 +1,6 @@
 # spares-02: a late spare undoes an erasure
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -19,3 +19,8 @@ Limit: If the writer is killed between the two, or never hears that its PUT land
 collection.
 No request can prevent that, since a PUT can be conditional only on its own key. The same holds for a post or a part.
 `test_a_second_erasure_deletes_what_a_killed_process_had_sent` shows all three, and the manual says when to erase again.
+
+Still open: An erasure can exit 0, and a killed process's spare, part or post then bring the value back until the next
+collection. That is also what remains of spares-16, oncall-03, oncall-04, lead-26, post-01, post-02 and leak-14. `gc`
+could say so, and schedule a second pass. Neither was tried. The test of this is in
+`tests/known_issues/test_open_erasures.py`.

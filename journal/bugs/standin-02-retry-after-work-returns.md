@@ -1,6 +1,6 @@
 # standin-02: a retry starts beside its timed-out thread once `db.work` has returned
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -14,3 +14,7 @@ Cost: A thread that outlives its database is not waited for, nor is code that on
 has returned.
 
 Test: `test_a_retried_job_waits_for_code_that_outlives_its_call_of_work` in `tests/jobs/test_job_failures.py`.
+
+Still open: Code that cannot be stopped runs beside the job's next start, and outside its `limit`, once its database is
+closed or its lease is lost (job-09). Its writes are refused. Nothing more was tried. The runner could end its process,
+or fork for each callable. The test of this is in `tests/known_issues/test_open_sound_jobs.py`.

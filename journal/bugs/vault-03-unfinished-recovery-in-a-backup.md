@@ -1,6 +1,6 @@
 # vault-03: an interrupted `recover --to` a backup leaves erased values there for ever
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of backups, moves and recoveries, a model.
 
@@ -18,3 +18,7 @@ finished and took writes, and whose `head` was then put back by hand, is not not
 
 Test: `test_a_backup_with_the_upload_of_an_unfinished_recovery_is_kept_current_but_fails`, in
 `tests/copies/test_unfinished_copies.py`.
+
+Still open: A rehearsal that finished and took writes, and whose `head` was put back by hand, keeps erased values in the
+backup. Nothing more was tried. `backup` could name every lineage there that is not the store's. The test of this is in
+`tests/known_issues/test_open_erasures.py`.

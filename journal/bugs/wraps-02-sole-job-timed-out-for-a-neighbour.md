@@ -1,6 +1,6 @@
 # wraps-02: a runner's only job is timed out when another thread keeps the GIL
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -14,3 +14,6 @@ Cost: A callable that keeps the GIL is timed out up to ten TTLs late. After thos
 GIL's holder cannot be told (job-10), and letting the job go would start it again beside itself.
 
 Test: `test_a_sole_job_is_not_timed_out_for_another_thread_that_keeps_the_gil` in `tests/cli/test_cli_blocked_runners.py`.
+
+Still open: A sound job is timed out if another thread keeps the GIL for ten TTLs. Nothing more was tried. A process for
+each callable would end it. The test of this is in `tests/known_issues/test_open_sound_jobs.py`.

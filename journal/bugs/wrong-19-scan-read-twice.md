@@ -1,6 +1,6 @@
 # wrong-19: a scan that was read twice gave part for the whole
 
-State: fixed
+State: partly fixed
 
 **Found by** the `leads` tester, a model.
 
@@ -14,3 +14,6 @@ last one ended, as with any iterator: that cannot be told from paging with `isli
 **Cost.** None known.
 
 **Test.** `test_a_scan_that_has_been_read_refuses_to_give_a_part_for_the_whole`.
+
+Still open: A second loop over a scan gives only the rest, with no error. Nothing more was tried. Refusing it would
+break paging with `islice`. The test of this is in `tests/known_issues/test_open_partial_answers.py`.

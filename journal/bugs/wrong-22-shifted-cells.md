@@ -1,6 +1,6 @@
 # wrong-22: an unquoted comma shifted a row's cells
 
-State: fixed
+State: partly fixed
 
 **Found by** the `clients` tester, a model.
 
@@ -14,3 +14,7 @@ be told from such a file.
 **Cost.** A file in which only some rows end in a spare delimiter is refused.
 
 **Test.** `test_an_unquoted_comma_shifts_no_cell`.
+
+Still open: A file in which every row is shifted alike, and ends in an empty cell, is imported so. No fix exists, since
+the same bytes are a sound table whose rows end in a delimiter. The test of this is in
+`tests/known_issues/test_open_ambiguous_tables.py`.

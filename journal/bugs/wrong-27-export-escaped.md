@@ -1,6 +1,6 @@
 # wrong-27: `export > f` changed values' bytes
 
-State: fixed
+State: partly fixed
 
 **Found by** the `clients` tester, a model.
 
@@ -14,3 +14,6 @@ State: fixed
 bidirectional controls as they are stored. JSON still escapes ESC and the other C0 controls.
 
 **Test.** `test_an_export_is_escaped_only_for_a_terminal`.
+
+Still open: A piped export passes C1 controls to whatever shows it. Nothing more was tried. Escaping them again needs an
+import that restores the value's own bytes. The test of this is in `tests/known_issues/test_open_exposed_values.py`.

@@ -1,6 +1,6 @@
 # wrong-60: `write_ids` names only 16 of a call's saved writes
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -13,3 +13,7 @@ Fix: A block keeps every write of a call that is still under way. Only those of 
 Cost: A call of many steps holds their requests until it ends, as its `Call` already did.
 
 Test: `test_every_step_of_a_long_call_is_named` in `tests/writer/test_write_ids.py`.
+
+Still open: A `TaskGroup` keeps only its newest 10,000 ids, since it may last as long as its process. Nothing more was
+tried. It could keep all of them in a compact form, or say that the list is cut. The test of this is in
+`tests/known_issues/test_open_write_order.py`.
