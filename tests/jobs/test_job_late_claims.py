@@ -15,22 +15,6 @@ def slow_head(world, seconds, client=None):
     return world.bucket.inject("latency", "GET,PUT", "head", client=client, seconds=seconds)
 
 
-async def slow_claims(world):
-    """With the wait, a slow writer reads `head` before each claim, so one leaves only while reads are quick."""
-    if not world.waits_for_spares:
-        return slow_head(world, 4, "slow")
-    await asyncio.sleep(5)
-    fault = slow_head(world, 4, "slow")
-    fault.when = lambda _: is_claiming
-
-    def note(*request):
-        nonlocal is_claiming
-        is_claiming |= request == ("slow", "PUT", "head")
-
-    is_claiming, world.bucket.on_request = False, note
-    return fault
-
-
 @with_and_without_the_wait
 @pytest.mark.parametrize("seconds", [1.8, 2, 2.5, 3, 4])
 @virtual
@@ -55,7 +39,7 @@ async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, 
     world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(attempts=1), ttl=TTL)
-    await slow_claims(world)
+    slow_head(world, 4, "slow")
     await db.jobs.submit("job", "one", {"seconds": 0})
     while (await db.jobs.show("one")).state != "running":
         await asyncio.sleep(0.1)
@@ -70,7 +54,7 @@ async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(
     world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(), ttl=TTL)
-    fault = await slow_claims(world)
+    fault = slow_head(world, 4, "slow")
     await db.jobs.submit("job", "one", {"seconds": 0})
     while (await db.jobs.show("one")).state != "running":
         await asyncio.sleep(0.1)

@@ -85,9 +85,10 @@ async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_hi
                 ending, message = type(error).__name__, str(error)
             world.bucket.heal(failing)
             endings.append(ending)
-            if ending != "OutcomeUnknown" and not (waits and "log, and then stopped at a step that may" in message):
+            if ending != "OutcomeUnknown":
                 is_dropped = head_of(world).index.snapshots[0].commit == 30
-                assert is_dropped == ("dropped the history before commit 30" in message), message
+                is_said = "dropped the history before commit 30" in message
+                assert is_dropped == is_said or (waits and is_dropped and "may have dropped" in message), message
             assert (await a.db.gc(keep_history=0)).oldest_commit == 30
             await a.db.verify(bucket=True)
             await a.db.close()

@@ -18,6 +18,7 @@ async def test_a_far_writer_that_keeps_winning_lets_the_others_through(waits_for
 
     with World() as world:
         world.bucket.profile, world.bucket.is_behind_proxy, order = "s3", waits_for_spares, []
+        world.waits_for_spares = waits_for_spares
         names = [f"far{n}" for n in range(4)]
         world.bucket.distances_s |= dict.fromkeys(names, distance_s)
         nodes = [await world.start(name, timeout=600) for name in names]

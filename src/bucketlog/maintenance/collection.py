@@ -105,6 +105,7 @@ async def collect(
             cause = checkout.client.reason() if isinstance(failure, Unavailable) else f" ({type(failure).__name__})"
             before_it = f"{', '.join(done)}, and then " if done else ""
             ending = "stopped at a step that may or may not be saved" if is_in_doubt else "failed"
+            cause += ", so it may have dropped more history than this says" * is_in_doubt
             raise Unfinished(f"The collection {before_it}{ending}{cause}. Run it again to finish.") from error
 
 
