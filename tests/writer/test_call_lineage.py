@@ -31,15 +31,15 @@ async def used_checkouts(world):
     return a, b
 
 
-@pytest.mark.parametrize("failing", ["PUT", None])
+@pytest.mark.parametrize(("failing", "after_s"), [("PUT", 5), (None, 5), (None, 0.2)])
 @pytest.mark.parametrize("call", CALLS)
 @virtual
-async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing):
+async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing, after_s):
     with World() as world:
         a, b = await used_checkouts(world)
         world.bucket.inject("unsent", failing, client="a")
         writing = a.spawn(CALLS[call](a.db))
-        await asyncio.sleep(5)
+        await asyncio.sleep(after_s)
         await b.db.rewind(2)
         await b.db.jobs.submit("build", "rival")
         world.bucket.heal()
@@ -68,8 +68,22 @@ async def test_a_write_that_has_read_head_needs_no_date_to_be_refused(monkeypatc
 async def test_a_rewind_that_came_just_before_a_call_refuses_nothing(call):
     with World() as world:
         a, b = await used_checkouts(world)
+        held = a.db.position.lineage
         world.bucket.inject("unsent", client="a")
         await b.db.rewind(2)
+        world.bucket.heal()
+        assert a.db.position.lineage == held
+        await a.run(CALLS[call](a.db))
+
+
+@pytest.mark.parametrize("call", CALLS)
+@virtual
+async def test_a_rewind_that_the_dates_put_before_a_call_refuses_nothing_after_an_outage(call):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        await b.db.rewind(2)
+        await asyncio.sleep(3)
         writing = a.spawn(CALLS[call](a.db))
         await asyncio.sleep(5)
         world.bucket.heal()
@@ -109,3 +123,20 @@ async def test_a_write_that_a_recovery_overtakes_is_a_conflict():
         world.bucket.heal()
         with pytest.raises(Conflict, match="recovered"):
             await writing
+
+
+@virtual
+async def test_a_call_passes_no_rewind_whose_snapshot_has_been_collected():
+    with World() as world:
+        a, b = await used_checkouts(world)
+        await asyncio.sleep(10)
+        world.bucket.inject("unsent", client="a")
+        deleting = a.spawn(a.db.delete_prefix("r/"))
+        await asyncio.sleep(5)
+        await b.db.rewind(2)
+        await b.db.put("later", 1)
+        await b.db.gc(keep_history=0)
+        assert not any(ref.reset_commit for ref in (await checkout_of(b.db).head()).index.snapshots)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await deleting

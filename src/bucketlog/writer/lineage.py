@@ -4,6 +4,7 @@ A write does not wait to read `head`: it goes out in the lineage that its checko
 store has another, the call decides once whether that was there before it.
 """
 
+import math
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient
@@ -20,11 +21,12 @@ class CallLineage:
 
     def __init__(self, client: BucketClient, local: LocalCopy, log: Log, age_s: float = 0.0) -> None:
         seen = [header.position] if (header := log.replica.known.header) else []
-        with suppress(Error):  # the call will meet it again, and repair the copy
+        with suppress(Error, OSError):  # the call will meet it again, and repair the copy
             seen += [status.position] if (status := local.status()) else []
         self._held = max(seen, key=lambda at: at.round).lineage if seen else b""
         self._began_at = client.env.now() - age_s
         self._first_read = log.replica.requests.next_read()
+        self._client, self._earlier_failures = client, client.failures
         self._settled = b""
 
     def settle_as(self, id: bytes) -> bytes:
@@ -38,7 +40,11 @@ class CallLineage:
         return await self.settle(client, log, timeout_s)
 
     async def settle(self, client: BucketClient, log: Log, timeout_s: float) -> bytes:
-        """The first that the call reads, unless that is dated after the call began, as it can be after an outage."""
+        """The first that the call reads, unless that is dated after the call began, as it can be after an outage.
+
+        The dates may be too close to tell. Then it counts as later only if a request has failed meanwhile, or else
+        every write that followed a rewind at once would be refused.
+        """
         if self._settled or (self._held and self._first_read.lineage == self._held):
             return self.settle_as(self._held)
         try:
@@ -51,13 +57,16 @@ class CallLineage:
                     head = await log.index_of_head()
         except (TimeoutError, Unavailable):
             raise client.nothing_written() from None
-        called_by = client.clock.time() + _DATE_ERROR_S - (client.env.now() - self._began_at)
-        return self.settle_as(self._held if _prepared_at(head.index, first) > called_by else first)
+        called_at = client.clock.time() - (client.env.now() - self._began_at)
+        doubt_s = -_DATE_ERROR_S if self._client.failures > self._earlier_failures else _DATE_ERROR_S
+        return self.settle_as(self._held if _prepared_at(head.index, first) > called_at + doubt_s else first)
 
 
 def _prepared_at(index: Index, id: bytes) -> float:
-    """The lineage began no sooner, by the bucket's clock."""
+    """When the lineage began, by the bucket's clock. Once its own snapshot is collected, the latest that can be."""
     started = next((lineage for lineage in index.lineages if lineage.id == id), None)
     if started is None or started.fork is None:
         return 0.0
-    return next((ref.time for ref in index.snapshots if ref.reset_commit == started.commit), started.fork.time)
+    if own := next((ref for ref in index.snapshots if ref.reset_commit == started.commit), None):
+        return own.time
+    return next((ref.position.time for ref in index.snapshots if ref.position.commit >= started.commit), math.inf)
