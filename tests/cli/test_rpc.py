@@ -419,3 +419,19 @@ async def test_a_watch_holds_up_only_the_reads_of_its_own_keys(client, node, oth
     watch = client.send("watch", prefix="t/", max_staleness=0)
     inside, outside = (client.send("get", key=key, max_staleness=None) for key in ("t/a", "a"))
     assert [(await client.lines.get())["id"] for _ in range(3)] == [outside, watch, inside]
+
+
+@with_a_client
+async def test_writes_that_wait_their_turn_pass_no_rewind(client, node, other):
+    await client.call("put", key="k", value="good")
+    (bucket := node.machine.world.bucket).inject("unsent", "PUT", client="server")
+    put = {"jsonrpc": "2.0", "id": 0, "method": "put", "params": {"key": "k", "value": "late"}}
+    for message in [put, put], put:
+        client.input.feed_data(json.dumps(message).encode() + b"\n")
+    await asyncio.sleep(6)
+    await other.rewind(1)
+    bucket.heal()
+    replies = [*await client.lines.get(), await client.lines.get()]
+    assert ["error" in reply and reply["error"]["data"]["error"] for reply in replies] == ["Conflict"] * 3
+    assert (await client.call("get", key="k"))["value"] == "good"
+    assert (await client.call("put", key="k", value="new"))["commit"] == 3

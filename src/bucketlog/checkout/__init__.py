@@ -8,6 +8,7 @@ from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.calls import note_only_commit as note_only_commit
+from bucketlog.writer.calls import queued_in as queued_in
 from bucketlog.writer.fencing import Fence as Fence
 from bucketlog.writer.fencing import Lapse as Lapse
 from bucketlog.writer.fencing import lapse_of as lapse_of
@@ -16,6 +17,7 @@ from bucketlog.writer.fencing import require_fences as require_fences
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
+from bucketlog.writer.lineage import CallLineage as CallLineage
 from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt
 from bucketlog.writer.naming import naming_writes as naming_writes

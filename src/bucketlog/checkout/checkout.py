@@ -39,7 +39,7 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
-from bucketlog.writer.calls import earlier_runs, lineage_of_current_call
+from bucketlog.writer.calls import earlier_runs, lineage_of_current_call, queued_lineage
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
@@ -240,7 +240,7 @@ class Checkout:
 
     def begin_lineage(self) -> CallLineage:
         """For a call that begins now."""
-        return self._commands_lineage or CallLineage(self.client, self._local, self._log)
+        return self._commands_lineage or queued_lineage() or CallLineage(self.client, self._local, self._log)
 
     def keep_to_one_lineage(self, age_s: float = 0.0) -> None:
         """All later calls are parts of one command, which began `age_s` ago."""

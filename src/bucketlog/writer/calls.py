@@ -187,6 +187,7 @@ _runs: dict[tuple[Path, asyncio.AbstractEventLoop, int], LoopRun] = {}  # oldest
 _call_numbers = count()
 _call: ContextVar[Call | None] = ContextVar("bucketlog_write_call", default=None)
 _lineage: ContextVar[CallLineage] = ContextVar("bucketlog_call_lineage")
+_queued: ContextVar[Sequence[CallLineage]] = ContextVar("bucketlog_queued_lineage", default=())
 os.register_at_fork(after_in_child=_runs.clear)
 
 
@@ -198,6 +199,22 @@ def current_call() -> Call | None:
 
 def lineage_of_current_call(folder: Path) -> CallLineage | None:
     return _lineage.get() if (call := current_call()) and call.run.folder == folder else None
+
+
+def queued_lineage() -> CallLineage | None:
+    return next(iter(_queued.get()), None)
+
+
+@contextmanager
+def queued_in(lineage: CallLineage | None) -> Iterator[None]:
+    """The block's calls were asked for when that was begun, and may have waited since."""
+    token = _queued.set(held := [lineage] if lineage else [])
+    try:
+        yield
+    finally:
+        held.clear()  # tasks that were started within it have a copy of the context
+        with suppress(ValueError):
+            _queued.reset(token)
 
 
 @contextmanager

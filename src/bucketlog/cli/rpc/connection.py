@@ -12,6 +12,7 @@ from msgspec import UNSET
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.streams import AsyncWatch
+from bucketlog.checkout import CallLineage, queued_in
 from bucketlog.cli import logs
 from bucketlog.cli.console import error_document
 from bucketlog.cli.events import event_document
@@ -109,7 +110,9 @@ class Connection:
             for others, turn in self._turns.values()
             if is_batch or any(call.must_follow(other) for call in calls for other in others)
         }
-        task = asyncio.create_task(self._answer(members, is_batch, earlier))
+        has_write = any(call.kind is Kind.WRITE for call in calls)
+        lineage = checkout_of(self._client.db).begin_lineage() if has_write else None
+        task = asyncio.create_task(self._answer(members, is_batch, earlier, lineage))
         self._turns[task] = calls, asyncio.get_running_loop().create_future()
         task.add_done_callback(self._end_turn)
         if calls and calls[0].kind is Kind.WAIT:
@@ -136,12 +139,16 @@ class Connection:
         except Error as error:
             return error_reply(id, error)
 
-    async def _answer(self, members: list[Call | bytes], is_batch: bool, earlier: _Earlier) -> None:
+    async def _answer(
+        self, members: list[Call | bytes], is_batch: bool, earlier: _Earlier, lineage: CallLineage | None
+    ) -> None:
         replies, size = [], 0
         for member in members:
             if isinstance(member, Call) and size > MOST_BYTES:
                 member = error_reply(member.id, InvalidInput("The batch's answer is full, so this was not run."))
-            if reply := await self._reply_to(member, earlier) if isinstance(member, Call) else member:
+            with queued_in(lineage):
+                reply = await self._reply_to(member, earlier) if isinstance(member, Call) else member
+            if reply:
                 replies.append(reply)
                 size += len(reply)
             if is_batch:
