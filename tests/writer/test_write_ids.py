@@ -139,3 +139,26 @@ async def test_a_block_that_lasts_as_long_as_its_process_forgets_old_calls():
                 await a.db.add("n")
             raise OSError
         assert len(write_ids(ended.value)) == 16
+
+
+async def in_a_group(*steps):
+    async with asyncio.TaskGroup() as group:
+        for step in steps:
+            group.create_task(step)
+
+
+@pytest.mark.parametrize("siblings_s", [5, 60])
+@pytest.mark.parametrize("outer", [asyncio.gather, in_a_group])
+@pytest.mark.parametrize("inner", [asyncio.gather, in_a_group])
+@virtual
+async def test_saved_writes_that_a_nested_gathering_has_not_returned_are_named(inner, outer, siblings_s):
+    async def batches(db):
+        await inner(db.add("heard"), db.add("heard too"))
+        await inner(db.add("m"), db.add("n"), db.add("o"), asyncio.sleep(60))
+
+    with World() as world:
+        a = await world.start("a")
+        with pytest.raises((TimeoutError, ExceptionGroup)) as ended:
+            async with asyncio.timeout(10):
+                await outer(asyncio.wait_for(asyncio.sleep(99), siblings_s), *(batches(a.db) for _ in range(10)))
+        assert await count_saved(world, a, ids := write_ids(ended.value)) == len(ids) == 30

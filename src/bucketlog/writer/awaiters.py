@@ -9,18 +9,44 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import filterfalse
 from traceback import walk_tb
 from types import FrameType
 from typing import Any, Final
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 Node = asyncio.Future[Any] | asyncio.TaskGroup
 
 IDS: Final = "bucketlog_write_ids"  # an attribute of exceptions
+_NESTED: Final = "bucketlog_nested"  # an attribute of gatherings and groups
 _MOST_IDS: Final = 10_000  # a group may last as long as its process
 
 _ids_under: WeakKeyDictionary[Node, deque[str]] = WeakKeyDictionary()
 _gatherings: dict[asyncio.Future[Any], None] = {}  # those with ids, until their exceptions have them
+_dropped_results: WeakSet[Node] = WeakSet()
+
+
+class _Nested:
+    """The gatherings and groups with ids that tasks under one are awaiting."""
+
+    def __init__(self) -> None:
+        self._nodes: list[Node] = []
+        self._kept = 0
+        self._lost: list[str] = []  # the ids of those that have failed
+
+    def add(self, node: Node) -> None:
+        if len(self._nodes) > 2 * self._kept:
+            self._forget_ended()
+        self._nodes.append(node)
+
+    def ids(self) -> list[str]:
+        self._forget_ended()
+        return self._lost + [id for node in self._nodes for id in _ids_under[node]]
+
+    def _forget_ended(self) -> None:
+        self._lost += [id for node in self._nodes if _has_ended(node) and _has_failed(node) for id in _ids_under[node]]
+        self._nodes = list(filterfalse(_has_ended, self._nodes))
+        self._kept = len(self._nodes)
 
 
 class _Dropped(str):
@@ -76,7 +102,7 @@ def ids_dropped_by(error: BaseException) -> list[str]:
             _hand_on(gathering)
     nodes = [node for node in passed_through(error) if isinstance(node, asyncio.Future | asyncio.TaskGroup)]
     ids = [id for message in error.args if isinstance(message, _Dropped) for id in message.ids]
-    return ids + [id for node in nodes for id in _ids_under.get(node, ())]
+    return ids + [id for node in nodes for id in _unheard_under(node)]
 
 
 def passed_through(error: BaseException) -> list[object]:
@@ -88,14 +114,37 @@ def passed_through(error: BaseException) -> list[object]:
     ]
 
 
+def _unheard_under(node: Node) -> list[str]:
+    return [*_ids_under.get(node, ()), *getattr(node, _NESTED, _Nested()).ids()]
+
+
+def _has_ended(node: Node) -> bool:
+    if isinstance(node, asyncio.TaskGroup):
+        return getattr(node, "_exiting", False) and not getattr(node, "_tasks", ())
+    return node.done()
+
+
+def _has_failed(node: Node) -> bool:
+    return _is_stopping(node) or getattr(node, "_exception", None) is not None or node in _dropped_results
+
+
 def _gatherings_above(task: asyncio.Task[Any] | None) -> list[Node]:
-    nodes: list[Node] = [task] if task else []
+    return list(filter(_is_gathering, _all_above(task))) if task else []
+
+
+def _all_above(first: Node) -> list[Node]:
+    nodes = [first]
     for node in nodes:
         nodes += [awaiter for awaiter in _awaiters(node) if awaiter not in nodes]
-    return list(filter(_is_gathering, nodes))
+    return nodes[1:]
 
 
 def _note(node: Node, ids: Sequence[str]) -> None:
+    if node not in _ids_under and not isinstance(node, asyncio.Task):
+        for outer in _all_above(node):
+            if not isinstance(outer, asyncio.Task):
+                setattr(outer, _NESTED, nested := getattr(outer, _NESTED, None) or _Nested())
+                nested.add(node)
     _ids_under.setdefault(node, deque(maxlen=None if _is_gathering(node) else _MOST_IDS)).extend(ids)
     if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
         _gatherings[node] = None
@@ -110,6 +159,8 @@ def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) 
     """
 
     def look_at(awaiter: Any, _: object) -> None:
+        if awaiter._must_cancel:
+            _dropped_results.add(future)
         if awaiter._must_cancel and ids and isinstance(text := awaiter._cancel_message or "", str):
             awaiter._cancel_message = message = _Dropped(text)
             message.ids = list(ids)
@@ -126,7 +177,7 @@ def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) 
 def _hand_on(gathering: asyncio.Future[Any]) -> None:
     _gatherings.pop(gathering, None)
     if (error := getattr(gathering, "_exception", None)) is not None:
-        vars(error)[IDS] = list(dict.fromkeys([*getattr(error, IDS, ()), *_ids_under.get(gathering, ())]))
+        vars(error)[IDS] = list(dict.fromkeys([*getattr(error, IDS, ()), *_unheard_under(gathering)]))
 
 
 def _frame_of(task: asyncio.Future[Any]) -> FrameType | None:
