@@ -253,3 +253,25 @@ async def test_a_runner_finishes_the_pruning_that_it_has_begun(world, starts, mo
         runner.control.drain()
     await runner.working
     assert [job.id for job in await db.jobs.list()] == starts.ids[1:]
+
+
+@pytest.mark.parametrize(("awaited", "longest_s"), [("lease", TTL + 8), ("chore", 15)])
+@virtual
+async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts, awaited, longest_s):
+    dead = await world.start("dead")
+    if awaited == "lease":
+        await take(dead, "x", TTL)
+    else:
+        dead.spawn(dead.db.work(starts.definition()))
+        await asyncio.sleep(5)
+    dead.crash()
+    await asyncio.sleep(TTL / 2)
+    db = (await with_backlog(world, 2, seconds=0)).db
+    brief = await start_runner(world, "brief", starts.definition(), max_jobs=1)
+    while not (await db.get("total")).exists:
+        await asyncio.sleep(0.05)
+    await asyncio.sleep(0.4)
+    assert not brief.working.done()
+    world.bucket.inject("outage")
+    await until(brief.working.done, longest_s)
+    await brief.working

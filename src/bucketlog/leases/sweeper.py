@@ -101,17 +101,25 @@ class Sweeper:
             if silent := await self._seem_silent():
                 grant = max(silent, key=lambda grant: grant.ttl_s)
                 warn(f"This runner stays to see whether {grant.holder} still renews {grants.describe(grant.name)}.")
-                await self._watch_out(2 * grant.ttl_s + DEFAULT_TTL_S)
+                await self._watch_out(grant.ttl_s)
         finally:
             self._is_parting = False
 
-    async def _watch_out(self, longest_s: float) -> None:
-        """Only an outage takes that long."""
+    async def _watch_out(self, ttl_s: float) -> None:
+        """After a TTL it goes on only while the bucket answers."""
         began_at = (now := self._checkout.env.now)()
-        while self._awaited and self._has_work() and now() < began_at + longest_s:
+        ask_at = began_at + ttl_s
+        while self._awaited and self._has_work() and now() < began_at + 2 * ttl_s + DEFAULT_TTL_S:
             self._start_watching()
             if self.election.relieved_at >= began_at:
                 return
+            if now() >= ask_at:
+                try:
+                    async with asyncio.timeout(_LAST_SURVEY_S):
+                        await self._checkout.sync()
+                except (Error, TimeoutError):
+                    return
+                ask_at = now() + _LAST_SURVEY_S
             await asyncio.sleep(_PARTING_LOOK_S)
 
     async def _seem_silent(self) -> list[Grant]:

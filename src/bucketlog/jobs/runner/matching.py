@@ -88,14 +88,19 @@ def paired_slots(board: Board) -> list[bytes]:
 def _standing_by(
     board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, priority_of: Callable[[Lane], int]
 ) -> dict[bytes, Offer]:
-    """The nth pair from the back waits for the nth from the front, so none waits for one that is waiting itself."""
+    """The nth pair from the back waits for the nth from the front, so none waits for one that is waiting itself.
+
+    None waits for a slot that has shown life by joining the line since its job fell due, as all do in a backlog.
+    """
     pairs, found = sorted(_pairs(board, jobs).items()), {}
     for (urgent, first), (lesser, slot) in zip(pairs, reversed(pairs), strict=True):
         is_anothers = slot in mine and runner_of(first) != runner_of(slot)
         if is_anothers and priority_of(_lane(jobs[urgent])) > priority_of(_lane(jobs[lesser])):
             key, (_, version, due_since) = jobs[urgent]
-            at = timing.turn_at(max(board.slots[first][1], due_since), [first])
-            found[slot] = Offer(slot, key, version, at, [first])
+            _, joined_at = board.slots[first]
+            at = timing.turn_at(max(joined_at, due_since), [first])
+            if joined_at <= due_since or at <= timing.now:
+                found[slot] = Offer(slot, key, version, at, [first])
     return found
 
 

@@ -63,6 +63,7 @@ _LONGEST_NAP_S: Final = 5.0
 _CLOCK_LEAD_S: Final = 4.0  # until then the clock may seem two seconds slow
 _CLOCK_KEPT_S: Final = STAMP_KEPT_S - 2 * _CLOCK_LEAD_S
 _MATCH_KEPT_S: Final = 0.2
+_MARKS_LOOK_S: Final = 1.0  # sooner than any slot can be evicted
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
@@ -192,6 +193,7 @@ class Runner:
         self._matched = -1, -math.inf, dict[bytes, Offer]()  # at a round, and until when
         self._joining: list[bytes] = []  # slots whose entry into the line may be on its way
         self._marked: set[str] = set()  # waiting jobs whose last attempts' code runs on
+        self._marks_sought_at = -math.inf
         self._answered = self._checkout.position.commit  # roll calls up to here
 
     async def keep_sweeping(self) -> None:
@@ -261,6 +263,7 @@ class Runner:
         with self._checkout.noting_damage(), self._fetching_misses():
             timing = self._catch_up()
             self._heed_orders()
+            self._look_for_marks(timing.now)
         has_finished = self._has_finished()
         if timing is None:
             return None if has_finished else math.inf
@@ -286,7 +289,8 @@ class Runner:
         since = self._parting_since = min(self._parting_since, timing.now)
         is_needed = any(chore.due_at <= since + chore.notice_s for chore in chores)
         is_busy = is_pruning or _WATCHING in self._tasks or _KEEPING_UP in self._tasks
-        return not (is_busy or (is_needed and timing.now < since + _LONGEST_PARTING_S))
+        is_cut_off = self._checkout.health.slowdown > 1 and timing.now > self._confirmed_at + _LEAVING_TIMEOUT_S
+        return not (is_busy or (is_needed and not is_cut_off and timing.now < since + _LONGEST_PARTING_S))
 
     def _start_claims(self, timing: ClaimTiming) -> float:
         """Returns when to look again."""
@@ -361,6 +365,19 @@ class Runner:
             queues = (job.stored.queue or routes.queue_of(view, job.stored.name) for job in running)
             return not any(queue in self._board.capabilities.queues for queue in queues)
         return False
+
+    def _look_for_marks(self, now: float) -> None:
+        """Or it would evict the slots of runners that rightly pass such a job over."""
+        if (board := self._board).due_count and now >= self._marks_sought_at + _MARKS_LOOK_S:
+            view, ids = self._checkout.local.view(), (keys.waiting_id(key) for key, _ in board.due_jobs())
+            found, unpaired = set[str](), len(board.slots)
+            while unpaired and (id := next(ids, None)):
+                if is_marked(view, id):
+                    found.add(id)
+                else:
+                    unpaired -= 1
+            self._marked |= found
+            board.passed_over, self._marks_sought_at = {*board.passed_over, *found}, now
 
     def _heed_orders(self) -> None:
         if not (orders := self._board.holds.orders):
