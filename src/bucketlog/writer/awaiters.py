@@ -140,12 +140,14 @@ def _all_above(first: Node) -> list[Node]:
 
 
 def _note(node: Node, ids: Sequence[str]) -> None:
-    if node not in _ids_under and not isinstance(node, asyncio.Task):
+    is_new = node not in _ids_under
+    _ids_under.setdefault(node, deque(maxlen=None if _is_gathering(node) else _MOST_IDS)).extend(ids)
+    if is_new and not isinstance(node, asyncio.Task):
         for outer in _all_above(node):
             if not isinstance(outer, asyncio.Task):
                 setattr(outer, _NESTED, nested := getattr(outer, _NESTED, None) or _Nested())
                 nested.add(node)
-    _ids_under.setdefault(node, deque(maxlen=None if _is_gathering(node) else _MOST_IDS)).extend(ids)
+                _note(outer, ())
     if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
         _gatherings[node] = None
         node.add_done_callback(_hand_on)
