@@ -30,7 +30,8 @@ own writes, such as those of leases, each count as a call, and their loops plan 
 
 A call that has read nothing cannot tell a rewind just after its start from one just before, which must not refuse it.
 So it is saved if the rewind's date is within those 2 s, or if the bucket's clock jumped between the two. That is the
-same result as if the call had been made a moment later.
+same result as if the call had been made a moment later. If any request has failed since the call began, close dates
+give a `Conflict` instead (reef-03).
 
 ## Cost
 

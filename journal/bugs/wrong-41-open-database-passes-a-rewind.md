@@ -17,6 +17,7 @@ Cost: See that entry.
 Test: `test_a_write_that_has_read_head_needs_no_date_to_be_refused` and
 `test_a_write_that_a_recovery_overtakes_is_a_conflict` in `tests/writer/test_call_lineage.py`.
 
-Still open: A call that has not yet read `head` passes a rewind that is dated within about 2 s of its start. It [cannot
+Still open: A call whose requests are held up, with none failing, and
+that has not yet read `head`, passes a rewind that is dated within about 2 s of its start. It [cannot
 tell](../one-lineage-for-each-call.md#what-cannot-be-told) that from a rewind just before it. Refusing both would fail
 the first write after any unseen rewind. The test of this is in `tests/known_issues/test_open_write_order.py`.

@@ -70,7 +70,7 @@ async def test_a_combiner_that_was_paused_lands_no_write_that_has_expired(world,
 @virtual
 async def test_a_write_that_has_not_read_head_does_not_pass_a_rewind_just_after_its_start(world):
     a, b = await used_checkouts(world)
-    world.bucket.inject("unsent", client="a")
+    world.bucket.inject("hold", client="a")
     writing = a.spawn(a.db.put("r/1", "late"))
     await asyncio.sleep(0.2)
     await b.db.rewind(1)
