@@ -180,6 +180,7 @@ class Runner:
         self._claims_left = max_jobs
         self._sweeper = sweeper
         self._parting_since = math.inf  # when it first had nothing left to do for itself
+        self._first_parted_at = math.inf  # which a return to work never resets
         self._route_keys = list(map(routes.route_key, parts.definitions))
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
@@ -287,7 +288,9 @@ class Runner:
             self._start(_WATCHING, self._sweeper.finish, self._reporter.warn)
             self._start(_KEEPING_UP, keep_up_in_full, self._checkout, self._reporter.warn)
         since = self._parting_since = min(self._parting_since, timing.now)
-        is_needed = any(chore.due_at <= since + chore.notice_s for chore in chores)
+        self._first_parted_at = min(self._first_parted_at, since)
+        noticed_at = since if self._is_leaving else self._first_parted_at  # or each slot's job could lead to the next
+        is_needed = any(chore.due_at <= max(since, noticed_at + chore.notice_s) for chore in chores)
         is_busy = is_pruning or _WATCHING in self._tasks or _KEEPING_UP in self._tasks
         is_cut_off = self._checkout.health.slowdown > 1 and timing.now > self._confirmed_at + _LEAVING_TIMEOUT_S
         return not (is_busy or (is_needed and not is_cut_off and timing.now < since + _LONGEST_PARTING_S))
