@@ -281,16 +281,17 @@ async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts,
 async def test_the_seat_of_an_older_release_relieves_no_runner(world, starts):
     async def pass_through(checkout):
         for number in itertools.count(2):
-            await SweeperElection(checkout)._write([_Seat(1 / number, checkout.clock.time())], None)
+            _, etag = await (election := SweeperElection(checkout))._read()
+            await election._write([_Seat(1 / number, checkout.clock.time())], etag)
             await asyncio.sleep(1)
 
     await take(dead := await world.start("dead"), "x", TTL)
     dead.crash()
     await asyncio.sleep(TTL / 2)
     old = await world.start("old", max_staleness=0)
-    old.spawn(pass_through(old.db._checkout))
+    passing = old.spawn(pass_through(old.db._checkout))
     await ThrowAways(world, starts.definition()).run_one()
-    assert not await old.db.leases()
+    assert not passing.done() and not await old.db.leases()
 
 
 @pytest.mark.parametrize("seconds", [13, 13.5, 14])
