@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from places import HOME, NEW, THIRD, open_places, recover_to, start_at
+from places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import ON_REQUEST, fill, records
 
@@ -117,3 +117,34 @@ async def test_no_swap_of_head_leaves_after_its_lease_is_lost(world, way, to, mo
         else:
             await leave(world, a, way, HOME, to)
     assert world.bucket.read("head") == (before if way == "move" else None)
+
+
+@pytest.mark.parametrize("endpoint", [None, FAR])
+@virtual
+async def test_a_checkout_of_a_backup_knows_where_the_store_has_been(world, endpoint):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    earlier = dict(world.bucket.objects)
+    await a.db.move(NEW)
+    await a.db.backup(BACKUP, endpoint=endpoint)
+    world.bucket.objects = earlier
+    world.bucket.place(NEW).objects.clear()
+    c = await start_at(world, "c", BACKUP, endpoint, follow=False)
+    await recover_to(c, NEW, endpoint=a.bucket.endpoint)
+    assert HOME not in open_places(world)
+
+
+@virtual
+async def test_a_place_that_was_left_by_way_of_another_server_is_remembered(world):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    earlier = dict(world.bucket.objects)
+    await a.db.move(THIRD, endpoint=FAR)
+    await (await start_at(world, "b", THIRD, FAR, follow=False)).db.move(NEW, endpoint=a.bucket.endpoint)
+    c = await start_at(world, "c", NEW, follow=False)
+    world.bucket.objects = earlier
+    world.bucket.place(NEW).objects.clear()
+    with pytest.raises(NotLive, match=f"{HOME}.*--to {NEW}"):
+        await recover_to(c, None)
+    await recover_to(c, NEW)
+    assert open_places(world) == [NEW]

@@ -6,7 +6,7 @@ import pytest
 from places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
 from upkeep_helpers import ON_REQUEST
 
-from bucketlog import JobDefinition, Unavailable, Unfinished
+from bucketlog import Diverged, InvalidInput, JobDefinition, Unavailable, Unfinished
 from bucketlog.bucket.interface import Page
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog_lab.simulation import virtual
@@ -234,3 +234,33 @@ async def with_hidden(world, monkeypatch, suffix):
     listing = type(a.bucket).list
     monkeypatch.setattr(type(a.bucket), "list", hiding)
     return a
+
+
+async def lose_the_store_long_after_a_backup(world):
+    a = await world.start("a", follow=False)
+    await run_job(world, "one")
+    kept = outputs(world.bucket)
+    await run_job(world, "deleted")
+    await a.db.put("shared", 1)
+    await a.db.backup(BACKUP)
+    await a.db.jobs.delete("deleted")
+    for n in range(300):
+        await a.db.put("k", n)
+    await asyncio.sleep(5)
+    world.bucket.objects.clear()
+    return a, kept
+
+
+@virtual
+async def test_the_advice_to_recover_at_an_empty_prefix_keeps_a_backups_output():
+    with World(tuning=ON_REQUEST) as world:
+        a, kept = await lose_the_store_long_after_a_backup(world)
+        before = contents(world.bucket.place(BACKUP))
+        with pytest.raises(Diverged, match=f"--output-from {BACKUP}"):
+            await recover_to(a, BACKUP)
+        assert "output of 1 of" in (await recover_to(a, NEW, dry_run=True)).finding
+        with pytest.raises(InvalidInput, match="no backup"):
+            await recover_to(a, NEW, output_from=BACKUP + "-mistyped")
+        assert "output" not in (await recover_to(a, NEW, output_from=BACKUP)).finding
+        assert outputs(world.bucket.place(NEW)) == kept != {}
+        assert contents(world.bucket.place(BACKUP)) == before

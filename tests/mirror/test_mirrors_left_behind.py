@@ -1,9 +1,10 @@
 """A mirror that later erasures cannot reach is emptied, or the user is told."""
 
 import pytest
-from copies.places import FAR, NEW
+from copies.places import FAR, NEW, recover_to
 from mirror.mirror_world import KEY, founder
 
+from bucketlog import Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS, EXPRESS_URL
 from bucketlog_lab.simulation.world import World
@@ -21,3 +22,38 @@ async def test_a_move_to_another_server_empties_the_old_servers_mirror(does_answ
         await owner.run(owner.db.move(NEW, endpoint=FAR))
         assert (mirror.read(KEY) is None) == does_answer
         assert (f"{EXPRESS_URL} on the old server" in caplog.text) != does_answer
+
+
+@pytest.mark.parametrize("force", [False, True])
+@virtual
+async def test_a_recovery_on_another_server_empties_the_mirror_unless_the_original_may_use_it(force):
+    with World() as world:
+        owner, mirror = await founder(world, timeout=5)
+        await owner.run(owner.db.put("secret", "hunter2"))
+        await owner.run(owner.db.close())
+        assert mirror.read(KEY)
+        world.bucket.delete("head")
+        await recover_to(owner, NEW, endpoint=FAR, force=force)
+        assert bool(mirror.read(KEY)) == force
+
+
+@virtual
+async def test_a_checkout_that_never_saw_the_mirror_empties_it_when_it_finishes_a_move():
+    with World() as world:
+        owner, mirror = await founder(world, timeout=5)
+        await owner.run(owner.db.remove_mirror())
+        behind = await world.start("behind", follow=False)
+        await owner.run(owner.db.set_mirror(EXPRESS_URL))
+        await owner.run(owner.db.put("secret", "hunter2"))
+        (new := world.bucket.place(NEW, FAR)).faults = []
+        swap = world.bucket.inject("hold", "PUT", "head", count=1)
+        moving = owner.spawn(owner.db.move(NEW, endpoint=FAR))
+        await swap.reached()
+        new.inject("outage")
+        world.bucket.heal(swap)
+        with pytest.raises(Unfinished):
+            await moving
+        new.heal()
+        assert mirror.read(KEY)
+        await behind.run(behind.db.move(NEW, endpoint=FAR))
+        assert mirror.read(KEY) is None

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Sequence
 from contextlib import aclosing, closing, nullcontext
-from functools import wraps
+from functools import partial, wraps
 from typing import Any, ParamSpec, TypeVar
 
 from bucketlog.api.administration import client_at
@@ -121,6 +121,7 @@ async def recover_async(
     force: bool = False,
     discard: bool = False,
     without: Sequence[str] = (),
+    output_from: str | None = None,
     plan: Recovery | None = None,
     dry_run: bool = False,
     message: str = "",
@@ -139,10 +140,12 @@ async def recover_async(
 
     `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
     `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
-    if the old place is live, and does not close it.
+    if the old place is live, and does not close it. `output_from` is a backup on the new place's server, from which
+    jobs' shared output is taken too.
     """
     from bucketlog.copies.unlisted import shared_in
     from bucketlog.jobs.output.output import pruned_in
+    from bucketlog.maintenance.mirror import empty_mirrors_left
     from bucketlog.resets.recovery import JobOutputs, recover
     from bucketlog.resets.waivers import Waivers
 
@@ -151,6 +154,8 @@ async def recover_async(
         raise InvalidInput(
             "An endpoint, a profile and force are for a recovery at another place. Give --to URL, or to=."
         )
+    if output_from is not None and (to is None or not isinstance(output_from, str)):
+        raise InvalidInput("--output-from, or output_from=, takes a backup's URL, and needs --to URL, or to=.")
     if not (isinstance(without, list | tuple) and all(isinstance(name, str) for name in without)):
         raise InvalidInput("`without` must be a list of the names that errors gave.")
     if plan is not None and (discard or not isinstance(plan, Recovery)):
@@ -159,7 +164,8 @@ async def recover_async(
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:
-            return await recover(checkout, message, dry_run, ambient_fences(checkout), target, waivers, outputs)
+            fences, empty = ambient_fences(checkout), partial(empty_mirrors_left, checkout)
+            return await recover(checkout, message, dry_run, fences, target, waivers, outputs, output_from, empty)
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -163,6 +163,7 @@ class _Mover:
         self._copier = Copier(checkout, old, to, progress)
         self._may_be_closed = False
         self._last_view: LocalView | None = None  # if it was this run that closed the old place
+        self._last_head: tuple[BucketClient, Head] | None = None  # with its place, from the closing or later
         self._etags: dict[tuple[BucketClient, str], str] = {}  # of the heartbeats at both places
         self._are_etags_early = False  # they were listed just before this run closed the old place
         self._revoked: set[str] = set()  # the tokens of open grants whose holders have stopped
@@ -186,7 +187,7 @@ class _Mover:
                 await self._checkout.sync()
                 has_followed = is_same_address(self._checkout.bucket, to.bucket)
         else:
-            await empty_mirrors_left(self._checkout)
+            await empty_mirrors_left(self._checkout, self._old, self._last_head)
         await self._drop_pruned_outputs(opening, has_followed)
         return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
 
@@ -215,6 +216,7 @@ class _Mover:
             await self._copier.take_back()
             return finished.at
         last = HeadBytes(handover.head).whole()
+        self._last_head = self._old, last
         try:
             await self._open(last, handover, self._with_endpoints(home or await self._resume(last), last))
         except _Open:
@@ -256,6 +258,7 @@ class _Mover:
                 raise not_home(self._old.bucket, home)
             return handover
         if is_ours and (there := await examine(self._to)).head and _has_opened(there, found.forward):
+            self._last_head = self._to, there.head
             raise _Finished(there.head.position)
         cause = "move" if handover.head else "move or recovery"
         raise Conflict(f"A {cause} to {found.forward.url} has closed this place. Finish that first, or work there.")
@@ -351,7 +354,8 @@ class _Mover:
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
         index, (_, made_by) = replace(index, date_lag_s=to.clock.date_lag_s()), to.clock.widest_bounds()
         delay_s = last.delay_s(self._checkout.head_stored_at(), made_by)
-        left = recording([Departure.of(self._old.bucket.url, self._forward_from(at), at)])
+        endpoints = [self._old.bucket.endpoint, *(last.index.home.endpoints if last.index.home else ())]
+        left = recording([Departure.of(self._old.bucket.url, self._forward_from(at), at, endpoints)])
         opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, made_by, delay_s, left)
         while await to.swap(names.HEAD, opened.encode(), found.replaces):
             found = await self._require_waiting(at.round)

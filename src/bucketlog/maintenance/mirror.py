@@ -23,6 +23,7 @@ from bucketlog.protocol.mirror_versions import split_label
 from bucketlog.protocol.mirroring import MOST_COPIES, Mirroring, copy_key, folder_in
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
+from bucketlog.replica.restore import view_at
 from bucketlog.snapshots.reports import MirrorStatus
 
 _ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering
@@ -92,17 +93,26 @@ async def erase_mirrors(checkout: Checkout) -> None:
     await checkout.refresh_mirror()
 
 
-async def empty_mirrors_left(checkout: Checkout) -> None:
-    """After a move to another server, from which no erasure can reach them. That is saved, so nothing is raised."""
+async def empty_mirrors_left(
+    checkout: Checkout, old: BucketClient, newer: tuple[BucketClient, Head] | None = None
+) -> None:
+    """Once the store has left that server, no erasure can reach them. It has, so nothing is raised.
+
+    `newer` is a place and its `head`, if the local copy may be from before the store left.
+    """
     advice = "Empty it yourself, since no erasure will"
     try:
         urls = (await checkout.read_as_is(Mirroring.of)).urls
+        if newer and newer[1].position != checkout.position:
+            client, head = newer
+            view = await view_at(client, checkout.local, head, head.index.snapshots[-1], head.position.round)
+            urls = list(dict.fromkeys([*urls, *Mirroring.of(view).urls]))
     except Error as error:
         return logger.warning("The old server may still have a mirror. %s. %s.", advice, error.problem)
     for url in urls:
         try:
-            await _empty(checkout, url, posting_s=_POSTING_S)
-            await _empty(checkout, url)  # a copy of the last `head` may have been on its way
+            await _empty(checkout, url, posting_s=_POSTING_S, server=old)
+            await _empty(checkout, url, server=old)  # a copy of the last `head` may have been on its way
         except Unavailable as error:
             logger.warning("The mirror %s on the old server did not answer. %s. %s.", url, advice, error.problem)
 
@@ -165,14 +175,22 @@ async def _forget(checkout: Checkout, urls: list[str], fences: Sequence[Fence]) 
     await checkout.update(plan, fences, None)
 
 
-async def _empty(checkout: Checkout, url: str, patience_s: float = math.inf, posting_s: float = 0.0) -> None:
-    async with _client_of(checkout, url, patience_s) as mirror:
+async def _empty(
+    checkout: Checkout,
+    url: str,
+    patience_s: float = math.inf,
+    posting_s: float = 0.0,
+    server: BucketClient | None = None,
+) -> None:
+    async with _client_of(checkout, url, patience_s, server) as mirror:
         await mirror.delete([copy_key(number) for number in range(MOST_COPIES)])
         await asyncio.sleep(posting_s)
         await mirror.delete([entry.key for entry in await mirror.whole_listing(names.INBOX)])
 
 
-def _client_of(checkout: Checkout, url: str, patience_s: float = math.inf) -> aclosing[BucketClient]:
-    client = checkout.client.at(folder_in(url, checkout.store_id))
+def _client_of(
+    checkout: Checkout, url: str, patience_s: float = math.inf, server: BucketClient | None = None
+) -> aclosing[BucketClient]:
+    client = (server or checkout.client).at(folder_in(url, checkout.store_id))
     client.patience_s = min(patience_s, checkout.timeout_s)
     return aclosing(client)

@@ -3,7 +3,7 @@
 The round that opens the next place records each. Older releases did not, so a checkout also notes those that it sees.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -14,7 +14,7 @@ from xxhash import xxh3_64_hexdigest
 from bucketlog.environment import Environment
 from bucketlog.local.disk import replace_file
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.places import Forward
+from bucketlog.protocol.places import Forward, is_same_endpoint
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
@@ -27,12 +27,16 @@ class Departure(Struct, frozen=True):
     went_to: str | None  # None if that is on another server
     round: int  # of its forwarding address
     chain: bytes  # of its last round; empty if a recovery closed it, whose round no other history has
+    endpoints: list[str] = []  # the names that its server had
 
     @classmethod
-    def of(cls, url: str, forward: Forward, last: Position) -> "Departure":
+    def of(cls, url: str, forward: Forward, last: Position, endpoints: Iterable[str]) -> "Departure":
         """`last` is where the store goes on from."""
         chain = last.chain if forward.round < last.round + RECOVERY_GAP else b""
-        return cls(url, forward.url if forward.endpoint is None else None, forward.round, chain)
+        return cls(url, forward.url if forward.endpoint is None else None, forward.round, chain, sorted(set(endpoints)))
+
+    def was_on(self, endpoint: str) -> bool:
+        return any(is_same_endpoint(endpoint, name) for name in self.endpoints)
 
     @property
     def key(self) -> bytes:
@@ -56,15 +60,19 @@ def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> N
         replace_file(folder / _NOTE, json.encode(_recall(folder) | {left: went_to}), str(env.process_id()))
 
 
-def places_before(state: State, folder: Path, url: str) -> list[str]:
-    """The URLs from which the store came to this one, on its server."""
+def places_before(state: State, folder: Path, urls: Collection[str], endpoints: set[str]) -> list[str]:
+    """The URLs that the store has left on the server with those names, where it has also been at `urls`.
+
+    A server may have been renamed since, so the steps that led to those URLs count too.
+    """
     recorded: dict[str, str] = {}
-    for each in _recorded(state):
+    for each in (departures := _recorded(state)):
         recorded = recorded | {each.url: each.went_to} if each.went_to else {}
-    steps, places = dict.fromkeys([*recorded.items(), *_recall(folder).items()]), [url]
+    named = [each.url for each in departures if any(map(each.was_on, endpoints))]
+    steps, places = dict.fromkeys([*recorded.items(), *_recall(folder).items()]), list(dict.fromkeys([*urls, *named]))
     for place in places:
         places += [left for left, went_to in steps if went_to == place and left not in places]
-    return places[1:]
+    return [place for place in places if place not in urls]
 
 
 def _recorded(state: State) -> list[Departure]:

@@ -1,5 +1,6 @@
 """The commits that a recovery has come across and does not keep. It goes on without them only when it is told to."""
 
+import shlex
 from contextlib import suppress
 from functools import partial
 
@@ -197,7 +198,8 @@ class LeftOut:
             elif all(branch.is_unproven for branch in self._branches):
                 advice = (
                     "Its records fit this checkout's, but the log that would prove it is lost. "
-                    "Recover at an empty prefix, which leaves a backup as it is. Or add --discard."
+                    "Recover at an empty prefix, which leaves a backup as it is, and keep jobs' output with "
+                    f"`--output-from {shlex.quote(self._branches[0].url)}`. Or add --discard."
                 )
             raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 

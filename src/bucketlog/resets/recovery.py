@@ -1,9 +1,8 @@
 """Starts a new lineage from a verified checkout: where `head` was lost or rolled back, or at another place."""
 
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from functools import partial
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,7 +12,6 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
-from bucketlog.local.view import LocalView
 from bucketlog.places.departures import note_departure, recording
 from bucketlog.places.residence import new_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts
@@ -35,7 +33,7 @@ from bucketlog.resets.noted_lineages import last_noted_in, noted_in, noting
 from bucketlog.resets.numbering import lowest_commit
 from bucketlog.resets.old_heads import last_replaced_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
-from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs
+from bucketlog.resets.recovered_outputs import JobOutputs, RecoveredOutputs, output_source
 from bucketlog.resets.replacement import Replacement
 from bucketlog.resets.reset import decide_reset
 from bucketlog.resets.scratch_checkout import scratch_checkout
@@ -54,13 +52,6 @@ _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
 
 
-class JobOutputs(NamedTuple):
-    """What the ledger says of the objects that hold jobs' output."""
-
-    shared: Callable[[LocalView], list[str]]  # the last one of each attempt
-    pruned: Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
-
-
 async def recover(
     checkout: Checkout,
     message: str,
@@ -69,8 +60,13 @@ async def recover(
     to: BucketClient | None,
     waivers: Waivers,
     outputs: JobOutputs,
+    output_from: str | None,
+    empty_mirrors: Callable[[BucketClient], Awaitable[None]],
 ) -> Recovery:
-    """With `to`, the store goes on at that place, and its earlier ones are closed."""
+    """With `to`, the store goes on at that place, and its earlier ones are closed.
+
+    `empty_mirrors` is given a client of the server that the store has left, if it has left one.
+    """
     checkout.require_whole("A recovery")
     try:
         await checkout.env.offload(partial(checkout.local.check, thorough=True))
@@ -79,6 +75,7 @@ async def recover(
     await note_own_alias(checkout, to, waivers.force)
     if to:
         await require_another_server(checkout.client, to, waivers.force, dry_run)
+    source = None if output_from is None else await output_source(checkout, to or checkout.client, output_from)
 
     async def attempt() -> Recovery:
         async with (
@@ -87,9 +84,14 @@ async def recover(
         ):
             survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
             found = await (survey.elsewhere(to) if to else survey.here())
+            taken = RecoveredOutputs(surveyor, survey, outputs, source)
+            survey.on_outputs = await taken.finding()
             if dry_run:
                 return survey.report(found)
-            return await _Recovery(checkout, origin, survey, outputs).run(found, message, fences)
+            report = await _Recovery(checkout, origin, survey, taken).run(found, message, fences)
+            if to and to.bucket.endpoint != origin.bucket.endpoint and not waivers.force:
+                await empty_mirrors(origin)
+            return report
 
     if not to:  # or the first attempt would leave the checkout's client elsewhere
         with suppress(RecoveryOvertaken):
@@ -100,7 +102,9 @@ async def recover(
 class _Recovery:
     """Uploads the records that a survey has left in the local copy, closes the earlier places, and swaps `head`."""
 
-    def __init__(self, checkout: Checkout, origin: BucketClient, survey: RecoverySurvey, outputs: JobOutputs) -> None:
+    def __init__(
+        self, checkout: Checkout, origin: BucketClient, survey: RecoverySurvey, outputs: RecoveredOutputs
+    ) -> None:
         self._checkout, self._client, self._origin = checkout, checkout.client, origin
         self._survey, self._outputs = survey, outputs
 
@@ -182,7 +186,7 @@ class _Recovery:
         except Unavailable as error:
             self._survey.waivers.do_without(client, names.TRAIL, error)
             recent = []
-        await self._take_outputs()
+        await self._outputs.take()
         write = WriteState()
         write.id, mark = id, recovery_mark(start.round)
         with naming_writes(write):
@@ -363,24 +367,6 @@ class _Recovery:
                 except Unavailable as error:
                     self._survey.waivers.do_without(old, names.TRAIL, error)
         return stretches
-
-    async def _take_outputs(self) -> None:
-        client = self._client
-        there = set(await list_outputs(client)) if self._survey.is_elsewhere else set()
-        for place in self._survey.predecessors.places:
-            async with aclosing(place.client()) as old:
-                lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
-                unread: dict[str, Unavailable] = {}
-                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
-                self._survey.waivers.do_without_all(old, unread)
-                shared = await client.env.offload(partial(self._outputs.shared, self._checkout.local.view()))
-                try:
-                    await require_listed(old, shared, there | {entry.key for entry in lacking})
-                except Unavailable as error:
-                    self._survey.waivers.do_without(old, names.OUTPUTS, error)
-        if there and self._survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
-            find = partial(self._outputs.pruned, self._checkout.local.view(), sorted(there))
-            await client.delete(await client.env.offload(find))
 
     async def _before_replacing(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> str | None:
         self._account_for(client, surveyed, found)

@@ -93,26 +93,36 @@ class Predecessors:
         if place and not (place.found.head or place.found.forward or self._remembered):
             self.unchecked.append(f"the original, if {own.url} was a copy (this checkout never noted which it was)")
         await self._go_on_from(target)
-        for url in await self.reopened():
-            await self._visit(url, own.endpoint)
+        for address in await self.reopened():
+            await self._visit(*address)
 
-    async def reopened(self) -> list[str]:
-        """The places that the store has left, and that take its writes again."""
-        own, found = self._origin.bucket, []
-        urls = list(places_before(self._checkout.local.view(), self._checkout.folder, own.url))
+    async def reopened(self) -> list[tuple[str, str]]:
+        """The URL and endpoint of each place that the store has left, and that takes its writes again."""
+        return [(url, name) for name, server in self._servers.items() for url in await self._reopened_on(server)]
+
+    async def _reopened_on(self, server: BucketClient) -> list[str]:
+        own, to, endpoint, found = self._origin.bucket, self._to.bucket, server.bucket.endpoint, []
+        met = [each for each in self._seen if self.has_met_target or each != (to.url, to.endpoint)]
+        known = [url for url, at in [(own.url, own.endpoint), *met] if at == endpoint]
+        urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
         for url in urls:
-            if (url, own.endpoint) not in self._seen:
+            if (url, endpoint) not in self._seen:
                 try:
-                    async with aclosing(self._origin.at(url)) as client:
-                        place = await look_at(client, self._origin, self._checkout.folder)
+                    async with aclosing(server.at(url)) as client:
+                        place = await look_at(client, server, self._checkout.folder)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
                     found += [url] * (place.is_live and is_ours)
                     # A checkout that followed several moves at once noted only the first place.
-                    if is_ours and forward and forward.endpoint is None and forward.url not in (*urls, own.url):
+                    if is_ours and forward and forward.endpoint is None and forward.url not in (*urls, *known):
                         urls.append(forward.url)
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
+
+    def _names_of(self, server: BucketClient) -> set[str]:
+        homes = filter(None, [self._remembered, *(place.found.home for place in self.places)])
+        there = [home for home in homes if listed_name(server.bucket, home, self._checkout.folder) is not None]
+        return {server.bucket.endpoint, *(name for home in there for name in home.endpoints)}
 
     async def _visit(self, url: str, endpoint: str, after: int = -1, remembered: Home | None = None) -> None:
         if (url, endpoint) in self._seen:
@@ -161,8 +171,8 @@ class Predecessors:
     def departures(self, held: Position, round: int) -> list[Departure]:
         """Of every place that is closed, or will be by a recovery that starts at that round."""
         new = {place: forward_between(place.server.bucket, self._to.bucket, round) for place in self.to_close}
-        forwards = ((place.url, new.get(place) or place.found.forward) for place in self.places)
-        return [Departure.of(url, forward, held) for url, forward in forwards if forward]
+        forwards = ((place, new.get(place) or place.found.forward) for place in self.places)
+        return [Departure.of(at.url, forward, held, self._names_of(at.server)) for at, forward in forwards if forward]
 
     async def close(
         self,

@@ -83,6 +83,7 @@ class RecoverySurvey:
         self.history_round = status.history_round if status else 0
         self.purge: Purge | None = None
         self._on_erasures = ""  # for the report
+        self.on_outputs = ""  # likewise
         self._is_dry_run = dry_run
         self.next_writer = _ANY_WRITER  # after `_held`
         self.old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
@@ -110,7 +111,7 @@ class RecoverySurvey:
             self._require_own_home()
         if reopened := await self.predecessors.reopened():
             raise NotLive(
-                f"The store had left {reopened[0]}, which takes writes again, so nothing was changed",
+                f"The store had left {reopened[0][0]}, which takes writes again, so nothing was changed",
                 advice=f"Add `--to {bucket.url}`, which closes it.",
             )
         self._require_former_places_read()
@@ -275,6 +276,7 @@ class RecoverySurvey:
         finding = (
             " ".join(self._findings if self.is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
             + self._on_erasures
+            + self.on_outputs
             + (f" {self.left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")

@@ -67,6 +67,7 @@ async def endpoints(session: Session) -> None:
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
     Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
+    Option("--output-from URL", "with --to, also take jobs' shared output from this backup on that server"),
     DRY_RUN,
     MESSAGE,
     YES,
@@ -74,6 +75,7 @@ async def endpoints(session: Session) -> None:
 async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
+    place["output_from"] = args.output_from
     without, plan = args.without or (), None
     run = partial(
         recover_async, args.directory, without=without, message=args.message, timeout=session.timeout_s, **place
@@ -84,7 +86,8 @@ async def recover(session: Session) -> None:
             session.console.result(plan, *plan.finding.splitlines())
             return
         session.require_consent("Recover", plan.finding)
-    again = _again(args, "recover", *(["--to", args.to] if args.to else []), *["--force"] * args.force)
+    source = ["--output-from", args.output_from] if args.output_from else []
+    again = _again(args, "recover", *(["--to", args.to] if args.to else []), *source, *["--force"] * args.force)
     session.advice = f"You can run `{again}` again: it refuses if the store is healthy."
     done = await (run(discard=True) if args.discard else run(plan=plan))
     if plan is None or done.effects != plan.effects:  # nobody has been told yet what may be lost

@@ -1,0 +1,78 @@
+"""Gathers jobs' shared output at the place where a recovery starts the store again."""
+
+from collections.abc import Callable
+from contextlib import aclosing
+from functools import partial
+from posixpath import dirname
+from typing import NamedTuple
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.settings import require_general_purpose
+from bucketlog.checkout import Checkout
+from bucketlog.errors import InvalidInput, Unavailable
+from bucketlog.local.view import LocalView
+from bucketlog.protocol import names
+from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs
+from bucketlog.resets.succession import Place, look_at
+from bucketlog.resets.survey import RecoverySurvey
+
+
+class JobOutputs(NamedTuple):
+    """What the ledger says of the objects that hold jobs' output."""
+
+    shared: Callable[[LocalView], list[str]]  # the last one of each attempt
+    pruned: Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
+
+
+async def output_source(checkout: Checkout, server: BucketClient, url: str) -> Place:
+    require_general_purpose(url)
+    async with aclosing(server.at(url)) as client:
+        place = await look_at(client, server, checkout.folder)
+    if place.found.store_id != checkout.store_id:
+        raise InvalidInput(f"{url} holds no backup or copy of this store, so nothing was recovered.")
+    return place
+
+
+class RecoveredOutputs:
+    """For a finished survey. A `source` may be of another history, so it gives only what the ledger names."""
+
+    def __init__(self, checkout: Checkout, survey: RecoverySurvey, ledger: JobOutputs, source: Place | None) -> None:
+        self._checkout, self._survey, self._ledger, self._source = checkout, survey, ledger, source
+        self._places = [*survey.predecessors.places, *([source] if source else [])]
+
+    async def finding(self) -> str:
+        if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):
+            return ""
+        lacking.difference_update(await list_outputs(self._checkout.client))
+        for place in self._places:
+            async with aclosing(place.client()) as old:
+                lacking.difference_update(await list_outputs(old))
+        return bool(lacking) * (
+            f" The shared output of {len(lacking):,} of the jobs' attempts was not found. If a backup has it, name "
+            f"that with --output-from, or copy its {names.OUTPUTS} to the new place afterwards."
+        )
+
+    async def take(self) -> None:
+        client, survey = self._checkout.client, self._survey
+        if not survey.is_elsewhere:
+            return
+        there, shared = set(await list_outputs(client)), await self._shared()
+        attempts = set(map(dirname, shared))
+        for place in self._places:
+            async with aclosing(place.client()) as old:
+                lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
+                if place is self._source:
+                    lacking = [entry for entry in lacking if dirname(entry.key) in attempts]
+                unread: dict[str, Unavailable] = {}
+                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
+                survey.waivers.do_without_all(old, unread)
+                try:
+                    await require_listed(old, shared, there | {entry.key for entry in lacking})
+                except Unavailable as error:
+                    survey.waivers.do_without(old, names.OUTPUTS, error)
+        if there and survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
+            find = partial(self._ledger.pruned, self._checkout.local.view(), sorted(there))
+            await client.delete(await client.env.offload(find))
+
+    async def _shared(self) -> list[str]:
+        return await self._checkout.env.offload(partial(self._ledger.shared, self._checkout.local.view()))
