@@ -7,7 +7,7 @@ from places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start
 from test_left_out import idle
 from upkeep_helpers import ON_REQUEST, fill, records
 
-from bucketlog import LeaseLost, NotLive, Unfinished
+from bucketlog import JoinRefused, LeaseLost, NotLive, Unfinished
 from bucketlog.api.database import checkout_of
 from bucketlog.copies.move import move
 from bucketlog_lab.simulation import virtual
@@ -27,8 +27,9 @@ async def leave(world, node, way, old, new):
     return await recover_to(node, new)
 
 
+@pytest.mark.parametrize("is_collected", [False, True])
 @virtual
-async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world):
+async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world, is_collected):
     world.bucket.is_like_minio = True
     a, b = await idle(world, "a", "b")
     await a.db.put("first", 1)
@@ -37,6 +38,9 @@ async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world):
     moving = a.spawn(a.db.move(NEW))
     await swap.reached()
     await b.db.put("saved", 1)
+    if is_collected:
+        await b.db.snapshot()
+        await b.db.gc(keep_history=0)
     b.crash()
     world.bucket.delete("head")
     world.bucket.heal(swap)
@@ -148,3 +152,22 @@ async def test_a_place_that_was_left_by_way_of_another_server_is_remembered(worl
         await recover_to(c, None)
     await recover_to(c, NEW)
     assert open_places(world) == [NEW]
+
+
+@virtual
+async def test_no_move_goes_over_a_history_that_a_rollback_cut_off(world):
+    a, b = await idle(world, "a", "b")
+    await b.db.put("first", 1)
+    earlier = dict(world.bucket.objects)
+    await a.db.move(NEW)
+    await a.db.put("precious", 1)
+    await a.db.move(HOME)
+    await asyncio.sleep(5)
+    world.bucket.objects = earlier
+    await fill(b.db, 12)
+    await b.db.snapshot()
+    await b.db.gc(keep_history=0)
+    before = set(world.bucket.place(NEW).keys("lineages/"))
+    with pytest.raises(JoinRefused, match="may not be in this store's log"):
+        await b.db.move(NEW)
+    assert before == set(world.bucket.place(NEW).keys("lineages/"))

@@ -41,7 +41,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
-from bucketlog.resets.erased import require_no_earlier_try
+from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
 from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs, sound_outputs
 from bucketlog.resets.strangers import require_no_strangers
@@ -269,7 +269,7 @@ class Copier:
                 await retry.pause()
         if found.store_id != self._store_id:
             raise occupied(to.bucket, "another store" if found.store_id else "a damaged head")
-        if found.forward and not (reopens and await self._has_left(found.forward)):
+        if found.forward and not (reopens and await self._has_left(found.forward, found.last_head)):
             raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")
         if found.head:
             await self._require_earlier_copy(found, found.head)
@@ -292,12 +292,16 @@ class Copier:
             read = partial(traits.refresh, REQUEST_TIMEOUT_S)
             await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
 
-    async def _has_left(self, forward: Forward) -> bool:
+    async def _has_left(self, forward: Forward, last: Head | None) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""
         ours = await self._checkout.head()
         if forward.round >= ours.position.round:
             return False
-        return not _was_recovered(ours, forward.round) or await self._leads_here(self._to, forward)
+        if _was_recovered(ours, forward.round):
+            return await self._leads_here(self._to, forward)
+        if last := last or await kept_by_move(self._to, forward, await rounds_below(self._to, forward.round + 1)):
+            await self._require_in_log(last)  # a rollback may have cut that history off
+        return True
 
     async def _leads_here(self, place: BucketClient, forward: Forward) -> bool:
         if leads_to(place.bucket, forward, self._source.bucket):
@@ -312,6 +316,10 @@ class Copier:
         to = self._to
         if not (found.is_backup or await self._is_copy(found.home)):
             raise occupied(to.bucket, "a store that takes writes")
+        await self._require_in_log(theirs)
+
+    async def _require_in_log(self, theirs: Head) -> None:
+        to = self._to
 
         async def is_prefix(ours: Head) -> bool:
             _require_history_kept(to, theirs, ours)

@@ -54,6 +54,7 @@ from bucketlog.resets.head_status import (
     replace_head,
 )
 from bucketlog.snapshots.reports import Move
+from bucketlog.stored_log.anchor import read_anchor
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.tasks import Progress, run_all, run_each
@@ -407,7 +408,9 @@ class _Mover:
         old, at = self._old, last.position
         mark = closed_head(at.store_id, self._forward_from(at), Handover())
         is_taken = last.index.waits_for_spares and await old.swap(names.spare_after(at), mark, CREATE)
-        if is_taken and await has_round_after(old, at):
+        is_passed = is_taken and await has_round_after(old, at)
+        # The anchor is read last: a collection replaces it before it deletes any spare.
+        if is_passed or ((reached := await read_anchor(old, at.store_id)) and reached.is_beyond(last)):
             await self._require_waiting(at.round)
             self._may_be_closed = False  # running it again cannot help
             raise Unfinished(

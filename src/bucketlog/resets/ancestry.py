@@ -76,6 +76,14 @@ class Ancestry:
                     break
         return True
 
+    def leading_to(self, at: Position) -> Stretch:
+        """The known rounds up to that one, as far back as they have no gap."""
+        found = Stretch.ending_at(at.round, [at.chain])
+        for each in sorted(self._stretches, key=lambda each: -each.first_round):
+            if each.has(found.first_round, found.marks):
+                found = each.then(found)
+        return found
+
     def is_later(self, at: Position, than: Position) -> bool:
         """If so, `than` does not descend from `at`: neither the log's size nor a true time ever goes back."""
         return at.log_bytes > than.log_bytes or self.is_dated_later(at, than)

@@ -187,7 +187,8 @@ class LeftOut:
         places = " and ".join(f"{url} holds commits up to {commit}" for url, commit in highest.items())
         return f"{places}, not all of which are known to be in this checkout or follow from it"
 
-    def refuse(self) -> None:
+    def refuse(self, avoidable: str | None) -> None:
+        """`avoidable` is the URL of a place that a recovery elsewhere would not look at."""
         if self._branches:
             advice = "Recover in a checkout that has them. Or export what you need from one, and add --discard."
             if self._are_older_recoveries:
@@ -196,11 +197,12 @@ class LeftOut:
                     "running it again there would drop this checkout's later writes."
                 )
             elif all(branch.is_unproven for branch in self._branches):
-                advice = (
-                    "Its records fit this checkout's, but the log that would prove it is lost. "
-                    "Recover at an empty prefix, which leaves a backup as it is, and keep jobs' output with "
-                    f"`--output-from {shlex.quote(self._branches[0].url)}`. Or add --discard."
-                )
+                if avoidable and all(branch.url == avoidable for branch in self._branches):
+                    advice = (
+                        "Recover at an empty prefix, which leaves a backup as it is, and keep jobs' output with "
+                        f"`--output-from {shlex.quote(avoidable)}`. Or add --discard."
+                    )
+                advice = f"Its records fit this checkout's, but the log that would prove it is lost. {advice}"
             raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 
 

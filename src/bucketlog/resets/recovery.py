@@ -25,7 +25,6 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.resets.ancestry import stretch_of
 from bucketlog.resets.head_status import HeadStatus, examine, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
@@ -181,8 +180,8 @@ class _Recovery:
         try:
             for stretch in earlier_trails:
                 await extend_trail(client, held.store_id, stretch)
-            if recent:  # so that checkouts a little behind can prove that they are
-                await extend_trail(client, held.store_id, stretch_of(recent))
+            if recent:  # so that checkouts that are only behind can prove it
+                await extend_trail(client, held.store_id, salvage.ancestry.leading_to(held))
         except Unavailable as error:
             self._survey.waivers.do_without(client, names.TRAIL, error)
             recent = []

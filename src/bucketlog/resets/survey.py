@@ -264,7 +264,8 @@ class RecoverySurvey:
         if self.waivers.plan:
             self.waivers.require_planned(self._effects())
         elif not self.waivers.discard:
-            self.left_out.refuse()
+            is_avoidable = self.is_elsewhere and not self.predecessors.has_met_target
+            self.left_out.refuse(self._client.bucket.url if is_avoidable else None)
 
     def _effects(self) -> tuple[str, ...]:
         purges = [f"delete the older objects at {self._client.bucket.url}"] if self.purge else []
@@ -349,6 +350,10 @@ class RecoverySurvey:
             if (found.store_id is None and not (is_new or place.unread)) or place.is_live:
                 self._findings.append(self._trouble_at(found, place.url))
             salvage.highest_round = max(salvage.highest_round, found.round)
+        for place in () if self._is_dry_run else places:  # for the trail, by which a checkout proves that it is behind
+            if salvage.ancestry.leading_to(held).first_round > self.history_round:
+                await self._go_to(place)
+                await salvage.trace_back(self.history_round, place.found.last_head)
 
     async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unread | None]:
         """The old version of `head` at each place that may have lost one, and why any could not be read."""
