@@ -146,7 +146,8 @@ async def recover_async(
     from bucketlog.copies.unlisted import shared_in
     from bucketlog.jobs.output.output import pruned_in
     from bucketlog.maintenance.mirror import empty_mirrors_left
-    from bucketlog.resets.recovery import JobOutputs, recover
+    from bucketlog.resets.recovered_outputs import JobOutputs
+    from bucketlog.resets.recovery import recover
     from bucketlog.resets.waivers import Waivers
 
     message = require_message(message)

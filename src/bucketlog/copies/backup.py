@@ -41,7 +41,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
-from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
+from bucketlog.resets.erased import kept_by_move, recovered_at, require_no_earlier_try, rounds_below
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
 from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs, sound_outputs
 from bucketlog.resets.strangers import require_no_strangers
@@ -299,6 +299,8 @@ class Copier:
             return False
         if _was_recovered(ours, forward.round):
             return await self._leads_here(self._to, forward)
+        if forward.round < recovered_at(ours):  # pruning spares what a recovery left behind
+            return True
         if last := last or await kept_by_move(self._to, forward, await rounds_below(self._to, forward.round + 1)):
             await self._require_in_log(last)  # a rollback may have cut that history off
         return True

@@ -54,9 +54,10 @@ from bucketlog.resets.head_status import (
     replace_head,
 )
 from bucketlog.snapshots.reports import Move
-from bucketlog.stored_log.anchor import read_anchor
+from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
 from bucketlog.stored_log.put_back import predates_a_collection
+from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import Progress, run_all, run_each
 
 _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
@@ -111,6 +112,11 @@ async def _shed_handover(old: BucketClient, opened_at: int) -> None:
             await old.swap(names.HEAD, shed, found.replaces)
     except Unavailable as error:
         logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
+
+
+async def _collected_to(client: BucketClient, store_id: bytes) -> Reached:
+    """Without the anchor it asks the trail, and lists no spares, since an end mark is named like one."""
+    return await read_anchor(client, store_id) or Reached(max(await read_collected_rounds(client, store_id), default=0))
 
 
 async def _drop_collected(new: BucketClient, last: Head) -> None:
@@ -410,7 +416,7 @@ class _Mover:
         is_taken = last.index.waits_for_spares and await old.swap(names.spare_after(at), mark, CREATE)
         is_passed = is_taken and await has_round_after(old, at)
         # The anchor is read last: a collection replaces it before it deletes any spare.
-        if is_passed or ((reached := await read_anchor(old, at.store_id)) and reached.is_beyond(last)):
+        if is_passed or (await _collected_to(old, at.store_id)).is_beyond(last):
             await self._require_waiting(at.round)
             self._may_be_closed = False  # running it again cannot help
             raise Unfinished(

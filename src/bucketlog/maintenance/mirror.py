@@ -23,7 +23,7 @@ from bucketlog.protocol.mirror_versions import split_label
 from bucketlog.protocol.mirroring import MOST_COPIES, Mirroring, copy_key, folder_in
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
-from bucketlog.replica.restore import view_at
+from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.snapshots.reports import MirrorStatus
 
 _ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering
@@ -105,8 +105,9 @@ async def empty_mirrors_left(
         urls = (await checkout.read_as_is(Mirroring.of)).urls
         if newer and newer[1].position != checkout.position:
             client, head = newer
-            view = await view_at(client, checkout.local, head, head.index.snapshots[-1], head.position.round)
-            urls = list(dict.fromkeys([*urls, *Mirroring.of(view).urls]))
+            async with aclosing(client.at(client.bucket.url)) as there, scratch_checkout(checkout, there) as scratch:
+                view = await scratch.view_at(head, head.index.snapshots[-1], head.position.round)
+                urls = list(dict.fromkeys([*urls, *Mirroring.of(view).urls]))
     except Error as error:
         return logger.warning("The old server may still have a mirror. %s. %s.", advice, error.problem)
     for url in urls:
