@@ -264,3 +264,12 @@ async def test_the_advice_to_recover_at_an_empty_prefix_keeps_a_backups_output()
         assert "output" not in (await recover_to(a, NEW, output_from=BACKUP)).finding
         assert outputs(world.bucket.place(NEW)) == kept != {}
         assert contents(world.bucket.place(BACKUP)) == before
+
+
+@virtual
+async def test_an_erasure_drops_the_output_that_a_recovery_had_to_keep():
+    with World(tuning=ON_REQUEST) as world:
+        a, kept = await lose_the_store_long_after_a_backup(world)
+        await recover_to(a, BACKUP, discard=True)
+        await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
+        assert outputs(world.bucket.place(BACKUP)) == kept != {}

@@ -18,7 +18,7 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout
-from bucketlog.errors import InvalidInput
+from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import (
@@ -74,7 +74,7 @@ class AsyncAdministration(AsyncWrites):
         self._forget_past()
         if remember and not dry_run:
             await self._checkout.settle_abandoned_writes()
-        return await collect(
+        collection = await collect(
             self._checkout,
             dry_run=dry_run,
             history_s=keep_history,
@@ -82,6 +82,9 @@ class AsyncAdministration(AsyncWrites):
             is_asked_for=True,
             fences=ambient_fences(self._checkout),
         )
+        if keep_history == 0 and not dry_run:
+            await _erase_pruned_output(self._checkout)
+        return collection
 
     @ordered
     async def set_poll_budget(self, polls_per_s: float | None) -> Saved:
@@ -243,6 +246,19 @@ class AsyncAdministration(AsyncWrites):
         from bucketlog.maintenance.maintainer import keep_up_once
 
         return await keep_up_once(self._checkout, only_overdue=False, fences=ambient_fences(self._checkout))
+
+
+async def _erase_pruned_output(checkout: Checkout) -> None:
+    """A recovery that leaves commits out keeps the output of jobs that the ledger lacks."""
+    from bucketlog.jobs.output.output import delete_shared_of_pruned
+
+    try:
+        await delete_shared_of_pruned(checkout)
+    except Error as error:
+        raise Unfinished(
+            f"The history is erased, but the output of deleted jobs may be left. {error.problem}",
+            advice="Run it again to finish.",
+        ) from error
 
 
 def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
