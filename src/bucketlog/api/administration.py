@@ -83,7 +83,7 @@ class AsyncAdministration(AsyncWrites):
             fences=ambient_fences(self._checkout),
         )
         if keep_history == 0 and not dry_run:
-            await _erase_pruned_output(self._checkout)
+            await _erase_pruned_output(self._checkout, collection.oldest_commit)
         return collection
 
     @ordered
@@ -248,7 +248,7 @@ class AsyncAdministration(AsyncWrites):
         return await keep_up_once(self._checkout, only_overdue=False, fences=ambient_fences(self._checkout))
 
 
-async def _erase_pruned_output(checkout: Checkout) -> None:
+async def _erase_pruned_output(checkout: Checkout, oldest_commit: int) -> None:
     """A recovery that leaves commits out keeps the output of jobs that the ledger lacks."""
     from bucketlog.jobs.output.output import delete_shared_of_pruned
 
@@ -256,8 +256,8 @@ async def _erase_pruned_output(checkout: Checkout) -> None:
         await delete_shared_of_pruned(checkout)
     except Error as error:
         raise Unfinished(
-            f"The history is erased, but the output of deleted jobs may be left. {error.problem}",
-            advice="Run it again to finish.",
+            f"The collection dropped the history before commit {oldest_commit}, and then failed to delete the output "
+            f"of deleted jobs. {error.problem}. Run it again to finish."
         ) from error
 
 
