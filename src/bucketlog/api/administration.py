@@ -142,9 +142,11 @@ class AsyncAdministration(AsyncWrites):
 
     async def verify(self, *, bucket: bool = False, progress: Progress | None = None) -> Verification:
         """Check every byte of the local copy, repairing it if need be; or of the bucket, raising `Corrupt`."""
+        from bucketlog.jobs.output.verification import inspect_outputs
         from bucketlog.snapshots.verification import verify_bucket, verify_checkout
 
-        return await (verify_bucket(self._checkout, progress) if bucket else verify_checkout(self._checkout))
+        checkout = self._checkout
+        return await (verify_bucket(checkout, progress, inspect_outputs) if bucket else verify_checkout(checkout))
 
     @ordered
     async def rewind(self, to: int, *, message: str = "") -> Saved:

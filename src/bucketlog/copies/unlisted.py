@@ -2,15 +2,14 @@
 
 from bucketlog.checkout import Checkout
 from bucketlog.history.outputs import END
-from bucketlog.jobs.ledger.listing import entries
 from bucketlog.jobs.output.output import prefix_of
+from bucketlog.jobs.output.verification import sharing_attempts
 from bucketlog.local.view import LocalView
 
 
 def shared_in(view: LocalView) -> list[str]:
     """Slow. The last object of each output."""
-    attempts = ((job.id, attempt) for job in entries(view, "") for attempt in job.stored.attempts)
-    return [prefix_of(id, attempt.generation) + END for id, attempt in attempts if attempt.is_output_shared]
+    return [prefix_of(*attempt) + END for attempt in sharing_attempts(view)]
 
 
 async def shared_outputs(checkout: Checkout) -> list[str]:

@@ -1,6 +1,7 @@
-"""Checks every byte of a local copy, or of everything that `head` refers to."""
+"""Checks every byte of a local copy, or of everything that the store needs in the bucket."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
@@ -9,10 +10,14 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.fold import recounted_digest
 from bucketlog.places.whereabouts import original_of
-from bucketlog.protocol.frames import Frame, attachment_writes
+from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.frames import Frame, attachment_writes, decode_frames
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
+from bucketlog.protocol.names import TRAIL
+from bucketlog.protocol.places import is_end_mark
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.kept_records import require_kept_records
@@ -21,10 +26,15 @@ from bucketlog.snapshots.reports import Verification
 from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest, read_part
+from bucketlog.stored_log.trail import decode_trail
 from bucketlog.tasks import Progress, run_each, unreported
 
 _PASSES = 4
 _PROBLEMS_SHOWN = 10
+_REPAIR = (
+    "From a checkout that is up to date, `bucketlog snapshot --full` lets others join again, and "
+    "`bucketlog gc --keep-history 0` then drops the damaged history."
+)
 
 
 async def verify_checkout(checkout: Checkout) -> Verification:
@@ -41,13 +51,17 @@ async def verify_checkout(checkout: Checkout) -> Verification:
     return Verification(position.commit, position.lineage.hex(), repaired, 0, 0)
 
 
-async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verification:
+async def verify_bucket(
+    checkout: Checkout, progress: Progress | None, inspect_more: Callable[[Checkout, "Inspection"], Awaitable[None]]
+) -> Verification:
     """An object that seems to be gone is a problem only if a later head still refers to it."""
-    inspection = _Inspection(checkout, progress)
+    inspection = Inspection(checkout, progress)
     suspected: list[str] = []
     for _ in range(_PASSES):
         head = await checkout.head()
-        problems = await inspection.problems_of(head)
+        await inspection.look_at(head)
+        await inspect_more(checkout, inspection)
+        problems = sorted(inspection.problems)
         if not original_of(checkout.bucket, head.index.home, checkout.folder):
             await require_not_put_back(checkout.client, head)
         if not problems:
@@ -61,14 +75,11 @@ async def verify_bucket(checkout: Checkout, progress: Progress | None) -> Verifi
             "Upkeep kept replacing the objects that were being checked", advice="Run `bucketlog verify` again."
         )
     shown = "".join(f"\n- {problem}" for problem in problems[:_PROBLEMS_SHOWN])
-    raise Corrupt(
-        f"The bucket has {len(problems)} problem{'s' * (len(problems) > 1)}:{shown}\n"
-        "From a checkout that is up to date, `bucketlog snapshot --full` lets others join again, and "
-        "`bucketlog gc --keep-history 0` then drops the damaged history."
-    )
+    advice = "\n".join(sorted(set(inspection.problems.values())))
+    raise Corrupt(f"The bucket has {len(problems)} problem{'s' * (len(problems) > 1)}:{shown}\n{advice}")
 
 
-class _Inspection:
+class Inspection:
     """Objects that have passed are not read again in a later pass."""
 
     def __init__(self, checkout: Checkout, progress: Progress | None) -> None:
@@ -77,41 +88,53 @@ class _Inspection:
         self._progress = progress or unreported
         self.sizes: dict[str, int] = {}
         self._ends: dict[str, tuple[bytes, bytes]] = {}  # the chain before and after each segment
-        self._problems: list[str] = []
+        self.problems: dict[str, str] = {}  # of the last pass, each with its advice
         self._done_bytes = self._total_bytes = 0
 
-    async def problems_of(self, head: Head) -> list[str]:
-        index, self._problems = head.index, []
+    async def look_at(self, head: Head) -> None:
+        index, self.problems = head.index, {}
         parts: dict[str, PartRef] = {}
-        await run_each(index.snapshots, lambda ref: self._noting(ref.key, partial(self._manifest, ref, parts)))
+        await run_each(index.snapshots, lambda ref: self.noting(ref.key, partial(self._manifest, ref, parts)))
         objects: list[PartRef | SegmentRef] = [*parts.values(), *index.segments]
         self._total_bytes = self._done_bytes + sum(ref.size for ref in objects if ref.key not in self.sizes)
         await run_each(parts.values(), lambda ref: self._object(ref, partial(read_part, self._client, ref)))
         await run_each(index.segments, lambda ref: self._object(ref, partial(self._segment, head, ref)))
-        await self._noting("head", partial(self._frames, head, head.frames))
-        if not self._problems:
-            await self._noting("the log", partial(self._chain, head))
-            await self._noting("the newest snapshot", partial(self._replay, head))
-            await self._noting("the newest snapshot", partial(self._live_records, index.snapshots[-1]))
-        return sorted(self._problems)
+        await self.noting("head", partial(self._frames, head, head.frames))
+        if not self.problems:
+            await self.noting("the log", partial(self._chain, head))
+            await self.noting("the newest snapshot", partial(self._replay, head))
+            await self.noting("the newest snapshot", partial(self._live_records, index.snapshots[-1]))
+        await run_each([TRAIL, *_spare_keys(head)], lambda key: self.noting(key, partial(self._reserve, key)))
 
-    async def _noting(self, what: str, check: Callable[[], Awaitable[object]]) -> bool:
+    async def noting(self, what: str, check: Callable[[], Awaitable[object]], advice: str = _REPAIR) -> bool:
         try:
             await check()
         except Missing as error:  # it names the object, which tells one pass's loss from the next one's
-            self._problems.append(f"{what}, or an object that it refers to, cannot be found ({error.problem})")
+            self.problems[f"{what}, or an object that it refers to, cannot be found ({error.problem})"] = advice
         except Corrupt as error:
             cause = error.__cause__ if isinstance(error.__cause__, Corrupt) else error
-            self._problems.append(f"{what} is damaged ({cause.problem})")
+            self.problems[f"{what} is damaged ({cause.problem})"] = advice
         else:
             return True
         return False
 
     async def _object(self, ref: PartRef | SegmentRef, check: Callable[[], Awaitable[object]]) -> None:
-        if ref.key not in self.sizes and await self._noting(ref.key, check):
+        if ref.key not in self.sizes and await self.noting(ref.key, check):
             self.sizes[ref.key] = ref.size
             self._done_bytes += ref.size
             self._progress(self._done_bytes, self._total_bytes)
+
+    async def _reserve(self, key: str) -> None:
+        """The trail or a spare. A sound store may lack either."""
+
+        def decode(data: bytes) -> object:
+            if key == TRAIL:
+                return decode_trail(self._checkout.store_id, data)
+            return is_end_mark(data) or decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
+
+        with suppress(Missing):
+            if await self._client.listed(key):
+                await self._client.read(key, decode)
 
     async def _manifest(self, snapshot: SnapshotRef, parts: dict[str, PartRef]) -> None:
         manifest = await read_manifest(self._client, snapshot)
@@ -156,3 +179,9 @@ class _Inspection:
     async def _live_records(self, snapshot: SnapshotRef) -> None:
         manifest = await read_numbered_manifest(self._client, snapshot)
         await require_live_records(self._checkout, manifest)
+
+
+def _spare_keys(head: Head) -> list[str]:
+    """Either name that the spare of a round which no segment holds may have."""
+    unsealed = head.unsealed()
+    return [names.spare(it.lineage, it.round, chain) for it in unsealed for chain in (it.chain, it.previous)]

@@ -84,7 +84,7 @@ async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, rece
         if isinstance(found, Fetched):
             replaces = found.etag
             try:
-                old = _decode(store_id, found.body)
+                old = decode_trail(store_id, found.body)
             except Corrupt as error:
                 if not await client.is_stored(TRAIL, found):
                     return garbled(TRAIL, error)
@@ -100,7 +100,7 @@ async def extend_trail(client: BucketClient, store_id: bytes, new: Stretch, rece
 
 async def _read(client: BucketClient, store_id: bytes) -> _Trail:
     try:
-        return await client.read(TRAIL, lambda data: _decode(store_id, data))
+        return await client.read(TRAIL, lambda data: decode_trail(store_id, data))
     except (Missing, DamagedObject):
         return _Trail([])
 
@@ -124,7 +124,7 @@ def _has(proven: list[tuple[Stretch, int]], round: int, chain: bytes) -> bool | 
     return next((stretch.has(round, chain) for stretch, last in proven if stretch.first_round <= round <= last), None)
 
 
-def _decode(store_id: bytes, data: bytes) -> _Trail:
+def decode_trail(store_id: bytes, data: bytes) -> _Trail:
     return unpack(unwrap(Kind.CENSUS, store_id, data), _Trail)
 
 
