@@ -772,6 +772,7 @@ def test_a_signal_that_ends_run_until_complete_does_not_name_unasked_upkeep(url,
 
     checkouts = []
     bucketlog.init(url, tmp_path)
+    monkeypatch.setattr("bucketlog.maintenance.overdue.is_overdue", lambda _: is_closing)  # before it can import a fake
     monkeypatch.setattr(Maintainer, "run", keep_up)
     monkeypatch.setattr("bucketlog.maintenance.maintainer.keep_up", keep_up)
     monkeypatch.setattr("bucketlog.maintenance.chores.is_overdue", lambda _: is_closing)
