@@ -108,7 +108,9 @@ async def test_a_fenced_write_is_sent_only_by_its_own_process():
         await asyncio.gather(holder.spawn(write_fenced()), *(node.spawn(write(node.db, 25)) for node in others))
 
         def is_fenced(post):
-            return any(isinstance(entry, Proposal) and entry.request and entry.request.fences for entry in post.entries)
+            """The release names its grant too, but has no deadline to be checked as it leaves."""
+            requests = [entry.request for entry in post.entries if isinstance(entry, Proposal) and entry.request]
+            return any(request.fences and request.adds for request in requests)
 
         fenced = [posts for posts in objects if any(map(is_fenced, posts))]
         assert len(fenced) >= 10 and set(map(len, fenced)) == {1} and max(map(len, objects)) > 1
