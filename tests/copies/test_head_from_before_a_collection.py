@@ -9,6 +9,7 @@ from upkeep_helpers import joined_records
 
 from bucketlog import Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -26,7 +27,7 @@ async def go_on(node):
     await node.db.snapshot()
 
 
-@pytest.mark.parametrize("anchor", ["sound", "missed once", "unreadable", "damaged", "deleted"])
+@pytest.mark.parametrize("anchor", ["sound", "missed once", "unreadable", "silent", "damaged", "deleted"])
 @pytest.mark.parametrize("is_new_process", [False, True])
 @virtual
 async def test_it_takes_no_write_and_a_recovery_keeps_the_saved_ones(world, is_new_process, anchor):
@@ -36,6 +37,8 @@ async def test_it_takes_no_write_and_a_recovery_keeps_the_saved_ones(world, is_n
     world.bucket.write("head", head)
     if anchor in ("missed once", "unreadable"):
         world.bucket.inject("internal", "GET", names.ANCHOR, count=1 if anchor == "missed once" else 1000)
+    elif anchor == "silent":
+        world.bucket.inject("hang", "GET", names.ANCHOR)
     elif anchor == "damaged":
         world.bucket.write(names.ANCHOR, b"rot")
     elif anchor == "deleted":
@@ -93,3 +96,26 @@ async def test_the_anchor_of_a_rehearsal_stops_no_store_that_moves_to_its_place(
         place.delete(key)
     await owner.db.move(NEW)
     assert await owner.db.put("k", 1)
+
+
+async def require_no_write_on(world, head, node):
+    world.bucket.write("head", head)
+    with pytest.raises((OutcomeUnknown, Unavailable), match="recover"):
+        await node.db.put("owner", "second", if_absent=True)
+
+
+@virtual
+async def test_an_upgrade_states_what_an_older_release_has_collected(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    await ahead.db.upgrade()
+    await require_no_write_on(world, head, behind)
+
+
+@virtual
+async def test_reads_of_the_anchor_that_hang_stop_no_write(world):
+    await in_step(world, "a", "b")
+    world.bucket.inject("hang", "GET", names.ANCHOR)
+    assert await (await world.start("b", follow=False)).db.put("k", 1)

@@ -299,6 +299,21 @@ async def test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice()
         assert not (await a.db.upgrade()).starts_waiting and not await waits(a)
 
 
+@virtual
+async def test_a_repeated_upgrade_stores_the_spares_that_the_first_could_not():
+    with World(waits_for_spares=False) as world:
+        a, b = await world.start("a", timeout=5), await world.start("b", follow=False)
+        world.bucket.inject("slow_down", "PUT", "lineages/", client="a", when=lambda key: key != names.ANCHOR)
+        await a.db.put("saved", 1)
+        with pytest.raises(OutcomeUnknown):
+            await a.db.upgrade()
+        a.crash()
+        await (await world.start("c", follow=False)).db.upgrade()
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        assert "saved" in await joined_records(world)
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_a_simulated_store_keeps_its_promises_with_the_wait_off(seed):
     assert simulate(seed, waits_for_spares=False).violations == []

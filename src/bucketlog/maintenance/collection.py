@@ -14,7 +14,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Missing
-from bucketlog.bucket.interface import CREATE, Listed
+from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import erasures, setting
@@ -27,6 +27,7 @@ from bucketlog.maintenance.attachments import unused_test
 from bucketlog.maintenance.expiry.due import timed_rules
 from bucketlog.maintenance.expiry.expired import wait_out_rounding
 from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
+from bucketlog.maintenance.floor import state_floor
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
@@ -44,10 +45,9 @@ from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
 from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
-from bucketlog.stored_log.anchor import anchor_for
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.stored_log.spares import is_emptied, spares_of_unsealed
+from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog.stored_log.trail import Stretch, extend_trail
 from bucketlog.tasks import run_each
 
@@ -234,18 +234,8 @@ class _Collector:
         if head.unsealed() and any("/segments/" in key and (names.round_of(key) or 0) > sealed_through for key in keys):
             await spare_unsealed(self._client, head)
         if any("/segments/" in key for key in keys):
-            await self._state_floor(head)
+            await state_floor(self._checkout, head)
         await self._client.delete(keys)
-
-    async def _state_floor(self, surveyed: Head) -> None:
-        """In the anchor, which then shows up an older `head` in place of the spares."""
-        client = self._client
-        if not (found := await client.listing(names.ANCHOR)) and await is_emptied(client, surveyed):
-            return  # only its lack of an anchor keeps writers from that `head`
-        replaces: str | None = found[0].etag if found else CREATE
-        while replaces:  # each `head` is read after the version that it replaces was stored, so the floor never falls
-            replaces = await client.swap(names.ANCHOR, anchor_for(await self._checkout.head()), replaces)
-        await self._checkout.sync()  # if `head` has gone back meanwhile, a writer may have read the old anchor
 
     async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)

@@ -5,6 +5,7 @@
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting among the records, where a recovery finds it.
+5. Store what release 0.3.0 left out: the spares that it did not wait for, and its collections' floor.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
+from bucketlog.maintenance.floor import state_floor
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
@@ -33,6 +35,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
+from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.tasks import run_each
@@ -97,12 +100,21 @@ class Upgrader:
             head = await self._checkout.head()  # an older release may have changed its index during the wait
             await self._checkout.confirm(head)
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
+            await self._store_what_is_missing(head)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise
             problem = f"The upgrade may have taken effect, but has not finished. {error.problem}"
             raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
         return at
+
+    async def _store_what_is_missing(self, head: Head) -> None:
+        if len(unsealed := head.unsealed()) > 1 and head.index.waits_for_spares and not unsealed[-1].follows_spares:
+            await spare_unsealed(self._client, head)  # an earlier run may have got no further than turning the wait on
+        stated = await read_anchor(self._client, head.position.store_id) or Reached()
+        if stated.round < head.index.floor:
+            await require_not_put_back(self._client, head)  # an anchor that could not be read may state more
+            await state_floor(self._checkout, head)
 
     def _holders_in(self, view: LocalView) -> list[Grant]:
         """Upkeep may be cut short at any time. Nobody is revoked, since older watchers could not read that."""

@@ -3,7 +3,8 @@
 A `head` that is put back is shown up by the spare of the round that followed it. Once that spare is gone, this does it.
 """
 
-from contextlib import aclosing, suppress
+import asyncio
+from contextlib import AsyncExitStack, aclosing, suppress
 from typing import Final
 
 from msgspec import Struct
@@ -17,9 +18,11 @@ from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import FIRST_ANCHOR, STOP_NOTICE, forward_in
 from bucketlog.protocol.position import Position
 from bucketlog.stored_log.trail import read_collected_rounds
+from bucketlog.tasks import stop
 
 _MOST_BYTES: Final = 128
 _FAILURES_TO_SUSPECT_ROT: Final = 3
+_TIMEOUTS_TO_SUSPECT_A_HANG: Final = 2
 
 
 class Reached(Struct, frozen=True, array_like=True):
@@ -41,14 +44,19 @@ def anchor_for(head: Head) -> bytes:
 
 
 async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
-    """None if it may be lost or have rotted. A slow answer is waited for."""
-    failures, left_s = 0, client.env.patience(client.patience_s)
-    async with aclosing(client.tries_at_start(names.ANCHOR, _MOST_BYTES)) as tries:
-        while failures < _FAILURES_TO_SUSPECT_ROT and left_s():
+    """None if it may be lost or have rotted. A slow answer is waited for, unless a later read of the trail overtakes it."""
+    failures, timeouts, left_s = 0, 0, client.env.patience(client.patience_s)
+    trail: asyncio.Task[Fetched | Unknown] | None = None
+    async with aclosing(client.tries_at_start(names.ANCHOR, _MOST_BYTES)) as tries, AsyncExitStack() as tasks:
+        while failures < _FAILURES_TO_SUSPECT_ROT and left_s() and not (trail and trail.done()):
             if isinstance(found := await tries.next(), Fetched):
                 with suppress(Corrupt):
                     return _decode(found.body, store_id)
-            failures += not (isinstance(found, Unknown) and found.is_timeout)
+            if not (isinstance(found, Unknown) and found.is_timeout):
+                failures += 1
+            elif (timeouts := timeouts + 1) == _TIMEOUTS_TO_SUSPECT_A_HANG:
+                trail = asyncio.create_task(client.get_start(names.TRAIL, 1, client.patience_s))
+                tasks.push_async_callback(stop, trail)
     return None
 
 
