@@ -210,7 +210,7 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
         spares = {key for key in changed - {names.UPGRADE_GUARD} if "/segments/" in key}
         assert len(spares) <= 2 and not any((HOME, key) in before for key in spares)
-        assert changed == {"head", names.UPGRADE_GUARD, *spares, *world.bucket.keys("leases/0")}
+        assert changed == {"head", names.UPGRADE_GUARD, names.ANCHOR, *spares, *world.bucket.keys("leases/0")}
         assert before.keys() | {(HOME, key) for key in (names.UPGRADE_GUARD, *spares)} == contents(world).keys()
         assert world.bucket.count("PUT", "head") == 1
         await follower.db.sync()

@@ -8,6 +8,7 @@ from copies.test_rival_rounds import in_step
 from upkeep_helpers import joined_records
 
 from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog.bucket.interface import WHATEVER
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
@@ -119,3 +120,19 @@ async def test_reads_of_the_anchor_that_hang_stop_no_write(world):
     await in_step(world, "a", "b")
     world.bucket.inject("hang", "GET", names.ANCHOR)
     assert await (await world.start("b", follow=False)).db.put("k", 1)
+
+
+@virtual
+async def test_a_collection_replaces_an_anchor_whose_rot_fails_conditional_writes(world, monkeypatch):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    rot, put = [world.bucket.inject("internal", method, names.ANCHOR) for method in ("GET", "PUT")], ahead.bucket.put
+
+    async def put_as_minio_does(key, body, *, replaces, **options):
+        while rot and (key, replaces) == (names.ANCHOR, WHATEVER):
+            world.bucket.heal(rot.pop())
+        return await put(key, body, replaces=replaces, **options)
+
+    monkeypatch.setattr(ahead.bucket, "put", put_as_minio_does)
+    await ahead.db.gc(keep_history=0)
+    await require_no_write_on(world, head, behind)

@@ -5,7 +5,7 @@
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting among the records, where a recovery finds it.
-5. Store what release 0.3.0 left out: the spares that it did not wait for, and its collections' floor.
+5. State in the anchor how far older releases have collected.
 """
 
 import asyncio
@@ -94,13 +94,16 @@ class Upgrader:
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
                     await self._wait_for_holders(left_s(), on_wait)
+            elif head.index.waits_for_spares and len(head.unsealed()) > 1 and not head.frames[-1].follows_spares:
+                await self._checkout.confirm(head)
+                await spare_unsealed(self._client, head)  # an earlier run may have only turned the wait on
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
             await run_each(grants, self._stop_renewals, _HEARTBEATS_AT_ONCE)
             head = await self._checkout.head()  # an older release may have changed its index during the wait
             await self._checkout.confirm(head)
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
-            await self._store_what_is_missing(head)
+            await self._state_older_floor(head)
         except Unavailable as error:
             if not self._may_have_landed:
                 raise
@@ -108,9 +111,7 @@ class Upgrader:
             raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
         return at
 
-    async def _store_what_is_missing(self, head: Head) -> None:
-        if len(unsealed := head.unsealed()) > 1 and head.index.waits_for_spares and not unsealed[-1].follows_spares:
-            await spare_unsealed(self._client, head)  # an earlier run may have got no further than turning the wait on
+    async def _state_older_floor(self, head: Head) -> None:
         stated = await read_anchor(self._client, head.position.store_id) or Reached()
         if stated.round < head.index.floor:
             await require_not_put_back(self._client, head)  # an anchor that could not be read may state more
