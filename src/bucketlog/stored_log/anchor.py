@@ -44,7 +44,7 @@ def anchor_for(head: Head) -> bytes:
 
 
 async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
-    """None if it may be lost or have rotted. A slow answer is waited for, unless a later read of the trail overtakes it."""
+    """None if it may be lost or have rotted. A slow answer is waited for, unless a later read overtakes it."""
     failures, timeouts, left_s = 0, 0, client.env.patience(client.patience_s)
     trail: asyncio.Task[Fetched | Unknown] | None = None
     async with aclosing(client.tries_at_start(names.ANCHOR, _MOST_BYTES)) as tries, AsyncExitStack() as tasks:
