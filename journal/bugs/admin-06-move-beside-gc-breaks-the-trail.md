@@ -1,6 +1,6 @@
 # admin-06: a `gc` that overlaps a `move` leaves a hole in the trail
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -15,3 +15,6 @@ Cost: If it is killed between its floor and that, the hole stays.
 
 Test: `test_a_collection_that_follows_a_move_leaves_no_hole_in_the_trail`, in
 `tests/maintenance/test_erasure_beside_others.py`.
+
+Still open: After such a kill, later backups to the usual place exit 10. Extending the trail at the new place before the
+floor is committed there was not tried. The test of this is in `tests/known_issues/test_open_stopped_upkeep.py`.

@@ -1,6 +1,6 @@
 # apis-12: a child that is forked during a compaction keeps its lock
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -15,3 +15,7 @@ still holds it.
 Cost: None.
 
 Test: `tests/local/test_locks.py`.
+
+Still open: The child of a killed parent holds `tidy.lock`, so erased values stay in that checkout until the child ends.
+Closing the lock in the child at a fork was not tried. The test of this is in
+`tests/known_issues/test_open_endless_waits.py`.

@@ -1,6 +1,6 @@
 # closer-02: on MinIO, a last spare whose metadata is damaged stops writes and `move`
 
-State: not a bug
+State: open
 
 Found by: a tester, a model.
 
@@ -16,3 +16,7 @@ request alike in both. Going on in the first therefore loses those writes in the
 recovery, which could not read it either. `recover` now fails on that read too, and no longer calls the store healthy.
 
 Test: `test_a_spare_that_the_server_cannot_read_or_list_stops_writes_since_it_may_be_a_rival`, in `tests/copies/test_late_spares.py`.
+
+Still open: The refusal is safe, but it also stops other checkouts from catching up, and the only way out needs the
+server's disk. The proof above covers only going on unasked. A waiver by which the operator accepts the risk was not
+tried. The test of this is in `tests/known_issues/test_open_stopped_upkeep.py`.

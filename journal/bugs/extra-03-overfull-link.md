@@ -1,6 +1,6 @@
 # extra-03: overfull link
 
-State: a limit
+State: partly fixed
 
 Found by: the project's own measurements.
 
@@ -28,3 +28,6 @@ cannot be read in pieces. What remains is for a lagging holder to follow only se
 Later: This fix brought standin-10.
 
 Test: `test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease` in `tests/replica/test_full_link.py`.
+
+Still open: The holder's own downloads can do this at the default TTL. See
+[job-52](job-52-own-downloads-cost-a-lease.md). The test of this is in `tests/known_issues/test_open_slow_links.py`.

@@ -1,6 +1,6 @@
 # lead-29: a runner that starts in an outage ignores SIGTERM
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, a model, with no script. A developer, a model, then showed it on real processes.
 
@@ -11,3 +11,6 @@ State: fixed
 **Fix.** A drain ends that `sync`. An outage that begins in the few requests after it can still hold the runner for its timeout.
 
 **Test.** `test_a_runner_that_starts_in_an_outage_ends_at_its_first_signal`.
+
+Still open: The requests between that `sync` and the runner's loop do not listen for a drain. Running the whole start as
+that `sync` is run was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.

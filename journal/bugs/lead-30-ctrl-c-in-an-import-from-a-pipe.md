@@ -1,6 +1,6 @@
 # lead-30: after Ctrl-C, a program that was importing from a silent pipe does not exit
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -18,3 +18,6 @@ Limit: The exit still waits for a read or write of any other object, such as a g
 not tell whether it would block. It also waits for a named pipe's other end to be opened.
 
 Test: `test_ctrl_c_ends_a_program_whose_pipe_has_an_idle_other_end`.
+
+Still open: Those waits are [hang-44](hang-44-ctrl-c-in-an-import-from-gzip.md). The test of this is in
+`tests/known_issues/test_open_endless_waits.py`.

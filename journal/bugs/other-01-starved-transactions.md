@@ -1,6 +1,6 @@
 # other-01: a transaction starved if it read many busy keys, met large values, or was slow
 
-State: fixed
+State: partly fixed
 
 **Found by** the `core` and `suspects` testers, both models.
 
@@ -21,3 +21,7 @@ function under the async API blocks the loop that would renew it, and would lose
 **Cost.** Past 16 ranges, writes to keys between those that it read also wait, once, for up to 10 s.
 
 **Test.** `tests/writer/test_starved_transactions.py`.
+
+Still open: A transaction whose function takes over 10 s loses every run to a steady plain writer of what it read, and
+raises `Conflict` at its timeout. Renewing the right of way would close this, but break the bound for plain writes. It
+was not tried. The test of this is in `tests/known_issues/test_open_overruns.py`.

@@ -1,6 +1,6 @@
 # other-29: a throttled token service is taken for a denial
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, a model, with a mock of STS.
 
@@ -14,3 +14,6 @@ of their source is a denial, since a new login may mend it.
 **Left.** botocore reports a throttled refresh of an SSO token as an expired login, so a new command then exits at once.
 
 **Tests.** `test_a_busy_token_service_is_no_denial` and `test_a_login_that_has_ended_is_waited_out`.
+
+Still open: That throttled refresh counts as a denial. Noting the status of the refresh's own reply, through botocore's
+events, was not tried. The test of this is in `tests/known_issues/test_open_raw_errors.py`.

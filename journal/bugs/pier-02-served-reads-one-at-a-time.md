@@ -1,6 +1,6 @@
 # pier-02: `serve` runs reads of one key, and watches, one at a time
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -18,3 +18,7 @@ Cost: Those refusals. Reads of history, `status`, `leases`, `jobs.logs` and a `s
 their turn, and later reads wait for them.
 
 Test: `test_ordered_reads_share_their_trips` and its neighbours in `tests/cli/test_rpc.py`.
+
+Still open: In an outage, each of those reads holds up the later ones for a whole timeout: five calls of `leases` with a
+timeout of 3 s took 15 s. Counting each call's timeout from its arrival was not tried. The test of this is in
+`tests/known_issues/test_open_overruns.py`.

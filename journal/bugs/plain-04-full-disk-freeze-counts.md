@@ -1,6 +1,6 @@
 # plain-04: a freeze for a full disk counts towards a job's timeout
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -15,3 +15,6 @@ Cost: The job stays frozen and `running` until there is room, now even if it has
 would need no room, but a command could then read a torn deadline.
 
 Test: `test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout` in `tests/jobs/test_job_children.py`.
+
+Still open: The frozen job keeps its lease for as long as the disk is full, so no other runner takes it. Letting the
+lease go after 30 s was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.

@@ -1,6 +1,6 @@
 # relief-04: in a runner that is process 1, a job that waits for all children never ends
 
-State: a limit
+State: open
 
 Found by: a tester, a model.
 
@@ -17,3 +17,6 @@ locks and its memory. Having no helper would let a job that keeps the GIL start 
 
 Limit: Process 1 is the parent of every orphan in its container, so waiting for all children is wrong there in any case. The
 manual says to run an init process, or to wait for each child by its id.
+
+Still open: Such a job still never ends. A runner that is process 1 could fork, and leave its parent to be the init
+process. That was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.

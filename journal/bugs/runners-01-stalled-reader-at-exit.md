@@ -1,6 +1,6 @@
 # runners-01: a runner that ends drops the output that a stalled reader has yet to take
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `runners`, a model.
 
@@ -13,3 +13,6 @@ Fix: It waits until all is written, or the runner is told to stop.
 Cost: A runner whose standard error nobody reads ends only at a second signal. Its jobs are saved by then.
 
 Test: `test_a_runner_that_ends_waits_for_a_stalled_reader` in `tests/cli/test_cli_verdicts.py`.
+
+Still open: Such a runner never ends by itself, or at its first signal. Giving up after a bounded wait, with a mark for
+what was dropped, was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.

@@ -1,6 +1,6 @@
 # salvage-07: a rotted output, trail or anchor blocks `backup` or `recover`
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of the fixes to salvage, a model.
 
@@ -16,3 +16,6 @@ naming it. `recover --discard` does without either. An anchor that is listed is 
 Cost: A failed read proves no loss, so `move` and `gc` still stop until a rotted output or trail is deleted.
 
 Test: `tests/copies/test_unreadable_objects.py`.
+
+Still open: `gc` and `move` stop at such an object. A waiver like `recover --without` was not tried for them. The test
+of this is in `tests/known_issues/test_open_stopped_upkeep.py`.

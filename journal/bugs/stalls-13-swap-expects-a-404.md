@@ -1,0 +1,16 @@
+# stalls-13: an object that has gone is never overwritten on a server that answers 412
+
+State: open
+
+Found by: a model, reading the code.
+
+Showed: On a simulated server that refuses `If-Match` for a missing key with a 412, as SeaweedFS does,
+`BucketClient.overwrite` never stored the object.
+
+Cause: `BucketClient.swap` turns to creating an object only after a 404 for its PUT.
+
+Tried: No fix.
+
+Left to try: Do so too when the read after a 412 finds nothing.
+
+Test: In `tests/known_issues/test_open_needless_refusals.py`.

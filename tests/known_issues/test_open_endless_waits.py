@@ -1,0 +1,143 @@
+"""Open bugs in which a process or a job does not end when it should."""
+
+import asyncio
+import errno
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+from cli.shell import PATIENCE_S
+from jobs.job_world import Starts, start_runner
+from namespaces import in_namespaces
+from open_bugs import comes_true, expect, open_bug
+
+import bucketlog
+from bucketlog import JobDefinition
+from bucketlog.local.disk import try_lock
+from bucketlog.supervisor import deadline_relay
+from bucketlog.supervisor.watchdog import family
+from bucketlog_lab.simulation import virtual
+
+IMPORTS_GZIP = """
+import gzip, os, bucketlog
+
+class Announced(gzip.GzipFile):
+    def read(self, size):
+        print("reading", flush=True)
+        return super().read(size)
+
+with bucketlog.open() as db:
+    db.import_file(Announced(fileobj=open(os.pipe()[0], "rb")), format="jsonl")
+"""
+FORKS_WITH_A_LOCK = """
+import os, pathlib, sys
+from bucketlog.local.disk import try_lock
+
+lock = try_lock(pathlib.Path("lock"), create=True)
+if not os.fork():
+    print("forked", flush=True)
+sys.stdin.read()
+"""
+WAITS_FOR_ALL_CHILDREN = """
+import os, time, bucketlog
+
+def task(job):
+    time.sleep(2)
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+        print("would wait")
+    except ChildProcessError:
+        print("childless")
+
+with bucketlog.open() as db:
+    db.jobs.submit("task")
+    db.work({"task": task}, until_idle=True)
+"""
+
+
+@open_bug("lead-30")
+@open_bug("hang-44")
+def test_ctrl_c_ends_a_program_that_imports_from_an_idle_gzip_stream(cli):
+    program = cli.start(command=[sys.executable, "-c", IMPORTS_GZIP])
+    assert program.stdout.readline()
+    program.send_signal(signal.SIGINT)
+    expect(comes_true(5, lambda: program.poll() is not None), "it outlived Ctrl-C")
+
+
+@open_bug("apis-12")
+def test_a_lock_ends_when_its_taker_is_killed_though_a_forked_child_lives_on(cli):
+    taker = cli.start(command=[sys.executable, "-c", FORKS_WITH_A_LOCK], stdin=subprocess.PIPE)
+    assert taker.stdout.readline()
+    taker.kill()
+    taker.wait()
+    expect(try_lock(cli.folder / "lock"), "the child holds the lock")
+
+
+@open_bug("relief-04")
+def test_a_job_in_process_1_has_no_child_that_it_did_not_start(cli):
+    command = [*in_namespaces("--pid", "--kill-child"), sys.executable, "-c", WAITS_FOR_ALL_CHILDREN]
+    said, errors = cli.start(command=command).communicate(timeout=PATIENCE_S)
+    assert said, errors
+    expect(b"childless" in said, "`os.wait` would wait for the renewer")
+
+
+@open_bug("runners-01")
+def test_a_runner_whose_standard_error_nobody_reads_ends_at_its_first_signal(cli):
+    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["seq", "300000"]\n')
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("task", "one")
+        runner = cli.start("work", "--quiet")
+        assert db.jobs.wait("one", PATIENCE_S).state == "done"
+    runner.terminate()
+    expect(comes_true(15, lambda: runner.poll() is not None), "it waits for a reader")
+
+
+@open_bug("plain-04")
+def test_a_job_that_is_frozen_for_a_full_disk_gives_way_to_another_runner(cli, url, tmp_path, monkeypatch):
+    def write_unless_full(path, content, write=deadline_relay.write_note):
+        if (cli.folder / "started").exists() and not (cli.folder / "relieved").exists():
+            if not refusals:
+                cli.start("work")
+            refusals.append(time.monotonic())
+            if refusals[-1] < refusals[0] + 40:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            (cli.folder / "mended").touch()
+        write(path, content)
+
+    refusals, script = [], "touch started; until [ -e mended ]; do sleep 0.1; done"
+    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["touch", "relieved"]\n')
+    monkeypatch.setattr(deadline_relay, "write_note", write_unless_full)
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("task", "one")
+        db.work({"task": JobDefinition(command=["sh", "-c", script], timeout=20)}, ttl=5, until_idle=True)
+    expect((cli.folder / "relieved").exists(), "it stayed frozen, with its lease, for twice its timeout")
+
+
+@open_bug("runners-05")
+def test_a_keepers_look_at_a_leftovers_input_does_not_wait_for_a_hung_mount(monkeypatch):
+    def stat(path, *, stat=os.stat, **options):
+        if path == f"/proc/{os.getpid()}/fd/0":
+            is_mended.wait()
+        return stat(path, **options)
+
+    is_mended = threading.Event()
+    monkeypatch.setattr(os, "stat", stat)
+    (looking := threading.Thread(target=family._reads_pipe, args=[family.read_process(os.getpid())])).start()
+    has_ended = comes_true(3, lambda: not looking.is_alive())
+    is_mended.set()
+    expect(has_ended, "the keeper waits for the mount")
+
+
+@open_bug("lead-29")
+@virtual
+async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync(world):
+    runner = await start_runner(world, "runner", Starts().definition())
+    await world.bucket.inject("outage", skip=3).reached()
+    await asyncio.sleep(1)
+    runner.control.drain()
+    ended, _ = await asyncio.wait([runner.working], timeout=20)
+    expect(ended, "it had no job, and had not ended after 20 s")

@@ -1,0 +1,68 @@
+"""Open bugs in which a slow link costs more than its speed explains."""
+
+import asyncio
+import os
+
+from lease_stage import take
+from open_bugs import expect, expect_no, open_bug
+from writer.test_starved_transactions import repeat
+
+import bucketlog
+from bucketlog import Unavailable
+from bucketlog.environment import Environment
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import Downlink
+from bucketlog_lab.simulation.world import World
+from bucketlog_lab.store import SiteLink
+
+
+@open_bug("extra-03")
+@open_bug("job-52")
+@virtual
+async def test_a_holders_own_downloads_do_not_cost_its_lease(world):
+    writer, far = await world.start("writer"), await world.start("far")
+    lease = await take(far)
+    await asyncio.sleep(15)
+    world.bucket.downlinks["far"] = Downlink(18_000)
+    repeat(writer, lambda db, n: db.put(f"k/{n % 10}", world.bucket.random.randbytes(54_000).hex()), 1)
+    await asyncio.sleep(120)
+    expect(not lease.is_lost, "only the holder's own downloads were on its link")
+
+
+@virtual
+async def upload_beside_other_writers(seed):
+    async def put_slowly(key, body, **options):
+        await uplink.carry(len(body), laptop.bucket.traffic)
+        return await put(key, body, **options)
+
+    with World(seed) as world:
+        world.bucket.profile = "s3"
+        laptop, uplink = await world.start("laptop"), Downlink(125_000)
+        for name in "ab":
+            repeat(await world.start(name), lambda db, n: db.put("team", n), 0.5)
+        await asyncio.sleep(4)
+        put, laptop.bucket.put = laptop.bucket.put, put_slowly
+        await laptop.run(laptop.db.put("first", 1))
+        puts = [laptop.spawn(laptop.db.put(f"k/{n}", world.bucket.random.randbytes(10_000).hex())) for n in range(100)]
+        ended, _ = await asyncio.wait(puts, timeout=45)  # the link could carry them all in 9 s
+        return sum(not each.exception() for each in ended), uplink.carried_bytes
+
+
+@open_bug("hang-37")
+def test_concurrent_puts_get_through_a_slow_uplink_beside_other_writers():
+    for seed in range(10):
+        saved, sent_bytes = upload_beside_other_writers(seed)
+        expect(saved == 100, f"{saved} puts were saved, for {sent_bytes} bytes")
+
+
+@open_bug("stalls-14")
+def test_a_join_gets_through_a_link_that_its_connections_share(cli, store, url, tmp_path, monkeypatch):
+    with bucketlog.open(cli.folder, environment=Environment(Tuning(part_records=100))) as db:
+        db.commit(put={f"k{n:05}": os.urandom(1400).hex() for n in range(1200)})
+        db.snapshot(full=True)
+    store.set_links({"far": SiteLink(round_trip_s=0.05, bytes_per_s=30_000)})
+    for name, value in (store.environ("far.laptop") | {"BUCKETLOG_CACHE": "off"}).items():
+        monkeypatch.setenv(name, value)
+    with expect_no(Unavailable, "Could not"):
+        bucketlog.join(url, tmp_path / "laptop", timeout=5)
