@@ -55,7 +55,7 @@ def forks_and_execs(job):
 async def main():
     async with bucketlog.aio.open() as db:
         function, timeout, limit = globals()[sys.argv[1]], float(sys.argv[2]), int(sys.argv[3]) or None
-        job = bucketlog.JobDefinition(function=function, timeout=timeout, limit=limit)
+        job = bucketlog.JobDefinition(function=function, timeout=timeout, limit=limit, **globals().get("MORE", {}))
         await db.work({"task": job, "ping": lambda job: None}, ttl=6, concurrency=2)
 
 asyncio.run(main())
@@ -81,6 +81,25 @@ def small(job):
 code = {"function": small} if sys.argv[1] == "callable" else {"command": ["sh", "-c", "touch started; sleep 600"]}
 with bucketlog.open() as db:
     db.work({"hog": hog, "small": bucketlog.JobDefinition(**code, timeout=int(sys.argv[3]))}, ttl=4, concurrency=2)
+"""
+# Its job `hog` reads a named pipe in one call, on the loop, once the command `small` is under way.
+HUNG_RUNNER = """
+import asyncio, ctypes, os, sys
+import bucketlog
+
+async def hog(job):
+    while not os.path.exists("steps"):
+        await asyncio.sleep(0.05)
+    pipe = os.open("gate", os.O_RDWR)
+    open("hogging", "w").close()
+    getattr(ctypes, sys.argv[1])(None).read(pipe, ctypes.create_string_buffer(1), 1)
+
+async def main():
+    small = bucketlog.JobDefinition(command=["sh", "-c", "while echo >> steps; do sleep 0.05; done"])
+    async with bucketlog.aio.open() as db:
+        await db.work({"hog": hog, "small": small}, ttl=4, concurrency=2, max_jobs=2)
+
+asyncio.run(main())
 """
 # Its job `victim` needs only one more turn of the loop when `culprit` blocks that.
 CROWDED_LOOP = """
@@ -239,6 +258,28 @@ def test_a_job_that_blocks_its_runner_times_out_and_its_retry_waits_for_it(cli, 
     assert not teammate.get("total").exists
 
 
+def test_a_job_that_blocks_its_runner_saves_nothing_though_it_has_a_retry(cli, teammate):
+    start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1, prelude="MORE = dict(retries=1, backoff=3600)")
+    until(lambda: outcomes(teammate.jobs.show("one")) == ["timeout"])
+    assert teammate.jobs.show("one").due_at
+    teammate.jobs.retry("one")  # which ends its backoff
+    teammate.jobs.submit("other", "behind")
+    assert teammate.jobs.wait("behind", PATIENCE_S).state == "done" and starts(cli) == ["blocking"]
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+    assert not teammate.get("total").exists
+
+
+def test_a_job_that_blocks_its_runner_times_out_and_keeps_its_turn_under_a_limit(cli, teammate):
+    start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1, limit=1)
+    teammate.jobs.submit("task", "two")
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    assert teammate.jobs.wait("two", 8).state == "pending" and starts(cli) == ["blocking"]
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+    assert not teammate.get("total").exists
+
+
 def test_a_retry_still_waits_once_the_blocked_runner_has_woken(cli, teammate):
     start_blocked(cli, teammate, "blocks_the_loop_and_runs_on", timeout_s=1)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
@@ -325,9 +366,22 @@ def test_a_call_that_keeps_the_gil_beside_another_callable_costs_neither_job(cli
     assert not (cli.folder / "again").exists()
 
 
-@pytest.mark.parametrize("kind", ["callable", "command"])
-def test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_other_job_again(cli, teammate, kind):
-    start_crowded(cli, teammate, kind, hog_s=600, timeout_s=600)
+@pytest.mark.parametrize("library", ["PyDLL", "CDLL"], ids=["with the GIL", "in its loop"])
+def test_the_commands_of_a_runner_that_hangs_are_taken_over_and_never_woken(cli, teammate, library):
+    os.mkfifo(cli.folder / "gate")
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("hog", "small")])
+    runner = cli.start(command=[sys.executable, "-c", HUNG_RUNNER, library])
+    until((cli.folder / "hogging").exists)
+    define(cli, hog=script("touch again"), small=script("cp steps steps-before"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["lost", "done"]
+    unblock(cli)
+    assert runner.wait(PATIENCE_S) == 0 and outcomes(teammate.jobs.show("hog")) == ["done"]
+    assert (cli.folder / "steps").read_text() == (cli.folder / "steps-before").read_text()
+
+
+def test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_callable_again(cli, teammate):
+    start_crowded(cli, teammate, "callable", hog_s=600, timeout_s=600)
     define(cli, hog=script("touch again"), small=script("touch again"))
     cli.start("work")
     assert teammate.jobs.wait("small", 55).state == "running"

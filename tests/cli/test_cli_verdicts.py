@@ -167,7 +167,7 @@ def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate, start):
     define(cli, task={"function": "mailer:main"})
     teammate.jobs.submit("task", "one")
     assert "nowhere" in work_until_idle(cli, code=1)[0]
-    assert teammate.jobs.show("one").attempts == []
+    assert ((job := teammate.jobs.show("one")).state, outcomes(job)) == ("pending", ["stopped"])
 
 
 MAIL = "open('sent', 'a').write('mail')\n"
@@ -192,6 +192,20 @@ def test_a_failed_import_that_ran_code_uses_a_jobs_only_attempt(cli, teammate, f
     assert "Could not load" in work_until_idle(cli, code=1)[0]
     assert (outcomes(teammate.jobs.show("one")), (cli.folder / "sent").read_text()) == (["failed"], "mail")
     assert teammate.jobs.show("two").attempts == []  # it is left for a runner that can load it
+
+
+def test_failed_imports_run_a_module_no_more_often_than_its_attempts(cli, teammate):
+    (cli.folder / "mailer.py").write_text(MAIL + "import nowhere")
+    define(cli, task={"function": "mailer:main", "attempts": 2})
+    teammate.jobs.submit("task", "one")
+    for code in 1, 1, 0:
+        work_until_idle(cli, code=code)
+    job = teammate.jobs.show("one")
+    assert (job.state, outcomes(job), (cli.folder / "sent").read_text()) == (
+        "failed",
+        ["stopped", "failed"],
+        "mail" * 2,
+    )
 
 
 @pytest.mark.parametrize("files", [{}, {"mailer.py": MAIL + "def"}], ids=["missing", "bad syntax"])

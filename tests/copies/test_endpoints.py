@@ -263,3 +263,43 @@ async def test_a_name_is_removed_while_a_job_runs_only_by_force():
         await runner.run(runner.db.put("result", 1))
         assert await db.endpoints(add=["AWS"], force=True) == [OWN, FAR, "AWS"]
         assert await db.endpoints(remove=[FAR], force=True) == [OWN, "AWS"]
+
+
+@pytest.mark.parametrize("is_in_touch", [True, False], ids=["it has seen the removal", "its claim crosses it"])
+@virtual
+async def test_a_runner_that_only_posts_claims_no_job_at_a_removed_name(is_in_touch):
+    with World() as world:
+        db, starts = (await world.start("a")).db, []
+        alias(world)
+        await db.endpoints(add=[FAR])
+
+        async def job(running):
+            starts.append(running.id)
+
+        async def write(node):
+            while True:
+                await node.db.put(node.name, 1)
+
+        runner = await start_at(world, "runner", HOME, FAR)
+        working = runner.spawn(runner.db.work({"job": job}))
+        for n in range(3):
+            (writer := await world.start(f"writer{n}")).spawn(write(writer))
+        await asyncio.sleep(5)
+        checkout, is_claiming, is_removed = checkout_of(runner), asyncio.Event(), asyncio.Event()
+
+        async def commit_late(request, *rest, commit=checkout.commit, **options):
+            if request.message.startswith("start job"):
+                is_claiming.set()
+                await is_removed.wait()
+            return await commit(request, *rest, **options)
+
+        if not is_in_touch:
+            checkout.commit = commit_late
+            await db.jobs.submit("job", "one")
+            await is_claiming.wait()
+        await db.endpoints(remove=[FAR])
+        await asyncio.sleep(3)
+        is_removed.set()
+        await db.jobs.submit("job", "one")
+        await asyncio.wait([working], timeout=20)
+        assert not starts and isinstance(working.exception(), NotLive)

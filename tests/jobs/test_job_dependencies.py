@@ -282,3 +282,33 @@ async def test_a_submission_after_many_jobs_is_overtaken_by_their_ends(world, st
     await asyncio.sleep(20)
     await checkout.commit(planned)
     assert (await me.db.jobs.wait("report", 10)).state == "done"
+
+
+async def submit_wide_and_deep(db):
+    chain = [job(f"c{n}", f"c{n - 1}" if n else "a") for n in range(20)]
+    await db.commit(submit=[*chain, *(job(f"b{n}", "a") for n in range(20))])
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@virtual
+async def test_a_cancel_reaches_every_dependent_with_no_runner_up(world, monkeypatch, is_filtered):
+    monkeypatch.setattr(holds, "_MOST_FURTHER_CHANGES", 10)
+    db = (await world.start("user")).db
+    await db.commit(submit=[job("a")])
+    await submit_wide_and_deep(db)
+    await (db.jobs.cancel_many(id_prefix="a") if is_filtered else db.jobs.cancel("a"))
+    assert (set((await states(db)).values()), holds_left(db)) == ({"cancelled"}, [])
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@virtual
+async def test_a_retry_after_a_rewind_brings_back_no_dependent(world, starts, monkeypatch, is_filtered):
+    monkeypatch.setattr(holds, "_MOST_FURTHER_CHANGES", 10)
+    db = (await world.start("user")).db
+    before = await db.put("release", 1)
+    await db.commit(put={"release": 2}, submit=[job("a")])
+    await submit_wide_and_deep(db)
+    await db.rewind(before.commit)
+    await (db.jobs.retry_many("cancelled", id_prefix="a") if is_filtered else db.jobs.retry("a"))
+    await db.work(starts.definition(), until_idle=True)
+    assert starts.ids == ["a"]

@@ -225,3 +225,21 @@ def test_an_apply_that_is_interrupted_after_its_commit_names_it_and_runners_keep
 
     run(scenario())
     assert (len(deploys.order), deploys.most["all"]) == (6, 2)
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["submitted anew", "retried"])
+def test_a_cancelled_job_gives_up_its_place_in_line(world, is_new):
+    deploys = Deploys()
+
+    async def scenario():
+        db = (await world.start("user")).db
+        await db.apply(deploys.definition(limit=1))
+        await db.commit(submit=[deploy(id) for id in ("first", "x", "next")])
+        await db.jobs.cancel("x")
+        if is_new:
+            await db.jobs.delete("x")
+        await (db.commit(submit=[deploy("x")]) if is_new else db.jobs.retry("x"))
+        await db.work(deploys.definition(limit=1), until_idle=True)
+        assert deploys.order == ["first", "next", "x"]
+
+    run(scenario())

@@ -188,7 +188,9 @@ class Trial:
             request = manage.changing(self.records, change, [job.id], self.now)
         except Conflict:
             is_impossible = job.is_doomed() or any(self.jobs.get(it.id) is not it for it in job.after)
-            assert job.state in refused_in or (change is manage.retry and is_impossible)
+            ties = [self.records[key][0] for key in holds.ties_of(self.records, job.id)]
+            is_too_soon = job.has_ended() and b'"done"' in ties  # those dependents must be cancelled first
+            assert job.state in refused_in or (change is manage.retry and (is_impossible or is_too_soon))
             return None
         assert job.state not in refused_in
         assert request or job.state in unchanged_in

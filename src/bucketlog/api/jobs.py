@@ -172,7 +172,7 @@ class AsyncJobLedger:
         """Make a failed, lost or cancelled job pending again."""
         from bucketlog.jobs.ledger.manage import retry
 
-        await self._wait_while_stopping(id)
+        await self._see_end_through(id)
         return await self._change(id, retry)
 
     @ordered
@@ -193,7 +193,7 @@ class AsyncJobLedger:
 
         if dry_run:
             return await checkout.read(plan, 0) is not None
-        await self._wait_while_stopping(id)
+        await self._see_end_through(id)
         with naming_writes():
             try:
                 saved = await checkout.update(plan, ambient_fences(checkout))
@@ -253,7 +253,8 @@ class AsyncJobLedger:
         id_prefix: str | None,
         dry_run: bool,
     ) -> builtins.list[Job]:
-        from bucketlog.jobs.ledger.manage import Selection, change_many
+        from bucketlog.jobs.ledger.left_ties import undo_left_ties
+        from bucketlog.jobs.ledger.manage import Selection, change_many, retry
         from bucketlog.jobs.model import require_id_prefix
 
         if (state, name, since, id_prefix) == (None,) * 4:
@@ -261,16 +262,27 @@ class AsyncJobLedger:
                 "Say which jobs: give a state, a name, an id prefix, or a time since which they were active."
             )
         selection = Selection(state, name, epoch_seconds(since, "since", -math.inf), require_id_prefix(id_prefix))
+        checkout = self._database._checkout
         if not dry_run:
-            await self._database._checkout.settle_abandoned_writes()
+            await checkout.settle_abandoned_writes()
+            if change is retry:
+                await checkout.sync()
+                await undo_left_ties(checkout)
         with naming_writes():
-            return await change_many(self._database._checkout, change, selection, dry_run)
+            changed = await change_many(checkout, change, selection, dry_run)
+            if changed and not dry_run:
+                await undo_left_ties(checkout)
+            return changed
 
-    async def _wait_while_stopping(self, id: str) -> None:
+    async def _see_end_through(self, id: str) -> None:
+        """Wait for a cancelled job to stop, and have the jobs that wait for it hear of its end."""
+        from bucketlog.jobs.ledger.left_ties import undo_left_ties
+
         checkout = self._database._checkout
         await checkout.settle_abandoned_writes()
         left_s = checkout.env.wait(checkout.timeout_s)
         await self._wait_until(id, lambda job: job.state != "cancelled" or not _is_stopping(job), left_s)
+        await undo_left_ties(checkout, [id])
 
     async def _wait_until(self, id: str, is_ready: Callable[[Job], bool], left_s: Callable[[], float]) -> Job | None:
         from bucketlog.history.sieve import Sieve
@@ -292,14 +304,22 @@ class AsyncJobLedger:
     @ordered
     async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import model
+        from bucketlog.jobs.ledger.left_ties import jobs_changed_by, undo_left_ties
         from bucketlog.jobs.ledger.manage import changing
 
         checkout = self._database._checkout
         id = model.require_id(id)
 
-        now = checkout.clock.latest
+        changed = [id]
+
+        def plan(view: LocalView) -> Request | None:
+            if request := changing(view, change, [id], checkout.clock.latest()):
+                changed.extend(jobs_changed_by(request))
+            return request
+
         with naming_writes():
-            await checkout.update(lambda view: changing(view, change, [id], now()), ambient_fences(checkout))
+            await checkout.update(plan, ambient_fences(checkout))
+            await undo_left_ties(checkout, changed)
             return await self._load(id, max_staleness=None)
 
 

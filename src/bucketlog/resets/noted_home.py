@@ -1,15 +1,33 @@
 """A copy among the records of the store's home, made when its endpoints change: followers seldom read the index."""
 
+from typing import Final
+from weakref import WeakKeyDictionary
+
 from msgspec import json
 
 from bucketlog.checkout import Checkout
 from bucketlog.places.whereabouts import recall_whereabouts
 from bucketlog.protocol.places import HOME_KEY, Home
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.proposals import Expectation
+from bucketlog.protocol.records import Entry, Writes
+
+_examined: Final = WeakKeyDictionary[Checkout, Entry | None]()  # the copy as each last compared it with `head`
 
 
 def noting(home: Home) -> Writes:
     return Writes([HOME_KEY], [json.encode(home)])
+
+
+async def require_listed(checkout: Checkout) -> Expectation:
+    """Raises `NotLive` if the checkout's endpoint was removed. Gives what a commit must expect for that to stay so.
+
+    A process that only posts its writes makes no round, and so would not find out.
+    """
+    entry = await checkout.read(lambda view: view.get(HOME_KEY), None)
+    if entry != _examined.get(checkout):  # the copy may be from before a move, so only `head` can tell
+        await checkout.residence.examine((await checkout.head()).index)
+        _examined[checkout] = entry
+    return HOME_KEY, entry[1] if entry else 0
 
 
 def remembered_home(checkout: Checkout) -> Home | None:

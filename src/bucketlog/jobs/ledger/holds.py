@@ -6,6 +6,9 @@ retried or a limit is lowered, so each asks anew about those before it, and so d
 
 Whatever waits for a job's end is a *tie* under that job's id. The commit that ends the job undoes its ties, or if it
 does not, a chore does.
+
+A job's code may be running while the job has a claim or a straggler's mark, or is lost and not yet written off. Nothing
+that must not overlap it starts until `rely_on_stop` has ruled that out.
 """
 
 import math
@@ -70,6 +73,7 @@ class HoldsEdit:
         self._changed_jobs: deque[str] = deque()
         self._stored_bytes = 0
         self._most_changes: float = math.inf
+        self._places: dict[str, dict[str, list[bytes]]] = {}  # in the stored lines, by name and id
         self._joined: dict[str, list[bytes]] = {}  # by gate that may have room: the places that this commit adds
 
     def assume(self, id: str, transition: Request, may_have_ties: bool = True) -> None:
@@ -103,13 +107,14 @@ class HoldsEdit:
                     self._expect.pop(keys.job_key(dependency), None)
 
     def revive(self, id: str, job: JobRecord, due_at: float | None) -> None:
-        """Make it pending. Raises `Conflict`, and changes nothing, if a dependency rules that out."""
+        """Make it pending. Raises `Conflict`, and changes nothing, if the jobs around it rule that out."""
         if job.when == "done" and not job.attempts:  # one that has started has seen them done
             for dependency, other in self._dependencies(job):
                 has_ended = other is None or self._has_ended(dependency, other)
                 if has_ended and (reason := _objection(dependency, other, job.when)):
                     raise Conflict(f"The job {id!r} cannot run. {reason} Retry that first, or submit this one anew.")
-        self._get(keys.job_key(id))
+        if (before := self.find(id)) and self._has_ended(id, before) and any(self._doomed_ties(id, before)):
+            raise Conflict(f"The jobs that needed {id!r} are still being cancelled. Try again.")
         self._get(keys.unmet_key(id))
         self.drop_holds(id, job)
         for key in keys.running_key(id), keys.waiting_key(job.lane, id):
@@ -124,12 +129,18 @@ class HoldsEdit:
         self._allow_further_work()
         self._undo_ties(id)
         if any(map(self._peek, ties_of(self._view, id))):
+            if self._is_straggling(id, job):
+                raise Conflict(
+                    f"The code of the job {id!r} runs on, and holds others back. Try again once it has ended."
+                )
             raise Conflict(f"Runners are still releasing the jobs that waited for {id!r}. Try again once they have.")
         self.drop_holds(id, job)
         self._changes |= dict.fromkeys([keys.job_key(id), keys.running_key(id)])
 
     def drop_holds(self, id: str, job: JobRecord) -> None:
-        """Frees a job that is being cancelled, or made due. A place in line is dropped when it comes first."""
+        """Frees a job that is being cancelled, made due or removed."""
+        for place in self._places_in_line(job.name).get(id, ()):
+            self._changes[place] = None
         if job.due_at:
             self._delete(keys.delay_key(job.due_at, id))
         if job.after and self._peek(keys.unmet_key(id)):
@@ -139,6 +150,18 @@ class HoldsEdit:
     def follow_up(self, id: str) -> None:
         """Undo the job's ties, if it has ended."""
         self._changed_jobs.append(id)
+
+    def rely_on_stop(self, id: str, job: JobRecord) -> bool:
+        """False if the job's code may be running, or is yet to. Otherwise only a retry can make it run again."""
+        if not self._has_ended(id, job) or self._is_straggling(id, job):
+            return False
+        self._rely_on(id, job)
+        return True
+
+    def has_ties_to_undo(self, id: str) -> bool:
+        if (job := self.find(id)) and not self._has_ended(id, job):
+            return False
+        return any(self._ripe_ties(id, job))
 
     def open(self, gate: str) -> None:
         self._joined.setdefault(gate, [])
@@ -253,22 +276,30 @@ class HoldsEdit:
         """The dependencies that have not ended, or why it can never run. One is pruned only after it has been met."""
         awaited = []
         for id, other in self._dependencies(job):
-            if other and not self._has_ended(id, other):
-                awaited.append(id)
-            elif other:
+            if other and self._has_ended(id, other) and (reason := _objection(id, other, job.when)):
                 self._rely_on(id, other)
-                if reason := _objection(id, other, job.when):
-                    return [], reason
+                return [], reason
+            if other and not self.rely_on_stop(id, other):
+                awaited.append(id)
         return awaited, None
 
     def _rely_on(self, id: str, job: JobRecord) -> None:
         if MOVES[job.stage()][Move.RELY] is not job.stage():
             self._store(id, job.moved(Move.RELY, self._now))
 
+    def _ripe_ties(self, id: str, job: JobRecord | None) -> Iterator[bytes]:
+        """Those of a job that has ended which can be undone now. Cancelling a dependent starts no code."""
+        return self._doomed_ties(id, job) if job and self._is_straggling(id, job) else ties_of(self._view, id)
+
+    def _doomed_ties(self, id: str, job: JobRecord) -> Iterator[bytes]:
+        for key in filter(keys.waiting_id, ties_of(self._view, id)):
+            if (tie := self._peek(key)) and _objection(id, job, ledger.decode(tie[0], str)):
+                yield key
+
     def _undo_ties(self, id: str) -> None:
-        ties = list(islice(ties_of(self._view, id), _MOST_FURTHER_CHANGES))
-        if not ties or ((job := self.find(id)) and not self._has_ended(id, job)):
+        if not any(ties_of(self._view, id)) or ((job := self.find(id)) and not self._has_ended(id, job)):
             return
+        ties = list(islice(self._ripe_ties(id, job), _MOST_FURTHER_CHANGES))
         if job:
             self._rely_on(id, job)
         ledger.fetch_together(self._view, filter(None, map(keys.waiting_id, ties)))
@@ -333,6 +364,13 @@ class HoldsEdit:
                 else:
                     self._release(id, job)
 
+    def _places_in_line(self, name: str) -> dict[str, list[bytes]]:
+        if name not in self._places:
+            places = self._places[name] = {}
+            for key, _, _ in self._view.scan(start := keys.lines_of(name), prefix_end(start)):
+                places.setdefault(keys.waiting_id(key), []).append(key)
+        return self._places[name]
+
     def _give_permit(self, id: str, gate: str) -> None:
         self._changes[keys.permit_key(id)] = ledger.encode(gate)
         self._adds[keys.permits_key(gate)] += 1
@@ -358,6 +396,10 @@ class HoldsEdit:
     def _has_ended(self, id: str, job: JobRecord) -> bool:
         is_claimed = job.state == "cancelled" and bool(self._get(keys.running_key(id)))
         return allows(job.stage(is_claimed), Move.RELY)
+
+    def _is_straggling(self, id: str, job: JobRecord) -> bool:
+        """A mark is taken before its job ends, so no commit need expect it to be absent."""
+        return job.state != "done" and bool(self._peek(keys.straggler_key(id)))
 
     def _count(self, key: bytes) -> int:
         return self._stored_count(key) + self._adds[key]

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from bucketlog.leases.grants import JOB_LEASES, lease_key
+from bucketlog.leases.grants import JOB_LEASES, STRAGGLER_LEASES, lease_key
 from bucketlog.protocol.records import SYSTEM
 
 LEDGER: Final = SYSTEM + b"jobs/"
@@ -27,6 +27,7 @@ DRAINS: Final = ORDERS + b"drain/"  # + runner
 ROLL_CALL: Final = ORDERS + b"roll-call"
 
 GRANTS: Final = lease_key(JOB_LEASES)
+STRAGGLERS: Final = lease_key(STRAGGLER_LEASES)  # + id: the code of an attempt that has ended runs on
 
 Lane = tuple[str, str | None, int | None]  # name, queue and priority, as submitted
 
@@ -55,6 +56,10 @@ def running_key(id: str) -> bytes:
 
 def grant_key(id: str) -> bytes:
     return GRANTS + id.encode()
+
+
+def straggler_key(id: str) -> bytes:
+    return STRAGGLERS + id.encode()
 
 
 def slot_key(runner: str, number: int) -> bytes:
@@ -87,6 +92,10 @@ def permits_key(gate: str) -> bytes:
 
 def name_of(gate: str) -> str:
     return gate.partition("\x01")[0]
+
+
+def lines_of(name: str) -> bytes:
+    return LINES + name.encode() + b"\x01"
 
 
 def line_of(gate: str) -> bytes:

@@ -98,13 +98,17 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def count(self, *outcomes: Outcome) -> int:
         return sum(attempt.outcome in outcomes for attempt in self.attempts[self.excused :])
 
+    @property
+    def attempts_used(self) -> int:
+        return self.count("lost", "stopped") - self.spared
+
     def with_attempt(self, attempt: Attempt) -> "JobRecord":
         return replace(self, attempts=[*self.attempts, attempt], due_at=None, delayed_at=None)
 
     def abandoned(self, attempt: Attempt, claim: "JobClaim", now: float, last: Move) -> "JobRecord":
         """The record after an attempt with no verdict: pending again, unless it has used all of its `attempts`."""
         stored = self.with_attempt(attempt)
-        is_last = stored.state == "pending" and stored.count("lost", "stopped") - stored.spared >= claim.attempts
+        is_last = stored.state == "pending" and stored.attempts_used >= claim.attempts
         return stored.moved(last if is_last else Move.HAND_BACK, now, claim.keep_days, is_claimed=True)
 
     def ended(self, state: JobState, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "JobRecord":
@@ -151,7 +155,9 @@ class JobEntry(Struct, frozen=True):
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
             attempt = self.claim.attempt("lost", now, error="Its lease ended before it finished.")
-            return self.stored.abandoned(attempt, self.claim, now, Move.LOSE)
+            # A schedule writes off only its newest slot, and could not find an older one that was retried and lost.
+            is_retried_slot = self.stored.ready_at is not None and self.id.startswith(f"{self.stored.name}@")
+            return self.stored.abandoned(attempt, self.claim, now, Move.GIVE_UP if is_retried_slot else Move.LOSE)
         return self.stored
 
     def moved(self, move: Move, now: float) -> JobRecord:

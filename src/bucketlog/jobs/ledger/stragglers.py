@@ -1,7 +1,8 @@
 """Code that runs on after its job has timed out or been cancelled, since nothing can stop it.
 
-While the job's end would itself let more such code start, its runner keeps the job. Otherwise the job ends, and a
-*mark* keeps runners from starting its id again. That is a lease, so it ends with the process that the code is in.
+While the job's end would itself let more such code start, its runner keeps the job, unless that is blocked. Otherwise
+the attempt ends, and a *mark* holds back all that the claim did: its id, its dependents, its turn and its next slot.
+A mark is a lease, so it ends with the process that the code is in.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.leases.acquire import obtain
-from bucketlog.leases.grants import STRAGGLER_LEASES, lease_key, read_grant
+from bucketlog.leases.grants import STRAGGLER_LEASES, read_grant
 from bucketlog.leases.holder import HeldLease
 from bucketlog.local.view import LocalView
 from bucketlog.tasks import stop
@@ -30,7 +31,7 @@ def may_be_overlapped(view: LocalView, id: str, retries: int) -> bool:
 
 
 def is_marked(view: LocalView, id: str) -> bool:
-    return view.get(lease_key(STRAGGLER_LEASES + id)) is not None
+    return view.get(keys.straggler_key(id)) is not None
 
 
 class StragglerMark:

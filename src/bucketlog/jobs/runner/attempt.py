@@ -52,6 +52,7 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
 from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.resets.noted_home import require_listed
 from bucketlog.tasks import race, start_lazily, stop
 
 T = TypeVar("T")
@@ -109,7 +110,7 @@ class LiveAttempt:
         self.id, self.slot = entry.id, offer.slot
         self.phase = Phase.CLAIMING
         self.is_last = False  # that its runner may claim, so its slot does not join the line again
-        self.was_handed_back = False  # with none of its code started
+        self.was_handed_back = False  # since this runner could not start it
         self.successor: LiveAttempt | None = None  # whose claim its completion carried
         self._runner, self._checkout, self._offer, self._stored = runner, runner.checkout, offer, entry.stored
         self._is_in_line = may_stay_in_line and entry.stored.name in runner.brief_names
@@ -124,7 +125,8 @@ class LiveAttempt:
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
         self._transcript = Transcript(runner.checkout, job, entry.id)
-        self._ending = Ending(self._transcript)
+        self._ending = Ending(self._transcript, self._time_out_if_overrun)
+        self._times_out_at = math.inf  # by its run clock
         self._stop = asyncio.Event()
         self._stopped_as: Outcome | None = None
         self._planned_outcome = "lost"  # by the latest try at its completion
@@ -141,8 +143,9 @@ class LiveAttempt:
         """Raises `Conflict` if another has the job. `after` is the slot's last lease, and the completion to carry."""
         offer = self._offer
         writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts]) | self._place_in_line(self._is_in_line))
-        request = Request(writes, expect=self._expect, message=f"start job {self.id}")
         try:
+            self._expect.append(await require_listed(self._checkout))
+            request = Request(writes, expect=self._expect, message=f"start job {self.id}")
             if after is None:
                 await self._unless_stopped(self._custody.take(request))
             elif offer.version == 0:  # the completion lets it start, so neither it nor the slot joins its line
@@ -286,11 +289,16 @@ class LiveAttempt:
                 tenure.end("its job was stopped")
             await stop(running, *uploads)
         if self._ending.load_failure:  # or it would fail every waiting job of that name
-            runner.readiness.stand_aside(stored.name, self._ending.load_failure)
+            runner.readiness.stand_aside(stored.name, self._ending.load_failure, has_used_attempt=True)
+            self.was_handed_back = self._is_left_to_others()
         runner.readiness.note_ran(stored.name)
         if self._is_brief:
             runner.brief_names.add(stored.name)
         return True
+
+    def _is_left_to_others(self) -> bool:
+        """Whether its function could not be loaded here, and the job may start once more."""
+        return bool(self._ending.load_failure) and self._stored.attempts_used + 1 < self._definition.attempts
 
     async def _leave_line(self) -> None:
         self._is_in_line = False
@@ -312,6 +320,7 @@ class LiveAttempt:
         self._note_able_to_run()
         while True:
             self.phase, lease, began_at = Phase.RUNNING, tenure.lease, self._ending.run_clock.time_at(env.now())
+            self._times_out_at = began_at + left_s
             self._note_call(lease, left_s)
             step_s = min(left_s, self._runner.ttl_s / 2) if left_s < math.inf else math.inf
             with lease.deadline.listening(self._note_free_gil):
@@ -334,6 +343,13 @@ class LiveAttempt:
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
 
+    def _time_out_if_overrun(self, began_at: float) -> None:
+        """A job that has itself blocked the loop as its timeout passed would otherwise end ahead of its timer."""
+        left_s, tenure = self._times_out_at - self._ending.run_clock.time_at(began_at), self._custody.tenure
+        if 0 <= left_s < self._checkout.env.now() - began_at and tenure and not tenure.is_suspended:
+            self._interrupt("timeout")
+            tenure.end("its job was stopped")
+
     def _note_able_to_run(self) -> None:
         """Unless this is noted again, its clock stands after a TTL: a neighbour may have the GIL, or block its loop."""
         now = self._checkout.env.now()
@@ -348,8 +364,15 @@ class LiveAttempt:
         job, generation = self._definition, self._custody.claim.first_generation
         if callable(job.function) and not self._stop.is_set():
             self._note_able_to_run()
-            call = Call(self.id, generation, job.timeout or 0, job.retries)
+            call = Call(self.id, generation, job.timeout or 0, self._retry_delay_s())
             self._runner.executor.block_watch.note(call, lease.grant.heartbeat, left_s)
+        elif not callable(job.function):
+            self._runner.executor.block_watch.note_command(self.id, lease.grant)
+
+    def _retry_delay_s(self) -> float | None:
+        """Should this attempt fail. None if the job has no retry left."""
+        failures = self._stored.count("failed", "timeout") + 1
+        return self._definition.retry_delay_s(failures) if failures <= self._definition.retries else None
 
     async def _outlast_straggler(self) -> None:
         """Keep the job while code that could not be stopped runs on, until a mark will do instead."""
@@ -443,6 +466,8 @@ class LiveAttempt:
             return _Verdict("failed", self._transcript.secrets.masked(failure), result)
         if ending.was_signalled:
             return _Verdict("stopped", "It was told to stop along with its runner.")
+        if self._is_left_to_others():
+            return _Verdict("stopped", "Its runner could not load its function.")
         return _Verdict("failed", ending.error)
 
     async def _finish(self, verdict: _Verdict) -> Attempt:
@@ -498,10 +523,9 @@ class LiveAttempt:
         stored = stored.with_attempt(attempt)
         if attempt.outcome == "done":
             move = Move.SUCCEED
-        elif (failures := stored.count("failed", "timeout")) > definition.retries:
+        elif (delay_s := self._retry_delay_s()) is None:
             move = Move.FAIL
         else:
-            delay_s = definition.retry_delay_s(failures)
             move, stored = Move.HAND_BACK, submit.delayed_by_runner(self._checkout, stored, delay_s)
         return stored.moved(move, kept_from, definition.keep_days, is_claimed=True)
 

@@ -1,6 +1,7 @@
 """Tells the renewer of callables' timeouts, since a runner whose loop is blocked or whose GIL is kept can enforce none.
 
-If one passes, the renewer starts a program that does what `overdue.py` says.
+If one passes, the renewer starts a program that does what `overdue.py` says. It is told of commands too, and gives
+up their leases if the runner hangs.
 """
 
 import asyncio
@@ -17,8 +18,9 @@ import msgspec
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
+from bucketlog.leases.grants import Grant
 from bucketlog.supervisor.renewer.handle import Renewer
-from bucketlog.supervisor.renewer.shared_file import Alarm
+from bucketlog.supervisor.renewer.shared_file import Alarm, Command
 from bucketlog.tasks import call_on
 
 _PULSE_S: Final = 0.5
@@ -32,7 +34,7 @@ class Call(Struct, frozen=True):
     id: str
     generation: int  # of its first lease
     timeout_s: float
-    retries: int
+    retry_delay_s: float | None  # None if a timeout is the job's end
 
 
 class Overdue(Struct, frozen=True):
@@ -50,7 +52,7 @@ class BlockWatch:
         self._checkout, self._renewer, self._ttl_s = checkout, renewer, ttl_s
         self._loop = asyncio.get_running_loop()
         self._calls: dict[str, Call] = {}
-        self._slots: dict[str, int] = {}  # of the alarms of those that have a timeout
+        self._slots: dict[str, int] = {}  # of the commands, and the alarms of the calls that have a timeout
         self._lock = threading.RLock()
         self._pid = os.getpid()
         self._loop_ran_at = 0.0
@@ -66,11 +68,21 @@ class BlockWatch:
                 place, due_at = self._renewer.place_of(self._checkout), self._checkout.env.now() + left_s
                 argument = msgspec.json.encode(overdue).decode()
                 alarm = Alarm(call.generation, place, heartbeat, due_at, _PROGRAM, argument)
-                self._slots[call.id] = self._renewer.post(alarm)
-                if not self._is_pulsing:
-                    self._note_loop()
-                    self._checkout.env.start_thread("bucketlog pulse", self._pulse)
-                    self._is_pulsing = True
+                self._post(self._renewer, call.id, alarm)
+
+    def note_command(self, id: str, grant: Grant) -> None:
+        """Call it with each lease of a job that runs in a child process."""
+        with self._lock, suppress(OSError, RuntimeError):
+            self.note_end(id)
+            if self._renewer:
+                self._post(self._renewer, id, Command(grant.heartbeat, grant.token))
+
+    def _post(self, renewer: Renewer, id: str, record: Alarm | Command) -> None:
+        if not self._is_pulsing:
+            self._note_loop()
+            self._checkout.env.start_thread("bucketlog pulse", self._pulse)
+            self._is_pulsing = True
+        self._slots[id] = renewer.post(record)
 
     def note_end(self, id: str) -> None:
         """Safe from any thread."""
@@ -95,7 +107,7 @@ class BlockWatch:
                     self._is_pulsing = False
                     return
                 suspect = self._suspect() if time.monotonic() - self._loop_ran_at > self._ttl_s else None
-                self._renewer.pulse(suspect.generation if suspect else None)
+                self._renewer.pulse(self._loop_ran_at, suspect.generation if suspect else None)
             call_on(self._loop, self._note_loop)
             time.sleep(_PULSE_S)
 

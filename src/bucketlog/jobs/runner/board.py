@@ -88,9 +88,10 @@ class Board:
 
     @property
     def has_work(self) -> bool:
-        """Whether a job that this runner could do is due, or only waits for its time."""
+        """Whether a job that this runner could do is due, or only waits for its time or for a straggler."""
         is_waiting = self._delayed or any(self._levels.values())
-        return bool(is_waiting) or any(map(self.is_open, filter(None, self.holds.delays.values())))
+        held = chain(filter(None, self.holds.delays.values()), *self.holds.straggling.values())
+        return bool(is_waiting) or any(map(self.is_open, held))
 
     @property
     def next_due_at(self) -> float:

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import traceback
+from collections.abc import Callable
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, Final
 
@@ -42,6 +43,7 @@ class Ending(Struct):
     """How a job's code ended. It is filled in as that runs, so an attempt that is cut short keeps its output."""
 
     transcript: Transcript
+    after_step: Callable[[float], None]  # of an async callable, with the time at which that began
     is_own: bool = False  # the code ended before it was told to, however late the runner saw that
     is_lingering: bool = False  # the command has exited, and its output or its result is still being taken
     succeeded: bool = False
@@ -132,7 +134,7 @@ class Executor:
             if definition.function and unstarted.exists() and not ending.was_signalled:
                 last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
                 ending.load_failure = f"Could not load {definition.function}: {last_line or 'its process exited'}"
-                if definition.attempts > 1 or not unstarted.stat().st_size:  # one means that it never starts twice
+                if not unstarted.stat().st_size:  # no code has run
                     raise CannotStart(ending.load_failure)
             ending.is_own, ending.is_lingering = True, False
         if ending.transcript.tail:
@@ -205,7 +207,9 @@ class Executor:
                         is_in_thread = False
                         if tenure.has_ended:
                             return
-                    ending.result = await only_under_lease(result, tenure) if inspect.isawaitable(result) else result
+                    if inspect.isawaitable(result):
+                        result = await only_under_lease(result, tenure, ending.after_step)
+                    ending.result = result
                 ending.succeeded = True
             except (Exception, SystemExit) as error:
                 if ending.block:

@@ -2,7 +2,7 @@
 
 import asyncio
 import types
-from collections.abc import Awaitable, Generator
+from collections.abc import Awaitable, Callable, Generator
 from typing import TYPE_CHECKING, Any, Final
 
 from bucketlog.leases.fences import entered_fences
@@ -20,16 +20,24 @@ _FROZEN_LOOK_S: Final = 0.1
 
 
 @types.coroutine
-def only_under_lease(work: Awaitable[T], tenure: Tenure) -> Generator[Any, None, T]:
-    """Await `work`, but hold back its wakings, even a cancellation, while it or a lease that it took is suspended."""
+def only_under_lease(
+    work: Awaitable[T], tenure: Tenure, after_step: Callable[[float], None]
+) -> Generator[Any, None, T]:
+    """Await `work`, but hold back its wakings, even a cancellation, while it or a lease that it took is suspended.
+
+    `after_step` is called whenever it lets go of the loop, with the time at which it took that.
+    """
     steps = _awaiting(work)
     thrown: BaseException | None = None
     while True:
+        began_at = tenure.lease.env.now()
         try:
             awaited = steps.send(None) if thrown is None else steps.throw(thrown)
         except StopIteration as end:
             result: T = end.value
             return result
+        finally:
+            after_step(began_at)
         thrown = None
         try:
             yield awaited

@@ -5,7 +5,8 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.ledger.holds import decode_limit
+from bucketlog.jobs.ledger.holds import HoldsEdit, decode_limit
+from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.runner.delay_watch import Delay, DelayWatch
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import Entry
@@ -18,7 +19,8 @@ class HoldBoard:
 
     def __init__(self) -> None:
         self.ties: dict[bytes, set[bytes]] = {}  # by the key of the job that they wait for
-        self.ended: dict[bytes, float] = {}  # jobs that have ended and still have ties, and since when
+        self.ended: dict[bytes, float] = {}  # jobs whose ties can be undone, and since when
+        self.straggling: dict[bytes, set[keys.Lane]] = {}  # ended jobs whose code runs on, with what waits for that
         self.open_gates: dict[str, float] = {}  # with room and a line, and since when
         self.delays: dict[bytes, keys.Lane | None] = {}  # None if its job is gone, or a rewind has cancelled it
         self.next_due_at = math.inf  # of those
@@ -33,7 +35,7 @@ class HoldBoard:
 
     def note_job(self, key: bytes, value: bytes | None) -> None:
         """A change to the record of a job that has ties. A pending job's has no `state`."""
-        if value is None or b'"state":' in value or key in self.ended:
+        if value is None or b'"state":' in value or key in self.ended or key in self.straggling:
             self._suspects[key] = None
 
     def apply(self, key: bytes, value: bytes | None, version: int) -> None:
@@ -41,7 +43,8 @@ class HoldBoard:
             job_key = keys.JOB + key[len(keys.TIES) : key.index(0)]
             if not _keep(self.ties, job_key, key, value):
                 self.ended.pop(job_key, None)
-            elif value and not key.endswith(b"\0"):  # the job may have ended while that submission was on its way
+                self.straggling.pop(job_key, None)
+            elif job_key in self.straggling or (value and not key.endswith(b"\0")):
                 self._suspects[job_key] = None
         elif key.startswith(keys.LINES):
             _keep(self._lines, gate := key[len(keys.LINES) : key.index(0)].decode(), key, value)
@@ -70,11 +73,15 @@ class HoldBoard:
 
     def settle(self, read: Callable[[], LocalView], now: float) -> None:
         """Call it after a run of changes. `read` gives the records, which may be ahead of those."""
+        for key in [*self.ended, *self.straggling]:
+            is_straggling = key in self.straggling
+            if is_marked(read(), _id_of(key)) != is_straggling or (is_straggling and self._changed_gates):
+                self._suspects[key] = None
         if suspects := list(filter(self.ties.__contains__, self._suspects)):
-            ledger.fetch_together(read(), (key.removeprefix(keys.JOB).decode() for key in suspects))
+            ledger.fetch_together(read(), map(_id_of, suspects))
         for key in suspects:
-            entry = ledger.load(read(), key.removeprefix(keys.JOB).decode())
-            if entry is None or (entry.stored.state != "pending" and entry.claim is None):
+            self._note_straggler(view := read(), key)
+            if HoldsEdit(view, 0).has_ties_to_undo(_id_of(key)):
                 self.ended.setdefault(key, now)
             else:
                 self.ended.pop(key, None)
@@ -95,6 +102,18 @@ class HoldBoard:
                         self.watch.note(key, Delay(entry.stored.delay_began_at, due_at, now))
             self.next_due_at = keys.due_at_of(min(self.delays)) if self.delays else math.inf
         self._suspects, self._changed_gates = {}, {}
+
+    def _note_straggler(self, view: LocalView, key: bytes) -> None:
+        self.straggling.pop(key, None)
+        if is_marked(view, id := _id_of(key)):
+            permit = view.get(keys.permit_key(id))
+            line = self._lines.get(ledger.decode(permit[0], str)) if permit else None
+            waiting = map(keys.waiting_id, [*self.ties[key], *([min(line)] if line else [])])
+            self.straggling[key] = {entry.stored.lane for entry in ledger.load_all(view, filter(None, waiting))}
+
+
+def _id_of(job_key: bytes) -> str:
+    return job_key.removeprefix(keys.JOB).decode()
 
 
 def _keep(groups: dict[K, set[bytes]], group: K, key: bytes, value: bytes | None) -> bool:

@@ -98,13 +98,14 @@ class Readiness:
                     self._allowed_until[name] = env.now() + _ALLOWED_S
         return name not in self._aside_until
 
-    def stand_aside(self, name: str, reason: str) -> None:
+    def stand_aside(self, name: str, reason: str, has_used_attempt: bool = False) -> None:
+        """If each try costs a job an attempt, others get as long as possible to take it first."""
         if self._reasons.get(name) != reason:
             self._reporter.warn(f"This runner cannot start {name!r}, and leaves those jobs to others. {reason}")
         self._reasons[name] = reason
         env, was_aside = self._checkout.env, name in self._aside_until
         wait_s = self._retries.setdefault(name, Retry(env)).next_pause_s(_FIRST_LOOK_S, _LONGEST_LOOK_S)
-        self._aside_until[name] = env.now() + wait_s
+        self._aside_until[name] = env.now() + (_LONGEST_LOOK_S if has_used_attempt else wait_s)
         if not was_aside:
             self._update_capabilities()
 

@@ -122,7 +122,9 @@ class Scheduler:
                 slots, mark = cron.advance(terms.schedule, terms.timezone, terms.missed, progress.mark, int(due_time))
                 progress = ScheduleProgress(progress.record, mark)
             if slots and terms.overlap == "skip":
-                slots = [] if schedules.is_unfinished(view, entry.name, slots[-1]) else slots[-1:]
+                way = schedules.making_way(view, entry.name, slots[-1], latest)
+                slots = slots[-1:] if way else []
+                requests += [way] if way else []
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
                     jobs[id] = JobRecord(entry.name, round(due_time, 3), terms.args)

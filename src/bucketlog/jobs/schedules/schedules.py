@@ -1,6 +1,7 @@
 """A name's one schedule as the store holds it, and the commits that start, change and stop it. No I/O."""
 
 from collections.abc import Iterator
+from itertools import chain
 from typing import Final, Literal
 
 import msgspec
@@ -12,6 +13,7 @@ from bucketlog.jobs import cron
 from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, submit
+from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.schedules import marks
 from bucketlog.jobs.schedules.marks import SubmittedThrough
 from bucketlog.local.view import LocalView
@@ -176,11 +178,28 @@ def unapplied_names(view: LocalView) -> list[str]:
     return [name for name in names if not view.get(record_key(name))]
 
 
-def is_unfinished(view: LocalView, name: str, through: int) -> bool:
-    """Whether the job of the name's last slot is pending, or its code may be running."""
-    slot = _newest_slot(view, name, through)
-    entry = None if slot is None else ledger.load(view, cron.slot_id(name, slot))
-    return entry is not None and (entry.stored.state == "pending" or entry.claim is not None)
+def making_way(view: LocalView, name: str, slot: int, now: float) -> Request | None:
+    """What keeps the earlier slots' code from running beside that one's. None if one is pending, or may be running."""
+    edit, newest = HoldsEdit(view, now), _newest_slot(view, name, slot)
+    for earlier in chain([newest], _live_slots(view, name)):
+        job = None if earlier is None or earlier > slot else edit.find(id := cron.slot_id(name, earlier))
+        if job and not edit.rely_on_stop(id, job):
+            return None
+    return edit.request()
+
+
+def _live_slots(view: LocalView, name: str) -> Iterator[int | None]:
+    """Those with a claim, a straggler or a place to wait, as after a retry. The ended ones are too many to read."""
+    start = f"{name}@"
+    for kind in keys.RUNNING, keys.STRAGGLERS, keys.waiting_key((name, None, None), ""):
+        yield from (cron.slot_of(name, key[len(kind) :].decode()) for key in _keys(view, kind + start.encode()))
+    if view.get(keys.limit_key(name)):
+        held = map(keys.waiting_id, chain(_keys(view, keys.lines_of(name)), _keys(view, keys.DELAYS)))
+        yield from (cron.slot_of(name, id) for id in held if id.startswith(start))
+
+
+def _keys(view: LocalView, prefix: bytes) -> Iterator[bytes]:
+    return (key for key, _, _ in view.scan(prefix, records.prefix_end(prefix)))
 
 
 def _newest_slot(view: LocalView, name: str, through: int) -> int | None:

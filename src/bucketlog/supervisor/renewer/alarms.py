@@ -1,4 +1,4 @@
-"""When a job that blocks its runner is timed out from outside. Safety rests on none of it."""
+"""When a blocked runner's callables are timed out from outside, and its commands let go. No safety rests on it."""
 
 import subprocess
 from contextlib import suppress
@@ -8,6 +8,21 @@ from bucketlog.environment import uptime_s
 from bucketlog.supervisor.renewer.shared_file import Alarm, Pulse, command_for
 
 _PATIENCE_TTLS: Final = 10  # with a kept GIL: any thread may have it, and the job may need only one more turn
+
+
+class Stall:
+    """For how long the runner has been running while its event loop has not."""
+
+    def __init__(self) -> None:
+        self._loop_ran_at: float | None = None
+        self._lasted_s = 0.0
+
+    def count(self, seconds: float, pulse: Pulse | None) -> None:
+        ran_at = pulse.loop_ran_at if pulse else None
+        self._lasted_s, self._loop_ran_at = self._lasted_s + seconds if ran_at == self._loop_ran_at else 0.0, ran_at
+
+    def is_hang(self, ttl_s: float) -> bool:
+        return self._lasted_s > _PATIENCE_TTLS * ttl_s
 
 
 class Countdown:

@@ -24,7 +24,7 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.operating_system import find_python
-from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Pulse, Report, SharedFile, command_for
+from bucketlog.supervisor.renewer.shared_file import Order, Place, Posted, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.tasks import call_on
 from bucketlog.threads import start_daemon
@@ -116,7 +116,7 @@ class Renewer:
             self._post_place(checkout)
             return self._checkouts[checkout]
 
-    def post(self, record: Order | Alarm) -> int:
+    def post(self, record: Posted) -> int:
         """Gives its slot."""
         with _lock:
             slot = self._free_slots[0] if self._free_slots else self._slots_used
@@ -138,9 +138,9 @@ class Renewer:
                 self.file.slots_used.write(0)
                 self._free_slots, self._slots_used = [], 0
 
-    def pulse(self, blamed: int | None) -> None:
+    def pulse(self, loop_ran_at: float, blamed: int | None) -> None:
         with suppress(OSError):
-            self.file.pulse.write(Pulse(next(self._pulses), blamed))
+            self.file.pulse.write(Pulse(next(self._pulses), loop_ran_at, blamed))
 
     def look(self) -> None:
         """Pass on new keys and moves, and start a process if there is none."""

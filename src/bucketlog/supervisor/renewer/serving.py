@@ -11,14 +11,14 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import OutlastingDeadline
-from bucketlog.leases.heartbeat import Exclusions
+from bucketlog.leases.heartbeat import Exclusion, Exclusions
 from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
-from bucketlog.supervisor.renewer.alarms import Countdown
+from bucketlog.supervisor.renewer.alarms import Countdown, Stall
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess
-from bucketlog.supervisor.renewer.shared_file import Alarm, Order, Place, Report, SharedFile
+from bucketlog.supervisor.renewer.shared_file import Alarm, Command, Order, Place, Report, SharedFile
 from bucketlog.tasks import Flag
 
 _IDLE_LOOK_S: Final = 10.0  # at a runner whose socket a fork may be keeping open
@@ -33,6 +33,7 @@ class _Store:
         self._client = BucketClient(place.bucket(), env, REQUEST_TIMEOUT_S)
         self.side = SideLoop(self._client, place.store_id, needs_thread=False)
         self.renewals = Renewals[_Heartbeat](self.side)
+        self.clock = self._client.clock
         self.is_reached = False
 
     async def update(self, place: Place) -> None:
@@ -60,7 +61,7 @@ class _Heartbeat:
     def __init__(self, order: Order, slot: int, store: _Store, file: SharedFile, runner: RunnerProcess) -> None:
         self.key, self._slot, self._side, self._file, self._runner = order.key, slot, store.side, file, runner
         self.deadline = OutlastingDeadline(order.timing, store.side.env, order.began_at)
-        self.generation, self.lineage = 0, b""
+        self.generation, self.lineage, self._clock = 0, b"", store.clock
         self._report = Report(self.key, order.renewed_at, order.seen_open_at, has_written=False, ended_by=None)
         with suppress(OSError):
             if (last := file.reports.read(slot)) and last.key == self.key:  # from a renewer that has died
@@ -87,6 +88,11 @@ class _Heartbeat:
     def note_exclusions(self, found: Exclusions) -> None:
         self._found = self._found | found
         self._publish()
+
+    def give_up(self, token: str) -> None:
+        """As after a break, the runner hears of it before any later renewal, and watchers wait a TTL."""
+        if token not in self.exclusions():
+            self.note_exclusions({token: Exclusion(self._clock.time())})
 
     def keep_renewing(self) -> None:
         self._side.start(self._renewal.run)
@@ -120,6 +126,7 @@ class Server:
         self._stores: dict[int, _Store] = {}
         self._heartbeats: dict[str, _Heartbeat] = {}  # by key
         self._countdowns: dict[int, Countdown] = {}
+        self._stall = Stall()
         self._stepped_at = self._env.now()
         self._rung = Flag()
 
@@ -157,7 +164,8 @@ class Server:
                 heartbeat = self._heartbeats[order.key] = _Heartbeat(order, slot, store, self._file, self._runner)
                 store.renewals.add(heartbeat)
                 heartbeat.keep_renewing()
-        self._count_down({record.id: record for _, record in records if isinstance(record, Alarm)})
+        alarms = {record.id: record for _, record in records if isinstance(record, Alarm)}
+        self._count_down(alarms, [record for _, record in records if isinstance(record, Command)])
 
     async def _follow_places(self, wanted: set[int]) -> None:
         places = self._file.places.read() or {}
@@ -170,12 +178,16 @@ class Server:
             await self._stores[number].update(places[number])
         self._file.reached.write([number for number, store in self._stores.items() if store.is_reached])
 
-    def _count_down(self, alarms: dict[int, Alarm]) -> None:
+    def _count_down(self, alarms: dict[int, Alarm], commands: list[Command]) -> None:
         now, pulse = self._env.now(), self._file.pulse.read()
         seconds, self._stepped_at = min(now - self._stepped_at, _LONGEST_STEP_S), now
         for id in self._countdowns.keys() - alarms.keys():
             self._countdowns.pop(id).end()
-        is_running = bool(alarms) and self._runner.is_running
+        is_running = bool(alarms or commands) and self._runner.is_running
+        self._stall.count(seconds if is_running else 0.0, pulse)
+        for command in commands:
+            if (its := self._heartbeats.get(command.heartbeat)) and self._stall.is_hang(its.deadline.timing.ttl_s):
+                its.give_up(command.token)
         for id, alarm in alarms.items():
             if id not in self._countdowns:
                 self._countdowns[id] = Countdown(alarm, self._file.descriptor)

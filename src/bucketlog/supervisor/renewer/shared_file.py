@@ -94,6 +94,16 @@ class Alarm(Struct, frozen=True, tag=True, array_like=True):
     argument: str
 
 
+class Command(Struct, frozen=True, tag=True, array_like=True):
+    """The lease of a job that has a keeper. It is given up if the runner hangs, since the job cannot outlast it."""
+
+    heartbeat: str
+    token: str
+
+
+Posted = Order | Alarm | Command
+
+
 class Report(Struct, frozen=True, array_like=True):
     """A heartbeat as the renewer knows it. Its times were confirmed before the deadline that stood until then."""
 
@@ -107,9 +117,10 @@ class Report(Struct, frozen=True, array_like=True):
 
 
 class Pulse(Struct, frozen=True):
-    """The runner's sign of life. It keeps changing while the runner has an alarm, unless something keeps the GIL."""
+    """The runner's sign of life. It keeps changing while an alarm or a command is posted, unless the GIL is kept."""
 
     count: int
+    loop_ran_at: float
     blamed: int | None  # the alarm of the job that has blocked the runner's event loop for a TTL
 
 
@@ -158,12 +169,12 @@ class SharedFile:
         self.slots_used = Records[int](self, int, 0, 64)
         self.pulse = Records[Pulse](self, Pulse, 64, 64)
         self.places = Records[dict[int, Place]](self, dict[int, Place], 1 << 16, slots_at - (1 << 16))
-        self.orders = Records[Order | Alarm](self, Order | Alarm, slots_at, slot_bytes - report_bytes, slot_bytes)
+        self.orders = Records[Posted](self, Posted, slots_at, slot_bytes - report_bytes, slot_bytes)
         # The renewer's:
         self.reached = Records[list[int]](self, list[int], 128, (1 << 16) - 128)  # the places that have answered it
         self.reports = Records[Report](self, Report, slots_at + slot_bytes - report_bytes, report_bytes, slot_bytes)
 
-    def all_orders(self) -> Iterator[tuple[int, Order | Alarm | None]]:
+    def all_orders(self) -> Iterator[tuple[int, Posted | None]]:
         for slot in range(self.slots_used.read() or 0):
             yield slot, self.orders.read(slot)
 

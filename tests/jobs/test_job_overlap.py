@@ -1,0 +1,117 @@
+"""Limits, dependencies and `overlap = "skip"` start nothing beside code that may still be running."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from job_world import apply_and_start, holds_left, start_runner, until
+
+from bucketlog import JobDefinition
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.request_faults import Fault
+
+SKIP = {"schedule": "* * * * *", "overlap": "skip"}
+
+
+class Stubborn:
+    """A job that runs on when it is cancelled, as a thread does."""
+
+    def __init__(self):
+        self.ids, self.may_end = [], False
+
+    async def run(self, job):
+        self.ids.append(job.id)
+        ends_at = true_time() + 1000
+        while not self.may_end and true_time() < ends_at:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("is_submitted_late", [False, True])
+@pytest.mark.parametrize("timeout", [None, 5], ids=["cancelled", "timed out"])
+@virtual
+async def test_a_dependent_waits_for_code_that_runs_on(world, starts, timeout, is_submitted_late):
+    db, deploy = (await world.start("user")).db, Stubborn()
+    dependents = [{"name": "job", "id": when, "after": ["deploy"], "when": when} for when in ("ended", "done")]
+    await db.commit(submit=[{"name": "deploy", "id": "deploy"}, *([] if is_submitted_late else dependents)])
+    await start_runner(world, "a", {"deploy": JobDefinition(function=deploy.run, timeout=timeout)})
+    await until(lambda: deploy.ids)
+    if not timeout:
+        await db.jobs.cancel("deploy")
+    await asyncio.sleep(30)
+    await db.commit(submit=dependents)
+    brief = await start_runner(world, "b", starts.definition(), until_idle=True)
+    await asyncio.sleep(60)
+    assert ((await db.jobs.show("done")).state, starts.ids) == ("cancelled", [])
+    deploy.may_end = True
+    await brief.working
+    assert (starts.ids, holds_left(brief.db)) == (["ended"], [])
+
+
+@virtual
+async def test_a_dependent_starts_once_the_runner_of_code_that_ran_on_has_died(world, starts):
+    db, deploy = (await world.start("user")).db, Stubborn()
+    await db.commit(submit=[{"name": "deploy", "id": "deploy"}, {"name": "job", "after": ["deploy"], "when": "ended"}])
+    runner = await start_runner(world, "a", {"deploy": JobDefinition(function=deploy.run, timeout=5)})
+    assert (await db.jobs.wait("deploy")).state == "failed"
+    runner.crash()
+    await asyncio.wait_for(db.work(starts.definition(), until_idle=True), 60)
+    assert len(starts) == 1
+    deploy.may_end = True
+
+
+@virtual
+async def test_no_slot_starts_beside_timed_out_code(world):
+    job = Stubborn()
+    await apply_and_start(world, "a", {"job": JobDefinition(function=job.run, timeout=5, **SKIP)}, concurrency=4)
+    await asyncio.sleep(250)
+    job.may_end = True
+    assert len(job.ids) == 1
+    await until(lambda: len(job.ids) == 2)
+
+
+@pytest.mark.parametrize("limit", [None, 2])
+@pytest.mark.parametrize("is_paused", [False, True], ids=["running", "waiting"])
+@virtual
+async def test_no_slot_is_submitted_beside_an_older_one_that_was_retried(world, is_paused, limit):
+    ids = []
+
+    async def job(running):
+        ids.append(running.id)
+        assert len(ids) > 1
+        await asyncio.sleep(1000 * (running.attempt > 1))
+
+    db = (await world.start("user")).db
+    await apply_and_start(world, "a", {"job": JobDefinition(function=job, limit=limit, **SKIP)}, concurrency=4)
+    await until(lambda: len(ids) == 2, 200)
+    if is_paused:
+        await db.queues.pause("default")
+    await db.jobs.retry(ids[0])
+    await asyncio.sleep(200)
+    assert len(await db.jobs.list()) == 2
+
+
+@pytest.mark.parametrize("is_retried", [False, True], ids=["the newest", "an older one"])
+@virtual
+async def test_a_lost_slot_is_not_woken_beside_the_next(world, is_retried):
+    ids, steps = [], []
+
+    async def job(running):
+        ids.append(running.id)
+        assert not is_retried or len(ids) > 2
+        while True:
+            steps.append(running.id)
+            await asyncio.sleep(1)
+
+    db, jobs = (await world.start("user")).db, {"job": JobDefinition(function=job, attempts=1, **SKIP)}
+    first = await apply_and_start(world, "a", jobs)
+    if is_retried:
+        await until(lambda: len(ids) == 2, 200)
+        await db.jobs.retry(ids[0])
+    await until(lambda: steps)
+    await start_runner(world, "b", jobs)
+    world.bucket.faults = [Fault("outage", client=first.name)]
+    await until(lambda: len(set(steps)) == 2, 300)
+    world.bucket.faults = []
+    await asyncio.sleep(60)
+    assert len(set(steps[-20:])) == 1
