@@ -22,7 +22,7 @@ deadline counts from the sending of the last confirmed renewal, and moves only w
 | While there is no renewer | The runner's thread renews until the renewer reports that the bucket has answered it. That covers its start, its death, an upgrade on disk, and a way to the bucket that was set up in code. Each has its own range of counters. | Letting leases lapse. A slow start would then cost a job. |
 | Keys and moves | The runner posts its client's state whenever its keys or place change. The renewer also refreshes keys and follows moves by itself. | Opening the checkout there: 18 MB, and the environment may have changed since. |
 | A timeout of a blocked runner | The renewer counts it down, and starts a program that commits it and holds the lock `code of job ID`. | Ending the renewals. The job would be `lost`, and start again beside its own code. |
-| A runner that hangs with the GIL | It keeps its jobs, as a hung thread does. After ten TTLs, each callable that is past its `timeout` is timed out. | Letting go after ten TTLs, as before. A hang and a long call look the same from outside, and only one of the two mistakes starts a job twice. This overturns standin-05. |
+| A runner that hangs with the GIL | It keeps its callables, as a hung thread does. After ten TTLs, each that is past its `timeout` is timed out, and [its commands are let go](bugs/job-51-hung-runner-keeps-its-other-jobs.md). | Letting go after ten TTLs, as before. A hang and a long call look the same from outside, and only one of the two mistakes starts a job twice. This overturns standin-05. |
 | When it starts | With the first grant. Its shell then waits a sixtieth of the TTL, up to 0.5 s, before Python loads. | A timer in the runner, which a job that keeps the GIL would stop. Or with the runner. It then loads beside the first claim, and costs 14 MB to a runner that never gets a job. The first job began about 35 ms later either way. |
 
 Commands still depend on the runner to tell their keepers of each renewal, and to carry their output. So they are frozen while

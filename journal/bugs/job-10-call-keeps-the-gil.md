@@ -15,7 +15,7 @@ Failed attempt: A *stand-in* process changed the heartbeats when the runner seem
 standin-01 to standin-12, and jobs still started again after those TTLs.
 
 Cost: A hang looks like a long call, and Python does not tell another process which thread has the GIL. So only a `timeout`
-decides: a runner that hangs with the GIL keeps its other jobs until it is killed. The manual says so.
+decides: a runner that hangs with the GIL keeps its other callables until it is killed ([job-51](job-51-hung-runner-keeps-its-other-jobs.md)).
 
-Test: `test_a_call_that_keeps_the_gil_costs_no_job` and `test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_other_job_again`,
+Test: `test_a_call_that_keeps_the_gil_costs_no_job` and `test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_callable_again`,
 in `tests/cli/test_cli_blocked_runners.py`.

@@ -21,6 +21,6 @@ hook that noted writes, connections and new processes caught the script, but als
 refuse one that first extends `sys.path`.
 
 Cost: With `attempts = 1`, a runner that lacks a library fails one job each time that it tries the name. With more attempts the
-top level can still run on every try. Counting those would let one such runner use up a job's three attempts in seconds.
+top level could still run on every try, until [job-50](job-50-failed-imports-use-no-attempt.md).
 
 Test: `test_a_module_that_acts_on_import_has_had_its_start` and the three after it, in `tests/cli/test_cli_verdicts.py`.

@@ -12,7 +12,7 @@ Fix: After ten TTLs it keeps only a runner's sole callable.
 
 Cost: Part of job-10 is open again.
 
-Later: The [renewer](../renewer.md) overturns this fix, which started jobs twice. Only a `timeout` now ends a job of such a runner.
+Later: The [renewer](../renewer.md) overturns this fix, which started jobs twice. The bug came back as [job-51](job-51-hung-runner-keeps-its-other-jobs.md).
 
 Test: `test_a_timeout_ends_a_callable_whose_runner_hangs_with_the_gil_and_no_job_beside_it`, in
 `tests/cli/test_cli_blocked_runners.py`.
