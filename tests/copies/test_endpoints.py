@@ -281,9 +281,11 @@ async def test_a_runner_that_only_posts_claims_no_job_at_a_removed_name(is_in_to
                 await node.db.put(node.name, 1)
 
         runner = await start_at(world, "runner", HOME, FAR)
-        working = runner.spawn(runner.db.work({"job": job}))
+        world.bucket.profile = "s3"
         for n in range(3):
             (writer := await world.start(f"writer{n}")).spawn(write(writer))
+        await asyncio.sleep(2)  # for one of them to become the combiner
+        working = runner.spawn(runner.db.work({"job": job}))
         await asyncio.sleep(5)
         checkout, is_claiming, is_removed = checkout_of(runner), asyncio.Event(), asyncio.Event()
 
