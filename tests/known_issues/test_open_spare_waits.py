@@ -1,0 +1,112 @@
+"""Open bugs of the wait for spares."""
+
+import asyncio
+from contextlib import suppress
+
+from copies.places import NEW, recover_to
+from copies.test_head_from_before_a_collection import go_on
+from copies.test_rival_rounds import in_step
+from jobs.job_world import start_runner
+from open_bugs import expect, expect_no, open_bug
+
+from bucketlog import Diverged, JobDefinition, OutcomeUnknown, Unavailable
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def expect_no_write_on(world, head, node):
+    world.bucket.write("head", head)
+    with suppress(OutcomeUnknown, Unavailable):
+        expect(not await node.db.put("owner", "second", if_absent=True), "two writers won one key")
+
+
+@open_bug("buoy-01")
+@virtual
+async def test_a_head_from_before_the_recovery_of_an_emptied_prefix_takes_no_write(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    for key in world.bucket.keys(""):
+        world.bucket.delete(key)
+    await recover_to(ahead, None)
+    await expect_no_write_on(world, head, behind)
+
+
+@open_bug("buoy-01")
+@virtual
+async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    for place in NEW, (await ahead.db.status()).url:
+        await ahead.db.move(place)
+    await expect_no_write_on(world, head, behind)
+
+
+@open_bug("buoy-02")
+@virtual
+async def test_a_head_from_before_an_upgrade_turned_the_wait_on_takes_no_write():
+    with World(waits_for_spares=False) as world:
+        (behind, ahead), head = await in_step(world, "behind", "ahead")
+        await ahead.db.upgrade()
+        await go_on(ahead)
+        await expect_no_write_on(world, head, behind)
+
+
+@open_bug("buoy-07")
+@virtual
+async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(world):
+    (behind, ahead), _ = await in_step(world, "behind", "ahead")
+    await behind.db.put("own", 1)
+    head = world.bucket.objects["head"]
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.objects["head"] = head
+    throttled = world.bucket.inject("slow_down", "DELETE", client="behind")
+    with suppress(OutcomeUnknown):
+        await behind.db.put("owner", "second", if_absent=True)
+    assert throttled.fired
+    behind.crash()
+    with expect_no(Diverged):
+        await recover_to(ahead, None)
+
+
+@open_bug("buoy-11")
+@virtual
+async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off():
+    with World(waits_for_spares=False) as world:
+        (behind, ahead), head = await in_step(world, "behind", "ahead")
+        await ahead.db.put("owner", "first")
+        await ahead.db.close()
+        world.bucket.write("head", head)
+        with suppress(Unavailable):
+            expect(not await behind.db.verify(bucket=True), "it passed")
+
+
+@open_bug("buoy-08")
+@virtual
+async def test_a_job_ends_though_its_runner_can_store_no_spare(world):
+    started = asyncio.Event()
+
+    async def job(_):
+        started.set()
+        await asyncio.sleep(20)
+
+    db, jobs = (await world.start("director", max_staleness=0)).db, {"job": JobDefinition(function=job)}
+    await db.jobs.submit("job", "one")
+    await start_runner(world, "holder", jobs)
+    await started.wait()
+    await start_runner(world, "healthy", jobs)
+    outage = world.bucket.inject("internal", None, "lineages/", client="holder")
+    await db.put("k", 1)
+    await asyncio.sleep(400)
+    assert outage.fired
+    expect((await db.jobs.show("one")).state != "running", "it neither ended nor was handed on")
+
+
+@open_bug("buoy-09")
+@virtual
+async def test_a_write_is_saved_though_each_request_takes_five_seconds(world):
+    await in_step(world, "a", "b")
+    world.bucket.inject("slow_reply", seconds=5)
+    writer = await world.start("a", follow=False)
+    with expect_no(OutcomeUnknown):
+        await writer.db.put("k", 1)
