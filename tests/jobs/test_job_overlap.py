@@ -115,3 +115,22 @@ async def test_a_lost_slot_is_not_woken_beside_the_next(world, is_retried):
     world.bucket.faults = []
     await asyncio.sleep(60)
     assert len(set(steps[-20:])) == 1
+
+
+@virtual
+async def test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished(world):
+    async def job(running):
+        await asyncio.sleep(0 if running.id == "first" else 20)
+
+    db, jobs = (await world.start("user", max_staleness=0)).db, {"job": JobDefinition(function=job, attempts=1)}
+    await db.commit(submit=[{"name": "job", "id": "first"}, {"name": "job", "id": "job@v1.2", "after": ["first"]}])
+    runner = await start_runner(world, "a", jobs)
+    while (await db.jobs.show("job@v1.2")).state != "running":
+        await asyncio.sleep(1)
+    await start_runner(world, "b", jobs)
+    world.bucket.inject("outage", client=runner.name)
+    assert (await db.jobs.wait("job@v1.2", 300)).state == "lost"
+    await asyncio.sleep(30)
+    world.bucket.heal()
+    await asyncio.sleep(120)
+    assert (await db.jobs.show("job@v1.2")).state == "done"

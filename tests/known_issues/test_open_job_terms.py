@@ -1,4 +1,4 @@
-"""Open bugs in how a job's limit and its outages are counted."""
+"""Open bugs in how a job's limit, attempts and outages are counted."""
 
 import asyncio
 import threading
@@ -51,3 +51,14 @@ def test_an_outage_fails_no_job_whose_pool_reads_on_demand(store, url, tmp_path)
     with bucketlog.open(tmp_path / "runner", timeout=8) as db:
         db.work({"job": job}, max_jobs=1)
         expect(db.jobs.show("one").state == "done", "the outage failed it")
+
+
+@open_bug("wake-01")
+def test_runners_that_lack_a_library_leave_its_job_to_one_that_has_it(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    (tmp_path / "mailer.py").write_text("import a_library_that_is_missing\n")
+    with bucketlog.open(tmp_path) as db:
+        db.jobs.submit("job", "one")
+        for _ in range(3):
+            db.work({"job": bucketlog.JobDefinition(function="mailer:send")}, until_idle=True)
+        expect(db.jobs.show("one").state == "pending", "they have used all of its attempts")

@@ -155,8 +155,10 @@ class JobEntry(Struct, frozen=True):
         """The record with an orphaned claim accounted for, whether or not a runner has committed that yet."""
         if self.claim and not self.is_held:
             attempt = self.claim.attempt("lost", now, error="Its lease ended before it finished.")
+            from bucketlog.jobs.cron import slot_of  # it loads libraries that most commands do without
+
             # A schedule writes off only its newest slot, and could not find an older one that was retried and lost.
-            is_retried_slot = self.stored.ready_at is not None and self.id.startswith(f"{self.stored.name}@")
+            is_retried_slot = self.stored.ready_at is not None and slot_of(self.stored.name, self.id) is not None
             return self.stored.abandoned(attempt, self.claim, now, Move.GIVE_UP if is_retried_slot else Move.LOSE)
         return self.stored
 
