@@ -121,3 +121,13 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The everyday tail on one host](the-everyday-tail.md) | Where a peak's time goes on a full host, and what shortened it | |
 | [Posted writes on MinIO](posted-writes-on-minio.md) | Why they had slowed, and what the check of spares still costs | |
 | [Uploads from a busy loop](uploads-from-a-busy-loop.md) | Why a large `head` left slowly on a real link | |
+| **The fixes of 0.4.0** | | |
+| [One rule for whether a job's code may be running](code-that-may-run.md) | One rule for whether a job's code may still be running | |
+| [Figures of 0.3.0 on separate machines](figures-of-0.3.0.md) | What is known of runs whose account was lost | |
+| [Leaving a block when a signal's handler raises](leaving-a-block.md) | How a lease's block ends under a signal | |
+| [One lineage for each call](one-lineage-for-each-call.md) | Why no call passes a rewind | |
+| [What a recovery may do without proof](recovery-waivers.md) | What each flag and prompt of a recovery agrees to | |
+| [Keeping a dead client's writes in order](served-writes.md) | What becomes of a dead client's writes | |
+| [Testing the fixes of 0.4.0](testing-0.4.0.md) | What the fixes cost, and what their testing left open | |
+| [Throw-away runners](throw-away-runners.md) | What a brief runner finishes before it exits | |
+| [Waiting for spares by default](waiting-by-default.md) | Why every store waits for spares | |
