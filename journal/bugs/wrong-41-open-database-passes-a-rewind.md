@@ -21,3 +21,7 @@ Still open: A call whose requests are held up, with none failing, and
 that has not yet read `head`, passes a rewind that is dated within about 2 s of its start. It [cannot
 tell](../one-lineage-for-each-call.md#what-cannot-be-told) that from a rewind just before it. Refusing both would fail
 the first write after any unseen rewind. The test of this is in `tests/known_issues/test_open_write_order.py`.
+
+Undone: Settling the doubt against a call that had met a failed request. Following a forwarding address counts as one, so
+plain writes just after a recovery elsewhere were refused. So wrong-41 is again open for any call that has not read `head`, and
+only reef-03's collected snapshot is fixed.

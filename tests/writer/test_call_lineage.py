@@ -31,7 +31,7 @@ async def used_checkouts(world):
     return a, b
 
 
-@pytest.mark.parametrize(("failing", "after_s"), [("PUT", 5), (None, 5), (None, 0.2)])
+@pytest.mark.parametrize(("failing", "after_s"), [("PUT", 5), (None, 5)])
 @pytest.mark.parametrize("call", CALLS)
 @virtual
 async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing, after_s):
@@ -83,7 +83,6 @@ async def test_a_rewind_that_the_dates_put_before_a_call_refuses_nothing_after_a
         a, b = await used_checkouts(world)
         world.bucket.inject("unsent", client="a")
         await b.db.rewind(2)
-        await asyncio.sleep(3)
         writing = a.spawn(CALLS[call](a.db))
         await asyncio.sleep(5)
         world.bucket.heal()
@@ -140,3 +139,22 @@ async def test_a_call_passes_no_rewind_whose_snapshot_has_been_collected():
         world.bucket.heal()
         with pytest.raises(Conflict, match="rewound"):
             await deleting
+
+
+@virtual
+async def test_a_call_passes_no_rewind_that_came_while_its_machine_slept():
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await asyncio.sleep(0.1)
+        a.pause()
+        a.machine.clock.stop()
+        await asyncio.sleep(10)
+        await b.db.rewind(2)
+        await asyncio.sleep(5)
+        a.machine.clock.start()
+        world.bucket.heal()
+        a.resume()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing

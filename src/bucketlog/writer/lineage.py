@@ -24,9 +24,8 @@ class CallLineage:
         with suppress(Error, OSError):  # the call will meet it again, and repair the copy
             seen += [status.position] if (status := local.status()) else []
         self._held = max(seen, key=lambda at: at.round).lineage if seen else b""
-        self._began_at = client.env.now() - age_s
+        self._made_at, self._first_age_s = client.env.moment(), age_s
         self._first_read = log.replica.requests.next_read()
-        self._client, self._earlier_failures = client, client.failures
         self._settled = b""
 
     def settle_as(self, id: bytes) -> bytes:
@@ -40,11 +39,7 @@ class CallLineage:
         return await self.settle(client, log, timeout_s)
 
     async def settle(self, client: BucketClient, log: Log, timeout_s: float) -> bytes:
-        """The first that the call reads, unless that is dated after the call began, as it can be after an outage.
-
-        The dates may be too close to tell. Then it counts as later only if a request has failed meanwhile, or else
-        every write that followed a rewind at once would be refused.
-        """
+        """The first that the call reads, unless that is dated after the call began, as it can be after an outage."""
         if self._settled or (self._held and self._first_read.lineage == self._held):
             return self.settle_as(self._held)
         try:
@@ -57,9 +52,9 @@ class CallLineage:
                     head = await log.index_of_head()
         except (TimeoutError, Unavailable):
             raise client.nothing_written() from None
-        called_at = client.clock.time() - (client.env.now() - self._began_at)
-        doubt_s = -_DATE_ERROR_S if self._client.failures > self._earlier_failures else _DATE_ERROR_S
-        return self.settle_as(self._held if _prepared_at(head.index, first) > called_at + doubt_s else first)
+        now, _ = client.clock.widest_bounds()  # the earliest, since a date that is ahead would let the call pass
+        called_by = now + _DATE_ERROR_S - client.env.age_s(self._made_at) - self._first_age_s
+        return self.settle_as(self._held if _prepared_at(head.index, first) > called_by else first)
 
 
 def _prepared_at(index: Index, id: bytes) -> float:
