@@ -60,7 +60,8 @@ async def verify_bucket(
     for _ in range(_PASSES):
         head = await checkout.head()
         await inspection.look_at(head)
-        await inspect_more(checkout, inspection)
+        if not inspection.problems:  # or the records that it reads may be wrong
+            await inspect_more(checkout, inspection)
         problems = sorted(inspection.problems)
         if not original_of(checkout.bucket, head.index.home, checkout.folder):
             await require_not_put_back(checkout.client, head)

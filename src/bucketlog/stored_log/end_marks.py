@@ -7,10 +7,11 @@ between them: a recovery's round counts only once the mark has that name, or the
 import asyncio
 from typing import Final
 
-from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import Position
@@ -29,8 +30,14 @@ async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
 
 
 async def has_round_after(client: BucketClient, last: Position) -> bool:
-    key = names.spare_after(last)
-    return bool(await client.listed(key)) and not await client.read(key, is_end_mark)
+    def is_round(data: bytes) -> bool:
+        """Raises `Corrupt` if it is neither that nor a mark, so that a garbled reply is read again."""
+        return not is_end_mark(data) and bool(unwrap(Kind.SEGMENT, last.store_id, data))
+
+    try:
+        return bool(await client.listed(key := names.spare_after(last))) and await client.read(key, is_round)
+    except DamagedObject:
+        return True
 
 
 async def is_overtaken(client: BucketClient, head: Head) -> bool:
