@@ -13,7 +13,7 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | Check | Result |
 |---|---|
 | CI at b8016ca, on a machine with a load of up to 100 | Five failures. Two searches of seeds timed out, one of them since a new guard hid its planted bug. One was [ci-07](bugs/ci-07-checker-blames-sound-runs.md), and one a class that inherited from `Popen`. The fifth is stalls-15, which is open, and which 0.3.0 has too. |
-| CI at 516b7fd | CI2 |
+| CI at 516b7fd | Fourteen failures and an error. Seven came from a part of reef-03's fix, which was undone. Three were bugs: ci-08, ci-09 and ci-10. One was `verify` reading the ledger of a store that it had already found unsound. Two plants had outdated signatures. The last two are only explained by reading, and may come again: `test_s3_settings.py` got stray requests on its port while orphans of earlier runs were alive, and `test_a_signal_to_the_whole_service_hands_the_job_back` signals the job before its bystander. |
 | Fresh seeds at c1318ab: 600 plain from 810000, and 200 on demand with a mirror from 820000 | None failed. |
 
 ## Tests that are less strict, or unsteady

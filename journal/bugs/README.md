@@ -51,8 +51,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-44](loss-44-move-false-404s.md) | after false 404s, `move` exits 0 without a job's output | fixed |
 | [loss-45](loss-45-recover-loses-output.md) | a store recovered from a backup has lost its jobs' output | fixed |
 | [loss-46](loss-46-slow-reader-cuts-output.md) | shared output lacks its end when the runner's standard error is read slowly | fixed |
-| [loss-47](loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
-| [loss-48](loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
+| [loss-47](loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | partly fixed |
+| [loss-48](loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | partly fixed |
 | [loss-49](loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
 | [loss-50](loss-50-lost-head.md) | lost head | fixed |
 | [loss-51](loss-51-stale-swap-on-minio.md) | stale swap on MinIO | fixed |
@@ -62,9 +62,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-55](loss-55-discarded-rewind-vouches.md) | a checkout loses a saved write that a recovery left out, and keeps no copy | fixed |
 | [loss-56](loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
 | [loss-57](loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
-| [loss-58](loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
-| [loss-59](loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | fixed |
-| [loss-60](loss-60-cloned-server.md) | cloned server | fixed |
+| [loss-58](loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | partly fixed |
+| [loss-59](loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | partly fixed |
+| [loss-60](loss-60-cloned-server.md) | cloned server | partly fixed |
 | [loss-61](loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
 | [loss-62](loss-62-posted-writes-in-a-wiped-store.md) | posted writes are confirmed in a store that was deleted | fixed |
 | [trail-01](trail-01-recovery-cuts-the-live-trail.md) | a recovery that does not land cuts the live log's trail | fixed |
@@ -87,15 +87,15 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-16](wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
 | [wrong-17](wrong-17-absent-record-is-true.md) | `if db.get(key):` passes for an absent key | fixed |
 | [wrong-18](wrong-18-repeated-option.md) | a repeated option keeps only its last value | fixed |
-| [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
+| [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | partly fixed |
 | [wrong-20](wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
 | [wrong-21](wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
-| [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | fixed |
-| [wrong-23](wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | fixed |
+| [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | partly fixed |
+| [wrong-23](wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | partly fixed |
 | [wrong-24](wrong-24-tsv-inch-mark.md) | in a TSV with an inch mark, another cell lost its quotes | fixed |
 | [wrong-25](wrong-25-empty-gzip.md) | a `.gz` file of 0 bytes was imported as no records | fixed |
 | [wrong-26](wrong-26-thousands-dot.md) | as an `int`, the German `12.000` was stored as 12 | fixed |
-| [wrong-27](wrong-27-export-escaped.md) | `export > f` changed values' bytes | fixed |
+| [wrong-27](wrong-27-export-escaped.md) | `export > f` changed values' bytes | partly fixed |
 | [wrong-28](wrong-28-version-never-raised.md) | `pip install -U` keeps the old code | fixed |
 | [wrong-29](wrong-29-write-after-slow-handshake.md) | a holder's write left after its TTL | fixed |
 | [wrong-30](wrong-30-odd-number-rounds-others.md) | one number with a 19-digit exponent rounded its neighbours | fixed |
@@ -134,7 +134,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-27](job-27-change-of-timezone.md) | a change of zone silences a frequent schedule for hours | fixed |
 | [job-28](job-28-wrong-date-starts-early.md) | a wrong date at the bucket starts jobs early | fixed |
 | [job-29](job-29-outage-fails-a-call.md) | an outage fails a job that is inside a call | fixed |
-| [job-30](job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | no fix can exist |
+| [job-30](job-30-cancel-fails-another-job.md) | cancelling one job fails another that writes from a pool | partly fixed |
 | [job-31](job-31-install-under-a-runner.md) | `pip install` under a runner fails or loses its jobs | fixed |
 | [job-32](job-32-hangup-counted-twice.md) | a closed terminal counts as two signals, and running work is killed | fixed |
 | [job-33](job-33-drain-counted-as-signal.md) | after `runner drain`, one SIGTERM kills the running job | fixed |
@@ -144,8 +144,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-37](job-37-zone-in-the-wrong-case.md) | a zone's name in the wrong case stops its schedule on Linux | fixed |
 | [job-38](job-38-login-pause-costs-a-job.md) | the pause between a login program's runs starts a job twice | fixed |
 | [leak-01](leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
-| [leak-02](leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | fixed |
-| [leak-03](leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
+| [leak-02](leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | partly fixed |
+| [leak-03](leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | partly fixed |
 | [leak-04](leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
 | [leak-05](leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
 | [leak-06](leak-06-deleted-checkout-comes-back.md) | a deleted checkout comes back open to all | fixed |
@@ -155,7 +155,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [leak-10](leak-10-oldest-segment-not-cut.md) | after false 404s, an erased value stayed in a segment | fixed |
 | [leak-11](leak-11-erasure-in-the-checkout.md) | an erased value stayed in the checkout | fixed |
 | [leak-12](leak-12-erasure-beside-a-follower.md) | beside a `follow`, an erased value stays in the checkout for 30 s | fixed |
-| [leak-13](leak-13-forwarding-address.md) | after a move, an erased value stays in the old place's `head` | fixed |
+| [leak-13](leak-13-forwarding-address.md) | after a move, an erased value stays in the old place's `head` | partly fixed |
 | [leak-14](leak-14-refused-recovery.md) | an erased value stays in what a refused `recover` uploaded | fixed |
 | [leak-15](leak-15-secret-in-a-job.md) | a secret in a job's arguments or output cannot be erased | fixed |
 | [leak-16](leak-16-keys-in-the-workspace.md) | with no home folder, a role's keys were written into the workspace | fixed |
@@ -174,10 +174,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-12](hang-12-prefix-deletes-stall-others.md) | one caller's prefix deletes hold others up | fixed |
 | [hang-13](hang-13-date-goes-back.md) | when the bucket's date goes back, puts end unknown for 30 s | fixed |
 | [hang-14](hang-14-key-under-jobs.md) | a failed `expect` on a user's key under `jobs/hold/` is retried for ever | fixed |
-| [hang-15](hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | fixed |
+| [hang-15](hang-15-full-disk-keeps-job.md) | on a full disk a job stays running, past its timeout and `job cancel` | partly fixed |
 | [hang-16](hang-16-traced-job.md) | traced job | fixed |
 | [hang-17](hang-17-blocked-event-loop.md) | blocked event loop | fixed |
-| [hang-18](hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | fixed |
+| [hang-18](hang-18-unread-standard-error.md) | a job waits for ever if nobody reads its runner's standard error | partly fixed |
 | [hang-19](hang-19-keys-after-access-denied.md) | a runner kept keys that were denied | fixed |
 | [hang-20](hang-20-after-the-main-thread.md) | once the main thread had ended, other threads' calls failed or hung | fixed |
 | [hang-21](hang-21-forked-children.md) | forked children hang | fixed |
@@ -193,7 +193,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-31](hang-31-closed-streams.md) | with its standard streams closed, a program's `db.work` never returns | fixed |
 | [hang-32](hang-32-keys-that-cannot-be-renewed.md) | with expired keys that nothing can renew, a wait never ends | fixed |
 | [hang-33](hang-33-schedule-of-one-word.md) | a schedule of one or two words ends in `IndexError` | fixed |
-| [other-01](other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | fixed |
+| [other-01](other-01-starved-transactions.md) | a transaction starved if it read many busy keys, met large values, or was slow | partly fixed |
 | [other-02](other-02-gathered-large-commits.md) | gathered large commits | fixed |
 | [other-03](other-03-far-writer-on-a-full-link.md) | a far writer on a full link is refused | fixed |
 | [other-04](other-04-after-running-shards.md) | after running shards | fixed |
@@ -203,7 +203,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-08](other-08-rewind-ends-a-transaction.md) | a rewind ends a contended transaction at once | fixed |
 | [other-09](other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |
 | [other-10](other-10-stale-keys-for-renewals.md) | a lease was lost for stale keys while the process's writes worked | fixed |
-| [other-11](other-11-gevent.md) | under gevent no renewal is sent | fixed |
+| [other-11](other-11-gevent.md) | under gevent no renewal is sent | partly fixed |
 | [other-12](other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
 | [other-13](other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
 | [other-14](other-14-quiet-watch.md) | a quiet `watch` cannot resume as it advises | fixed |
@@ -221,7 +221,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
-| [other-29](other-29-throttled-token-service.md) | a throttled token service is taken for a denial | fixed |
+| [other-29](other-29-throttled-token-service.md) | a throttled token service is taken for a denial | partly fixed |
 | [other-30](other-30-login-asked-for-too-often.md) | after a login ends, a `credential_process` runs eight times a minute | fixed |
 | [other-31](other-31-empty-first-page.md) | a look-up stops at an empty page | fixed |
 | [other-32](other-32-attachments-bring-no-snapshot.md) | a log that grows by attachments gets no snapshot for minutes | fixed |
@@ -244,12 +244,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-06](clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
-| [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
+| [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | partly fixed |
 | [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
-| [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | fixed |
+| [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | partly fixed |
 | [extra-02](extra-02-copy-cancels-a-write.md) | a copy of a checkout cancels the original's write | fixed |
-| [extra-03](extra-03-overfull-link.md) | overfull link | a limit |
+| [extra-03](extra-03-overfull-link.md) | overfull link | partly fixed |
 | [fences-01](fences-01-pool-callbacks.md) | a pool's callbacks save after the lease is lost | fixed |
 | [fences-02](fences-02-work-of-a-process-pool.md) | a process pool's work hands no lease on | fixed |
 | [fences-03](fences-03-os-system-cannot-be-pickled.md) | `os.system` cannot be pickled after a lease | fixed |
@@ -264,9 +264,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fences-12](fences-12-block-ends-in-an-outage.md) | a job's block that ends in an outage never lets its work go | fixed |
 | [fences-13](fences-13-write-that-blocks-a-jobs-end.md) | a write that blocks a runner's loop as a job ends waits two minutes | fixed |
 | [fences-14](fences-14-sandboxes-share-a-name.md) | sandboxes that start together share one holder's file | fixed |
-| [fences-15](fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | fixed |
+| [fences-15](fences-15-orphan-of-another-user.md) | another user's program passes a lost lease once the holder has exited | partly fixed |
 | [fences-16](fences-16-holders-file-cannot-be-written.md) | a full `/dev/shm` ends a process's leases, and fails its jobs | fixed |
-| [fences-17](fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | fixed |
+| [fences-17](fences-17-job-starts-again-after-anothers-loss.md) | a job starts again because a process above its runner lost a lease | partly fixed |
 | [fences-18](fences-18-orphan-after-a-forgotten-loss.md) | a lost block's orphan with no variables can write once the loss is forgotten | fixed |
 | [fences-19](fences-19-exec-forgets-losses.md) | a holder that calls `exec` and takes a lease frees its unlabelled programs | fixed |
 | [fences-20](fences-20-loop-blocked-past-a-jobs-end.md) | a write on a loop that is blocked from a job's end until its deadline waits two minutes | fixed |
@@ -283,17 +283,17 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-09](lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
 | [lead-26](lead-26-import-revives-erased.md) | an import that is under way brings an erased value back | fixed |
-| [lead-10](lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | fixed |
+| [lead-10](lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | partly fixed |
 | [lead-15](lead-15-folder-name-not-utf-8.md) | a runner in a folder whose name is not UTF-8 spends every job's attempts | fixed |
 | [lead-27](lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
 | [lead-28](lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
-| [lead-29](lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
+| [lead-29](lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | partly fixed |
 | [lead-41](lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
 | [lead-42](lead-42-rule-added-to-a-backup.md) | a backup does not notice a lifecycle rule that came after the first | fixed |
-| [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | fixed |
+| [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | partly fixed |
 | [local-01](local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | fixed |
 | [local-02](local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
-| [local-03](local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | fixed |
+| [local-03](local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
 | [local-04](local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
 | [local-05](local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
 | [local-06](local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
@@ -317,11 +317,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [refused-01](refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | fixed |
 | [refused-03](refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
-| [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
+| [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | partly fixed |
 | [runners-02](runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |
-| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | fixed |
+| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | partly fixed |
 | [runners-04](runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
-| [runners-05](runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | fixed |
+| [runners-05](runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | partly fixed |
 | [runners-06](runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
 | [runners-07](runners-07-slow-reader-of-brief-jobs.md) | brief jobs do not wait for a slow reader, and their output is dropped | fixed |
 | [runners-08](runners-08-interrupt-in-the-grace.md) | interrupting `db.work` in a filter's grace makes a finished job run again | fixed |
@@ -331,7 +331,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
-| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | fixed |
+| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | partly fixed |
 | [salvage-08](salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
@@ -339,16 +339,16 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [streams-02](streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
 | [streams-03](streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
 | [streams-04](streams-04-first-open-after-the-main-thread.md) | a first `open` after the main thread had ended failed | fixed |
-| [streams-05](streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
+| [streams-05](streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | partly fixed |
 | [streams-06](streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
 | [recover-20](recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |
 | [known-01](known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |
 | [apis-04](apis-04-follower-stops-erasing.md) | a follower that was once short of a thread never erases again | fixed |
 | [apis-05](apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
-| [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
+| [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | partly fixed |
 | [recover-21](recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
-| [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
-| [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | fixed |
+| [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | partly fixed |
+| [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | partly fixed |
 | [apis-02](apis-02-no-thread-fails-jobs.md) | a runner at its limit of threads fails jobs that never ran | fixed |
 | [apis-03](apis-03-finished-job-dropped.md) | a brief shortage drops the result of a job that exited 0 | fixed |
 | [ledger-01](ledger-01-outage-fails-job-under-lock.md) | a caller that begins after an outage takes a job's lock | fixed |
@@ -364,16 +364,16 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [admin-10](admin-10-rollback-past-a-move.md) | after a rollback to before a `move`, `recover` leaves two live stores | fixed |
 | [admin-12](admin-12-dry-run-changes-the-checkout.md) | `recover --dry-run` can leave its checkout diverged | fixed |
 | [admin-11](admin-11-advice-drops-the-endpoint.md) | an interrupted move to another server advises a command that moves nothing | fixed |
-| [apis-12](apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | fixed |
+| [apis-12](apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | partly fixed |
 | [apis-13](apis-13-private-ca-on-python-313.md) | on Python 3.13 a private authority that botocore trusts is refused | fixed |
 | [known-02](known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |
-| [admin-06](admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | fixed |
+| [admin-06](admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | partly fixed |
 | [admin-08](admin-08-slow-upload-pins-an-erased-value.md) | a slow large write keeps an erased attachment in the bucket | fixed |
 | [forks-01](forks-01-popen-is-a-partial.md) | a block's programs are not fenced if `Popen` has been replaced | fixed |
 | [forks-02](forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
 | [forks-03](forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |
-| [ledger-02](ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |
-| [apis-06](apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | fixed |
+| [ledger-02](ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | partly fixed |
+| [apis-06](apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | partly fixed |
 | [apis-11](apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
 | [ledger-04](ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | fixed |
 | [known-03](known-03-no-thread-waits-for-ever.md) | a command that can never get a thread waits for ever | fixed |
@@ -381,21 +381,21 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-14](apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |
 | [dates-01](dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts the group out of a shared checkout | fixed |
 | [dates-02](dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
-| [dates-03](dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
+| [dates-03](dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | partly fixed |
 | [standin-01](standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | fixed |
-| [standin-02](standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | fixed |
+| [standin-02](standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | partly fixed |
 | [standin-03](standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | fixed |
 | [standin-04](standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
 | [standin-05](standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
 | [standin-06](standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
-| [recover-22](recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | fixed |
+| [recover-22](recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | partly fixed |
 | [dates-04](dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
 | [dates-05](dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
 | [dates-06](dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
 | [rescue-01](rescue-01-recover-drops-an-earlier-recoverys-writes.md) | `recover` drops the writes that followed an earlier recovery | fixed |
 | [rescue-02](rescue-02-two-moves-one-departure.md) | a rollback to between two moves leaves two stores live | fixed |
 | [spares-01](spares-01-gc-deletes-the-only-spares.md) | collection deletes the only spares | fixed |
-| [spares-02](spares-02-late-spare-undoes-an-erasure.md) | a late spare undoes an erasure | fixed |
+| [spares-02](spares-02-late-spare-undoes-an-erasure.md) | a late spare undoes an erasure | partly fixed |
 | [spares-03](spares-03-notice-destroys-a-saved-write.md) | the notice overwrites a write that 0.2.0 has reported | fixed |
 | [standin-07](standin-07-exec-keeps-dead-job.md) | a stand-in keeps the job of a runner that has called `exec` | fixed |
 | [standin-08](standin-08-a-process-for-each-work-call.md) | dismissed stand-ins pile up | fixed |
@@ -414,7 +414,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rescue-05](rescue-05-erasure-misses-a-rival-recovery.md) | an erasure leaves the value in the snapshot of a rival, interrupted `recover` | fixed |
 | [handed-01](handed-01-generator-given-to-a-pool.md) | A generator that is given to `Pool.map` or `Pool.imap` is not fenced | fixed |
 | [handed-02](handed-02-system-in-a-spawned-worker.md) | `from os import system` is not fenced in a spawned worker | fixed |
-| [handed-03](handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | fixed |
+| [handed-03](handed-03-cleared-environment-escapes.md) | `env -i` escapes a block's fence unless the holder's `subprocess` starts it | partly fixed |
 | [handed-04](handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | no fix can exist |
 | [handed-05](handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | fixed |
 | [handed-06](handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | fixed |
@@ -433,7 +433,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-05](third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
 | [third-06](third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
 | [closing-03](closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
-| [closing-04](closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | fixed |
+| [closing-04](closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | partly fixed |
 | [ending-01](ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
 | [ending-02](ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
@@ -447,8 +447,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [large-02](large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
 | [oncall-06](oncall-06-head-put-back-past-a-move-or-recovery.md) | a `head` that is put back to just before a move or a recovery takes writes | fixed |
 | [oncall-07](oncall-07-move-back-after-a-recovery.md) | a move back, soon after a recovery, puts erased values into the live store | fixed |
-| [plain-03](plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | fixed |
-| [plain-04](plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | fixed |
+| [plain-03](plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | partly fixed |
+| [plain-04](plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | partly fixed |
 | [plain-05](plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
 | [plain-06](plain-06-another-namespaces-proc.md) | in a PID namespace that sees the outer /proc, a job that exited 0 runs three times | fixed |
 | [plain-02](plain-02-full-disk-loses-a-claim.md) | a disk that is briefly full loses jobs that never started | fixed |
@@ -463,11 +463,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [marks-03](marks-03-move-back-deletes-commits-a-recovery-lacked.md) | a move back deletes the last copy of commits that a recovery lacked | fixed |
 | [marks-04](marks-04-recover-to-deletes-discarded-commits.md) | `recover --to` deletes commits that an earlier recovery left out | fixed |
 | [marks-05](marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |
-| [large-03](large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | fixed |
+| [large-03](large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | partly fixed |
 | [steps-01](steps-01-one-step-taken-for-all.md) | one commit of several is taken for the whole call | fixed |
 | [owed-01](owed-01-closed-before-exit-handlers.md) | a database is closed at exit before other handlers have written | fixed |
 | [wraps-01](wraps-01-stand-in-beats-own-renewals.md) | the stand-in makes its own runner's renewals fail | fixed |
-| [wraps-02](wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | fixed |
+| [wraps-02](wraps-02-sole-job-timed-out-for-a-neighbour.md) | a runner's only job is timed out when another thread keeps the GIL | partly fixed |
 | [ci-01](ci-01-spare-counted-as-an-offline-request.md) | the test of offline reads counted a teammate's spare | fixed |
 | [owed-03](owed-03-timed-out-swap-no-spare.md) | a swap whose reply hangs gets no spare on Amazon S3 | fixed |
 | [owed-04](owed-04-blocking-write-fails-async-import.md) | a blocking write from a coroutine makes an async import or rewind fail | fixed |
@@ -505,17 +505,17 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-03](ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
 | [vault-01](vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
 | [vault-02](vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
-| [vault-03](vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
+| [vault-03](vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | partly fixed |
 | [twice-02](twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
 | [twice-05](twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | fixed |
 | [again-23](again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
 | [relief-01](relief-01-blocked-job-never-ends.md) | after an outage, an async job with a timeout and a retry stays running for good | fixed |
 | [relief-02](relief-02-lock-outlasts-its-job.md) | the stand-in lets a job go but keeps its lock | fixed |
 | [relief-03](relief-03-stand-in-keeps-a-strangers-lock.md) | a stand-in keeps the lock of a dead runner that had the same process id | fixed |
-| [relief-04](relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | a limit |
+| [relief-04](relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | open |
 | [dusk-01](dusk-01-process-never-exits.md) | a script that closes its database in `__del__` or in a suspended generator never exits | fixed |
 | [dusk-02](dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
-| [dusk-03](dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
+| [dusk-03](dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | partly fixed |
 | [dusk-04](dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
 | [ci-04](ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
 | [again-21](again-21-end-mark-stops-a-finished-move.md) | a `recover --to` that was refused or killed stops the store that a move then opens | fixed |
@@ -527,7 +527,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-05](ci-05-close-during-a-read.md) | a read that `close` overtakes can raise `AttributeError` | fixed |
 | [strict-01](strict-01-many-far-large-writers.md) | a dozen far writers of large commits keep each other waiting, and some fail | fixed |
 | [closer-01](closer-01-end-mark-that-cannot-be-stored.md) | a damaged spare makes `recover` fail for good, even with `--discard` | fixed |
-| [closer-02](closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | not a bug |
+| [closer-02](closer-02-spare-with-damaged-metadata.md) | on MinIO, a last spare whose metadata is damaged stops writes and `move` | open |
 | [closer-04](closer-04-forced-recovery-marks-a-moves-opening.md) | an interrupted, forced recovery stops the store that a move to another server then opens | fixed |
 | [final-21](final-21-lease-ended-by-del.md) | a script whose `__del__` ends a lease can hang at exit | fixed |
 | [seal-01](seal-01-discard-skips-a-throttled-end-mark.md) | `recover --discard` passes a late write when its end mark is throttled | fixed |
@@ -548,7 +548,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loops-06](loops-06-stepped-loop-shares-no-rounds.md) | the writes of a loop that is run a turn at a time share no rounds | fixed |
 | [loops-07](loops-07-second-endless-call.md) | a call that never ends is not withdrawn if an older one is still listed | fixed |
 | [loops-08](loops-08-nest-asyncio.md) | under `nest_asyncio` an interrupted rewind lands after a later write | fixed |
-| [loops-09](loops-09-open-database-said-to-be-closed.md) | after Ctrl-C inside a poll, an open database is said to be closed | fixed |
+| [loops-09](loops-09-open-database-said-to-be-closed.md) | after Ctrl-C inside a poll, an open database is said to be closed | partly fixed |
 | [loops-10](loops-10-handler-waits-for-the-thread-pool.md) | a signal handler's write hangs if its loop was starting a thread | fixed |
 | [spares-07](spares-07-recovery-from-a-rival-round.md) | a checkout that read a rival round recovers without the saved one | fixed |
 | [spares-08](spares-08-gap-left-by-an-older-release.md) | rounds that an older release left without spares cut off later writes | fixed |
@@ -565,12 +565,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [alias-03](alias-03-doctor-doubts-a-shown-alias.md) | `doctor` says that an alias takes no writes, though it does | fixed |
 | [renewer-01](renewer-01-heartbeat-dropped-too-soon.md) | after an outage, a job that blocks its runner makes jobs start again | fixed |
 | [renewer-02](renewer-02-write-waits-for-a-useless-renewer.md) | after an outage, a blocking write waits for ever for a renewer that cannot renew | fixed |
-| [renewer-03](renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | fixed |
+| [renewer-03](renewer-03-mark-dropped-after-a-lapse.md) | after an outage, a retry starts beside a cancelled thread that keeps the GIL | partly fixed |
 | [renewer-04](renewer-04-neighbours-gil-counts-to-a-timeout.md) | a callable is timed out for a neighbour that kept the GIL | fixed |
 | [tail-02](tail-02-deaf-busy-writer.md) | a far writer starves beside a busy one that cannot read the inbox | fixed |
 | [tail-03](tail-03-a-rest-passes-for-overload.md) | a writer takes its own rest for an overloaded host | fixed |
 | [spares-14](spares-14-refused-write-is-recovered.md) | a write is called refused, and a recovery keeps it | fixed |
-| [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | fixed |
+| [spares-15](spares-15-read-shows-a-rival-round.md) | a read shows a rival round | partly fixed |
 | [spares-16](spares-16-unanswered-spare-outlives-an-erasure.md) | a spare whose upload got no reply outlives an erasure | fixed |
 | [spares-17](spares-17-older-writer-under-a-held-recovery.md) | a held recovery leaves out a write of release 0.2.3 | fixed |
 | [layers-01](layers-01-recovery-rests-on-layers-of-the-log.md) | a recovery stops at an import or rewind if a layer beneath it is lost or wrong | fixed |
@@ -583,7 +583,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-09](clients-09-host-resends-past-a-rewind.md) | a host sends a handed-off write again past a rewind | fixed |
 | [clients-10](clients-10-host-ignores-a-bad-expiry.md) | a host serves a command whose keys have an unreadable expiry | fixed |
 | [renewer-07](renewer-07-jobs-that-compute-later-start-twice.md) | jobs start twice if hundreds wait at first and then all compute | fixed |
-| [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | fixed |
+| [renewer-08](renewer-08-busy-threads-on-a-crowded-machine.md) | dozens of busy threads on a crowded machine cost a Python process its leases | partly fixed |
 | [mirror-01](mirror-01-wipe-during-the-probe.md) | a wipe during `mirror set` is taken for an unsafe server | fixed |
 | [job-39](job-39-large-submission-out-of-order.md) | the jobs of a large submission start in the order of their ids | fixed |
 | [mirror-02](mirror-02-garbled-reply-passes-for-a-spare.md) | a garbled reply passes for a spare that is missing | fixed |
@@ -633,4 +633,231 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lag-01](lag-01-write-ahead-of-a-lost-history.md) | on a slow link, an open process writes from a history that the bucket has lost | fixed |
 | [upkeep-01](upkeep-01-background-processes-pile-up.md) | throw-away checkouts each leave a process behind | fixed |
 | [sweep-01](sweep-01-a-sweeper-misses-an-outage.md) | a sweeper that missed an outage ends a sound runner's job | fixed |
-| [sweep-02](sweep-02-every-sweeper-dies.md) | a dead holder's lease ends late if every sweeper dies with it | open |
+| [sweep-02](sweep-02-every-sweeper-dies.md) | a dead holder's lease ends late if every sweeper dies with it | fixed |
+| [brief-01](brief-01-throw-away-runners-leave-upkeep-undone.md) | throw-away runners leave long upkeep undone for ever | fixed |
+| [buoy-01](buoy-01-head-from-an-earlier-home.md) | a `head` from before a move back takes a write | open |
+| [buoy-02](buoy-02-head-from-before-the-wait.md) | a `head` from before `upgrade` turned the wait on takes a write | open |
+| [buoy-03](buoy-03-floor-of-an-older-collection.md) | `upgrade` does not cover the spares that 0.3.0 collected | fixed |
+| [buoy-04](buoy-04-repeated-upgrade-stores-no-spares.md) | a repeated `upgrade` leaves saved writes without a spare | fixed |
+| [buoy-05](buoy-05-rotted-anchor-stops-collections.md) | on MinIO, a rotted anchor stops every collection | fixed |
+| [buoy-06](buoy-06-hanging-anchor-stops-writes.md) | reads of the anchor that hang stop every write | fixed |
+| [buoy-07](buoy-07-unsaved-spare-blocks-recovery.md) | an unsaved write on a `head` that was put back blocks `recover` | open |
+| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | open |
+| [buoy-09](buoy-09-slow-bucket-unknown-outcome.md) | with 5 s on each request, a `put` ends with an unknown outcome | open |
+| [buoy-11](buoy-11-put-back-head-with-the-wait-off.md) | with the wait off, `verify --bucket` passes a `head` that was put back | open |
+| [ci-06](ci-06-control-call-waits-for-a-stranger.md) | a control call to a test store with fronts can wait for ever | fixed |
+| [ci-07](ci-07-checker-blames-sound-runs.md) | the checker blames a frozen runner's loss, and a slot after a run's end | fixed |
+| [hang-34](hang-34-slow-mirror-holds-up-polls.md) | a slow mirror stopped a machine's reads and writes | fixed |
+| [hang-35](hang-35-stalled-watch-keeps-upkeep.md) | a process with a blocked loop keeps the lease for upkeep | fixed |
+| [hang-36](hang-36-scan-outlives-database.md) | a scan on demand finds its database closed | fixed |
+| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | open |
+| [hang-38](hang-38-repair-dies-with-its-script.md) | a script that never closed its database met the same damage in every run | fixed |
+| [hang-39](hang-39-follow-never-repairs-its-log.md) | `follow` exits at every start if its local log is damaged | fixed |
+| [hang-40](hang-40-one-way-socket.md) | `serve --stdio` drops its calls if its output is a one-way socket | fixed |
+| [hang-41](hang-41-a-missing-heartbeat-gives-412.md) | where a missing key gives 412, a lease with a deleted heartbeat never ends | fixed |
+| [hang-42](hang-42-replay-from-before-the-history.md) | a checkout that was behind could not catch up after a killed `gc` and a move | fixed |
+| [hang-43](hang-43-deep-call-unanswered.md) | a call that is nested 1,100 deep is never answered | fixed |
+| [hang-44](hang-44-ctrl-c-in-an-import-from-gzip.md) | Ctrl-C does not end a program that imports from an idle gzip stream | open |
+| [hang-45](hang-45-open-in-a-finalizer.md) | `open` in a finalizer at exit hangs | fixed |
+| [hang-46](hang-46-no-free-descriptor.md) | with no free descriptor, calls raise a raw `OSError` | open |
+| [hang-47](hang-47-async-transaction-beside-a-loop.md) | the blocking `transact` raises `RuntimeError` inside a running loop | fixed |
+| [hang-48](hang-48-child-forked-in-a-block.md) | a child that was forked in a block exits with 1 from `sys.exit(0)` | fixed |
+| [hull-01](hull-01-erasure-leaves-deleted-output.md) | after a recovery onto a backup, an erasure leaves a deleted job's output | fixed |
+| [hull-02](hull-02-former-places-of-a-backup.md) | a recovery in a checkout of the backup starts a second store | fixed |
+| [hull-03](hull-03-old-servers-mirror.md) | the old server's mirror keeps an erased value | fixed |
+| [hull-04](hull-04-output-left-in-a-backup.md) | a refused recovery's advice leaves jobs' output behind | fixed |
+| [hull-05](hull-05-left-by-way-of-another-server.md) | a place that was left by way of another server is forgotten | fixed |
+| [hull-06](hull-06-far-behind-a-recovery.md) | a checkout that is far behind a recovery keeps a copy | fixed |
+| [hull-07](hull-07-advice-in-a-circle.md) | a refused recovery's advice goes in a circle | fixed |
+| [hull-08](hull-08-target-cleared-during-a-move.md) | a move opens a place that was cleared after its copying | open |
+| [hull-09](hull-09-move-back-after-a-rollback.md) | a move back deletes a history that a rollback cut off | fixed |
+| [hull-10](hull-10-passed-write-was-collected.md) | a move loses a write whose spare was collected | fixed |
+| [hull-11](hull-11-killed-before-the-purge.md) | a recovery that is killed as it opens the store leaves erased values | open |
+| [hull-12](hull-12-recovery-onto-a-backup-keeps-erased-values.md) | after the whole store is lost, a recovery onto its backup keeps erased values | open |
+| [job-40](job-40-throw-away-runners-end-no-lease.md) | throw-away runners never start a dead runner's job again | open |
+| [job-41](job-41-a-dead-slot-starves-the-urgent-job.md) | a dead idle runner starves the most urgent job | fixed |
+| [job-42](job-42-runners-that-left-keep-their-seats.md) | runners that have exited keep a steady one from sweeping | fixed |
+| [job-43](job-43-a-job-that-cannot-start-uses-up-runners.md) | a job that cannot start uses up every throw-away runner | fixed |
+| [job-44](job-44-no-chores-during-the-last-job.md) | a runner submits no slots during its last job | fixed |
+| [job-45](job-45-runners-leave-with-a-slot-due.md) | throw-away runners leave while a slot is due | fixed |
+| [job-46](job-46-a-runner-misses-the-slot-just-past.md) | a runner that starts at a slot's time exits without it | fixed |
+| [job-47](job-47-lost-slot-wakes-beside-the-next.md) | a lost slot is woken beside the next one | fixed |
+| [job-48](job-48-a-deleted-heartbeat-on-minio.md) | on MinIO, a deleted heartbeat gives a lease two holders | fixed |
+| [job-49](job-49-claim-at-a-removed-endpoint.md) | a runner at a removed endpoint claims a job that it cannot finish | fixed |
+| [job-50](job-50-failed-imports-use-no-attempt.md) | a module that fails at an import runs more often than its attempts | fixed |
+| [job-51](job-51-hung-runner-keeps-its-other-jobs.md) | a runner that hangs keeps its other jobs | open |
+| [job-52](job-52-own-downloads-cost-a-lease.md) | on a slow link, a runner's own downloads cost its lease | open |
+| [job-53](job-53-signal-leaves-a-lease-renewed.md) | a lease is renewed for ever if a signal's handler raises as its block ends | fixed |
+| [job-54](job-54-signal-leaves-a-thread-in-its-block.md) | a thread stays in a block if a signal's handler raises as that ends | fixed |
+| [job-55](job-55-lock-after-git-clean.md) | `lock` exits with 9 after its command has run | fixed |
+| [job-56](job-56-lock-after-its-installation-is-removed.md) | `lock` ends in a traceback if its command removes the installation | fixed |
+| [job-57](job-57-wrong-date-in-a-quiet-store.md) | in a quiet store, one wrong date started a delayed job early | fixed |
+| [job-58](job-58-run-of-breaks.md) | a run of breaks costs a holder a lease that nobody broke | fixed |
+| [job-59](job-59-move-swaps-after-its-ttl.md) | the closing swap of a `move` under a lease leaves after its TTL | fixed |
+| [job-60](job-60-slots-beside-a-timed-out-thread.md) | slots start beside a timed-out thread | fixed |
+| [job-61](job-61-a-runner-exits-while-it-prunes.md) | a runner marks the hour's pruning, and exits before it has pruned | fixed |
+| [job-62](job-62-new-job-inherits-a-place.md) | a new job takes the place in line of a deleted one | fixed |
+| [keel-01](keel-01-backup-through-a-recovery.md) | a backup that runs through a recovery deletes its own history | fixed |
+| [keel-02](keel-02-encryption-lost-after-a-move.md) | after a move, `recover` drops the store's encryption | fixed |
+| [keel-03](keel-03-verify-passes-lost-output.md) | `verify --bucket` passed a bucket with damaged or missing output | fixed |
+| [keel-04](keel-04-silent-probe-taken-for-another-server.md) | `recover --to` takes an unanswered probe for another server | fixed |
+| [keel-05](keel-05-revert-passes-a-rewind.md) | a revert that a rewind overtakes writes over the rewound records | fixed |
+| [keel-06](keel-06-write-passes-a-recovery.md) | an open database's write passes a recovery | fixed |
+| [keel-07](keel-07-interrupted-remember-returns.md) | an interrupted `gc --remember` returned at the next recovery | fixed |
+| [keel-08](keel-08-only-one-page-of-old-heads.md) | `recover` reads only the first page of old versions of `head` | fixed |
+| [keel-09](keel-09-target-emptied-during-a-backup.md) | on MinIO, a backup or move whose target is emptied exits 0 | fixed |
+| [keel-10](keel-10-recovery-leaves-the-trail.md) | `recover --to` leaves the trail behind | fixed |
+| [keel-11](keel-11-page-decoded-for-each-key.md) | on demand, a large rewind could not land beside a writer | fixed |
+| [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | open |
+| [labels-02](labels-02-thread-escapes-by-its-own-lease.md) | a lost block's thread saves once it takes a lease of its own | fixed |
+| [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | open |
+| [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | open |
+| [lead-21](lead-21-cut-table-is-imported.md) | a table that is cut in its last cell, or at the end of a line, is imported | open |
+| [lead-23](lead-23-erased-values-in-kept-copies.md) | erased values stay in kept copies, and in a deleted checkout's cache | open |
+| [leak-18](leak-18-passwords-in-connection-strings.md) | shared output shows passwords in ordinary connection strings | fixed |
+| [leak-19](leak-19-setgid-folder-shows-a-checkout.md) | a checkout in a setgid folder can be read by its whole group | fixed |
+| [leak-20](leak-20-mirror-left-by-a-move.md) | a move to another server leaves values in the old server's mirror | fixed |
+| [leak-21](leak-21-mirror-that-a-recovery-forgot.md) | a recovery from before `mirror set` forgets the mirror | open |
+| [leak-22](leak-22-undoing-revives-an-erased-value.md) | a rewind or a revert that is under way brings an erased value back | fixed |
+| [leak-23](leak-23-overtaken-backup.md) | a backup that a move has overtaken puts erased values in the live store | fixed |
+| [leaving-01](leaving-01-signal-before-a-block-hears-of-its-end.md) | a signal's handler can still keep a block open, through an `ExitStack` or by raising twice | open |
+| [loose-04](loose-04-late-takeovers-under-faults.md) | while half of all requests fail, about one takeover in a hundred is late | open |
+| [loss-63](loss-63-checkout-on-demand-cannot-be-rescued.md) | a checkout on demand cannot give up the only copy of saved writes | fixed |
+| [loss-64](loss-64-saved-with-no-spare.md) | by default on Amazon S3, a saved write is lost with `head` | fixed |
+| [loss-65](loss-65-old-place-takes-writes.md) | by default on Amazon S3, two places take writes | fixed |
+| [loss-66](loss-66-generation-granted-twice.md) | by default on Amazon S3, a lease's generation is granted twice | fixed |
+| [loss-67](loss-67-dead-clients-writes.md) | a dead client's write lands on its successor's | fixed |
+| [loss-68](loss-68-a-yes-discards-later-commits.md) | a yes to `recover` discards commits that were saved after the prompt | fixed |
+| [loss-69](loss-69-a-yes-drops-unread-output.md) | a yes to discarding commits lets 503s drop a job's output | fixed |
+| [loss-70](loss-70-prefix-delete-passes-a-rewind.md) | a prefix's deletion passes a rewind, and deletes what that put back | fixed |
+| [loss-71](loss-71-deleted-result.md) | a job whose result was deleted is done with nothing saved | fixed |
+| [loss-72](loss-72-two-dates-ahead-expire-records.md) | two dates that leap ahead expire new records | partly fixed |
+| [loss-73](loss-73-slow-clock-hides-a-held-write.md) | a bucket's clock that is behind hides the delay of a write | open |
+| [loss-74](loss-74-upgrade-stores-no-spares.md) | an upgraded store loses its older writes with `head` | fixed |
+| [loss-75](loss-75-lost-reply-passes-the-probe.md) | one lost reply lets the wait be turned off on MinIO | fixed |
+| [loss-76](loss-76-damaged-old-head-under-kms.md) | under KMS, a damaged old `head` hides the sound one before it | fixed |
+| [loss-77](loss-77-forced-upgrade-makes-a-clone-live.md) | `upgrade --force` makes a clone live | fixed |
+| [loss-78](loss-78-force-replaces-a-healthy-store.md) | `recover --force` under an unlisted name replaces the healthy store | fixed |
+| [loss-79](loss-79-head-from-before-a-collection.md) | a `head` from before a collection takes a write | partly fixed |
+| [loss-80](loss-80-head-deleted-under-a-move.md) | `move` loses a write if `head` is deleted under its closing swap | fixed |
+| [loss-81](loss-81-backup-of-another-history.md) | `recover --to` goes over a backup of another history | partly fixed |
+| [loss-82](loss-82-later-joiner-starts-a-second-store.md) | after a rollback to before a move, a later joiner starts a second store | partly fixed |
+| [loss-83](loss-83-silent-former-place.md) | a former place that does not answer is taken for closed | fixed |
+| [loss-84](loss-84-zeroed-address-of-a-recovery.md) | `recover` at a zeroed address that a recovery left starts a second store | fixed |
+| [loss-85](loss-85-rule-applied-during-a-rewind.md) | a rule that is applied during a rewind expires what the rewind puts back | fixed |
+| [loss-86](loss-86-node-sends-null.md) | the Node client sends NaN as null | fixed |
+| [loss-87](loss-87-greenlet-of-a-lost-block.md) | a greenlet of a lost block writes once the loss is forgotten | fixed |
+| [loss-88](loss-88-signal-as-unfenced-ends.md) | a thread stays unfenced if a signal's handler raises as `db.unfenced()` ends | fixed |
+| [loss-89](loss-89-result-is-a-broken-link.md) | a job whose result is a broken link is done with nothing saved | fixed |
+| [loss-90](loss-90-recovery-lacks-hidden-output.md) | `recover --to` lacks the output that listings hide | fixed |
+| [loss-91](loss-91-move-back-deletes-another-history.md) | a move back deletes the last copy of a rolled-back history | fixed |
+| [mirror-21](mirror-21-trickling-mirror.md) | a trickling mirror holds up `sync` | fixed |
+| [other-39](other-39-fetch-only-needs-its-first-snapshot.md) | `join --fetch-only` needed a snapshot that had been collected | fixed |
+| [other-41](other-41-damaged-head-under-kms-on-minio.md) | on MinIO under KMS, `recover` cannot mend a damaged `head` | fixed |
+| [other-42](other-42-rehearsal-stops-a-join.md) | a rehearsed recovery stopped joins of the live store on its machine | fixed |
+| [other-43](other-43-a-cut-expiry-stops-for-an-hour.md) | an expiry that is cut short stops all parting upkeep for an hour | fixed |
+| [other-44](other-44-rewind-delays-another-rule.md) | a rewind under one rule delays the expiry of another | fixed |
+| [other-45](other-45-no-expiry-after-denials.md) | after a spell of 403s, `follow` does no expiry for minutes | open |
+| [other-46](other-46-move-does-not-date-the-last-write.md) | a slow last write before a move did not expire | fixed |
+| [other-47](other-47-ctrl-c-ends-serve.md) | Ctrl-C ends the Node client's `serve` | fixed |
+| [other-48](other-48-resume-advice-drops-the-prefix.md) | the advised command to resume a watch drops its prefix and options | fixed |
+| [other-49](other-49-replication-source-behind-a-proxy.md) | a source of replication on Amazon S3 is refused through a proxy | open |
+| [other-50](other-50-listing-ends-with-its-connection.md) | a listing that ends by closing its connection is not read | fixed |
+| [pier-01](pier-01-escaped-passwords.md) | a password with a doubled quote or a leading brace is shown | fixed |
+| [pier-02](pier-02-served-reads-one-at-a-time.md) | `serve` runs reads of one key, and watches, one at a time | partly fixed |
+| [pier-03](pier-03-counters-stop-being-numbers.md) | counters made by `add` become text in Arrow, and cannot be read as `float` | fixed |
+| [pier-04](pier-04-join-hides-an-aside.md) | a join in a copy that was set aside hides it | fixed |
+| [pier-05](pier-05-python-by-another-name.md) | an interpreter with another name is not taken for Python | fixed |
+| [pier-06](pier-06-typed-read-rounds-a-time.md) | a typed read rounds a `datetime` field | fixed |
+| [pier-07](pier-07-joins-at-once-fail-falsely.md) | joins that ran at once in one folder could fail falsely | fixed |
+| [quay-01](quay-01-deleted-omits-rewritten-records.md) | `deleted` leaves out the records that the same commit writes again | open |
+| [quay-02](quay-02-shared-scan-repeats.md) | tasks that share an async scan each get its first record | fixed |
+| [quay-03](quay-03-enum-operator.md) | an operator that is an enum's member acts as `==` | fixed |
+| [quay-04](quay-04-type-ends-a-scan.md) | a typed scan ends early if its type raises `StopIteration` | fixed |
+| [quay-05](quay-05-open-database-reads-a-lost-history.md) | an open database read the lost history after `join --set-aside` | fixed |
+| [quay-06](quay-06-view-and-feed-cross-histories.md) | a view of the past, and a feed, went on in another history | fixed |
+| [quay-07](quay-07-plain-csv-loses-apostrophes.md) | a plain CSV that is headed `key,value` loses apostrophes | fixed |
+| [quay-08](quay-08-commit-drains-a-scan-on-the-loop.md) | on demand, a blocking commit cannot take its keys from a scan | fixed |
+| [quay-09](quay-09-failed-gzip-export-looks-whole.md) | a failed gzip export to a named pipe looks whole | fixed |
+| [quay-10](quay-10-rounding-a-long-number.md) | `round` and `math.floor` of an `ExactFloat` use its nearest float | fixed |
+| [quay-11](quay-11-gc-leaves-an-imports-files.md) | `gc` leaves a killed import's files on the disk | fixed |
+| [reef-01](reef-01-many-priorities-slow-a-backlog.md) | a healthy fleet runs a backlog of many priorities slowly | fixed |
+| [reef-02](reef-02-a-busy-runner-evicts-an-idle-one.md) | a busy runner keeps evicting a healthy idle one | fixed |
+| [reef-03](reef-03-a-throttled-call-passes-a-rewind.md) | a throttled `delete_prefix` deletes what a rewind put back | fixed |
+| [reef-04](reef-04-a-queued-served-write-passes-a-rewind.md) | a write that waits its turn in `serve` passes a rewind | partly fixed |
+| [reef-05](reef-05-nested-gatherings-name-no-writes.md) | `write_ids` misses the saved writes of a nested `gather` or `TaskGroup` | partly fixed |
+| [reef-06](reef-06-an-outage-keeps-a-finished-runner.md) | an outage keeps a finished runner for minutes | fixed |
+| [reef-07](reef-07-old-seats-relieve-new-runners.md) | brief runners of 0.3.0 keep a dead holder's lease from ending | fixed |
+| [reef-08](reef-08-until-idle-follows-a-schedule.md) | `--until-idle` never exits if a job ends just before its next slot | fixed |
+| [rows-01](rows-01-alias-that-leads-to-a-clone.md) | a remembered alias that now leads to a clone takes writes | open |
+| [rows-02](rows-02-dead-holders-file-is-dropped.md) | a dead holder's orphans are unfenced once a machine has 1,000 holders' files | open |
+| [rows-03](rows-03-power-cut-loses-a-writes-note.md) | a power cut can lose a write's note, and so its order | open |
+| [rows-04](rows-04-paused-combiner-lands-an-old-write.md) | a paused combiner lands an abandoned write after 16 minutes | open |
+| [rows-05](rows-05-slow-clock-lets-a-recovery-miss-a-write.md) | a recovery can miss a saved write of a machine whose clocks run slow | open |
+| [served-01](served-01-large-puts-block-renewals.md) | a few large puts cost a client of `serve` its lease | fixed |
+| [spares-18](spares-18-slow-reads-stop-writes.md) | slow reads stop the writes of a store that waits | fixed |
+| [spares-19](spares-19-checks-pass-an-old-head.md) | `upgrade`, `verify`, `backup` and `doctor` pass a `head` that was put back | fixed |
+| [stalls-01](stalls-01-waits-overrun-in-an-outage.md) | in an outage, `job wait -w` and `lock -w` outlast their limit | open |
+| [stalls-02](stalls-02-following-output-gives-up.md) | `job logs -f` gives up in an outage | open |
+| [stalls-03](stalls-03-rotted-spare-with-no-md5.md) | a rotted last spare stops writes where an ETag is not an MD5 | open |
+| [stalls-04](stalls-04-sum-of-over-4300-digits.md) | `scan --sum` ends with a traceback past 4,300 digits | open |
+| [stalls-05](stalls-05-select-on-a-high-descriptor.md) | a non-blocking stream with a descriptor from 1,024 raises `ValueError` | open |
+| [stalls-06](stalls-06-cache-variable-changes.md) | a change of `BUCKETLOG_CACHE` breaks an open database on demand | open |
+| [stalls-07](stalls-07-function-job-sees-arguments.md) | a function job finds bucketlog's arguments in `sys.argv` | open |
+| [stalls-08](stalls-08-ci-recipe-with-a-folder-outside.md) | the recipe for CI fails with `BUCKETLOG_DIR` outside the clone | open |
+| [stalls-09](stalls-09-show-names-another-commit.md) | `show 9999` says that there is no commit 9998 | open |
+| [stalls-10](stalls-10-empty-scan-has-text-columns.md) | an empty scan's Arrow columns are text | open |
+| [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | open |
+| [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | open |
+| [stalls-13](stalls-13-swap-expects-a-404.md) | an object that has gone is never overwritten on a server that answers 412 | open |
+| [stalls-14](stalls-14-join-on-a-thin-link.md) | a join gives up on a link of 30 kB/s | open |
+| [stalls-15](stalls-15-renewer-starts-too-late.md) | threads that are already busy starve the start of the renewer | open |
+| [stalls-16](stalls-16-crowd-on-an-overloaded-host.md) | a crowd of writers on an overloaded host missed its bounds | open |
+| [stalls-17](stalls-17-scan-raises-not-fetched.md) | an online scan on demand once raised `NotFetched` | open |
+| [stalls-18](stalls-18-herd-misses-commits.md) | the checker of `chaos herd --full` once never saw 4 of 7,015 commits | open |
+| [stalls-19](stalls-19-slashes-in-a-mirrors-posts.md) | posts to a mirror have slashes in their names | open |
+| [ticks-01](ticks-01-one-error-ends-all-renewals.md) | one unexpected error stops a process from renewing new leases | fixed |
+| [ticks-02](ticks-02-two-locks-in-both-orders.md) | the blocks' lock and the renewer's are taken in both orders | fixed |
+| [tide-01](tide-01-yes-to-apply-covers-other-rules.md) | a yes at `apply`'s prompt agrees to rules that it never showed | fixed |
+| [tide-02](tide-02-dependent-beside-a-thread.md) | a job starts beside its cancelled dependency's thread | fixed |
+| [tide-03](tide-03-cancel-reaches-some-dependents.md) | a cancel reaches only 2,000 dependents, and a retry runs the rest | fixed |
+| [tide-04](tide-04-late-post-to-a-removed-mirror.md) | a removed mirror keeps erased values if a post reaches it late | open |
+| [tide-05](tide-05-pool-reads-on-demand-in-an-outage.md) | on demand, an outage fails a job that reads from a thread pool | open |
+| [tide-06](tide-06-cancelled-job-writes-through-its-lock.md) | a cancelled job's thread goes on saving with `lease.put` | fixed |
+| [tide-07](tide-07-combiners-that-cannot-fetch.md) | combiners on demand that cannot fetch one file keep a full checkout from writing | open |
+| [tide-08](tide-08-lock-in-an-outage-of-17-s.md) | `lock` stops its command in an outage of 16 to 18 s | fixed |
+| [tide-09](tide-09-limit-by-spelling.md) | `limit_by` takes 1 and 1.0 for different groups | open |
+| [tide-10](tide-10-slot-beside-a-retried-one.md) | a slot starts beside an older one that was retried | fixed |
+| [tide-11](tide-11-regained-lock-has-another-generation.md) | `break_lease(generation=...)` misses a lock that a job has regained | fixed |
+| [wake-01](wake-01-missing-library-uses-attempts.md) | runners that lack a library use up a job's attempts | open |
+| [wake-02](wake-02-job-taken-for-a-slot.md) | a lost job with an id like a slot's is killed half done | fixed |
+| [wake-03](wake-03-ended-command-starts-again.md) | a command that has ended in a hung runner starts again | open |
+| [wrong-37](wrong-37-drained-in-filter.md) | an `in` filter loses its values when a read is tried again | fixed |
+| [wrong-38](wrong-38-program-started-as-worker.md) | a packaged program is started as its own worker | fixed |
+| [wrong-39](wrong-39-second-interruption-hides-a-write.md) | a second interruption hides the write that the first one named | fixed |
+| [wrong-40](wrong-40-failed-gather-names-no-write.md) | a `gather` that ends with one child's error names none of the others' writes | fixed |
+| [wrong-41](wrong-41-open-database-passes-a-rewind.md) | an open database's write passes a rewind | partly fixed |
+| [wrong-42](wrong-42-jobs-write-passes-a-rewind.md) | a job's write that waits out an outage passes a rewind | fixed |
+| [wrong-43](wrong-43-blocking-job-saves-past-its-timeout.md) | a job that blocks its loop saves its result past its timeout | fixed |
+| [wrong-44](wrong-44-dates-that-are-rounded-up.md) | `--at TIME` missed the writes of the second before it | fixed |
+| [wrong-45](wrong-45-aside-reads-the-new-checkout.md) | a command in a copy that was set aside reads the new checkout | fixed |
+| [wrong-46](wrong-46-served-watch-misses-a-put.md) | a served watch misses a put that was sent after it | fixed |
+| [wrong-47](wrong-47-get-overtakes-sync.md) | a served `get` overtakes the `sync` before it | fixed |
+| [wrong-48](wrong-48-node-watch-ends-silently.md) | a Node watch hears nothing when `serve` dies | fixed |
+| [wrong-49](wrong-49-sigterm-cancels-calls.md) | after SIGTERM, `serve` leaves calls unanswered | fixed |
+| [wrong-50](wrong-50-sigterm-drops-unread-calls.md) | after SIGTERM, `serve` drops the calls past its first 256 | fixed |
+| [wrong-51](wrong-51-typed-read-rounds.md) | a typed read rounds a `float` field | fixed |
+| [wrong-52](wrong-52-toml-rounds-arguments.md) | a schedule's argument is rounded | fixed |
+| [wrong-53](wrong-53-arrow-stream-ends-short.md) | an Arrow stream ends normally after an error | fixed |
+| [wrong-54](wrong-54-offline-read-of-a-deleted-store.md) | an offline read answered from a store that had been deleted and made again | fixed |
+| [wrong-55](wrong-55-false-404-shows-a-rival.md) | at an unlisted endpoint, a false 404 shows a rival round | fixed |
+| [wrong-56](wrong-56-old-reply-enters-a-new-copy.md) | a reply from before a rollback puts a lost commit in a new copy | fixed |
+| [wrong-57](wrong-57-read-only-outcome-at-a-clone.md) | with read-only keys, `outcome` gives a live clone's answer | fixed |
+| [wrong-58](wrong-58-repeated-csv-header.md) | a CSV's repeated header is imported as a record | fixed |
+| [wrong-59](wrong-59-mark-under-cp1252.md) | a byte-order mark ends up in a key under `--encoding cp1252` | fixed |
+| [wrong-60](wrong-60-write-ids-names-sixteen.md) | `write_ids` names only 16 of a call's saved writes | partly fixed |
+| [wrong-61](wrong-61-float-becomes-integer.md) | a float comes back as an integer | fixed |
+| [wrong-62](wrong-62-arrow-changes-names-and-numbers.md) | Arrow cuts a field's name at a NUL | fixed |
+| [ci-08](ci-08-sleeping-call-passes-a-rewind.md) | a call passes a rewind that came while its machine slept | fixed |
+| [ci-09](ci-09-garbled-mark-taken-for-a-write.md) | a recovery takes a garbled read of its end mark for a late write | fixed |
+| [ci-10](ci-10-slow-regaining-loses-jobs.md) | after an outage of writes, a runner regains its jobs too slowly | open |

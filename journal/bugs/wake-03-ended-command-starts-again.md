@@ -11,4 +11,4 @@ stays, since a job that hangs for ever past its timeout is worse. With `attempts
 
 Fix: None was tried. The renewer's program could save the end of such a command.
 
-Test: `tests/known_issues/test_open_hung_runners.py`.
+Test: none. A first draft did not show it as the tester's script does, and has not been traced.

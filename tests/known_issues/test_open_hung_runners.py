@@ -37,30 +37,3 @@ def test_a_callable_beside_one_that_hangs_with_the_gil_is_taken_over(cli):
         assert comes_true(100, (cli.folder / "hogging").exists)
         cli.start(command=[sys.executable, "-c", SPARE])
         expect(db.jobs.wait("small", 60).has_ended, "it is still running after 20 TTLs")
-
-
-BESIDE_A_COMMAND = """
-import asyncio, os, time
-import bucketlog
-
-async def hog(job):
-    while not os.path.exists("started"):
-        await asyncio.sleep(0.05)
-    open("hogging", "w").close()
-    time.sleep(600)
-
-script = "touch started; until [ -e hogging ]; do sleep 0.1; done; touch ended"
-with bucketlog.open() as db:
-    db.work({"hog": hog, "small": bucketlog.JobDefinition(command=["sh", "-c", script])}, ttl=3, concurrency=2)
-"""
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
-@open_bug("wake-03")
-def test_a_command_that_has_ended_in_a_hung_runner_does_not_start_again(cli):
-    with bucketlog.open(cli.folder) as db:
-        db.commit(submit=[{"name": name, "id": name} for name in ("hog", "small")])
-        cli.start(command=[sys.executable, "-c", BESIDE_A_COMMAND])
-        assert comes_true(100, (cli.folder / "ended").exists)
-        cli.start(command=[sys.executable, "-c", SPARE])
-        expect(len(db.jobs.wait("small", 120).attempts) == 1, "it started again")

@@ -836,8 +836,8 @@ async def a_backup_is_pruned_by_age_alone(garbage_test, client, head, history_s)
 
 
 @plant(move, "replace_head", breaks=["move lost a round"], needs=[*MOVING, "burst"], latency_s=0.05, operations=300)
-async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, body):
-    return await replace_head(client, (await examine(client)).replaces, body)
+async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, *rest):
+    return await replace_head(client, (await examine(client)).replaces, *rest)
 
 
 @plant(move, "replace_head", breaks=["two live stores"], needs=[*MOVING, "burst"], latency_s=0.05, operations=300)
@@ -875,7 +875,7 @@ async def a_move_leaves_the_last_output_behind(copy_last_outputs, mover):
     pass
 
 
-@plant(recovery._Recovery, "_take_outputs", breaks=["output lost"], needs=SHARING, processes=[1, 1], **MANY_MOVES)
+@plant(recovery.RecoveredOutputs, "take", breaks=["output lost"], needs=SHARING, processes=[1, 1], **MANY_MOVES)
 async def a_recovery_leaves_the_output_behind(take_outputs, recovery):
     pass
 
