@@ -1,7 +1,13 @@
 # Testing the fixes of 0.4.0
 
 The testers were models that had written none of the code. Three tried 0.3.0, and found 33 new bugs (`tide`, `quay` and `keel`). Others then tried to break
-each group of fixes (`pier`, `reef`, `buoy`, `hull` and `wake`). Every one of those found regressions, or ways round a fix, that its author's tests had missed.
+each group of fixes (`pier`, `reef`, `buoy`, `hull`, `wake` and `spar`). Every one of those found regressions, or ways round a fix, that its author's tests had missed.
+
+No tester has yet tried to break these fixes:
+
+- loss-73, loss-87, loss-88, wrong-44, job-56, job-57, hang-34, hang-35, hang-42, other-39, other-42, other-46 and other-50.
+- tide-06, tide-11, keel-03, keel-07, keel-11, pier-02, pier-05, wake-02, ci-08 and ci-09.
+- Those of the `reef`, `hull` and `buoy` finds.
 
 ## What the fixes cost
 

@@ -861,3 +861,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-08](ci-08-sleeping-call-passes-a-rewind.md) | a call passes a rewind that came while its machine slept | fixed |
 | [ci-09](ci-09-garbled-mark-taken-for-a-write.md) | a recovery takes a garbled read of its end mark for a late write | fixed |
 | [ci-10](ci-10-slow-regaining-loses-jobs.md) | after an outage of writes, a runner regains its jobs too slowly | open |
+| [spar-01](spar-01-runner-of-a-lost-block-fails-jobs.md) | a runner whose thread a lost block started fails every job that writes | open |
+| [spar-02](spar-02-long-sums-in-other-libraries.md) | other libraries refuse the exact sums of floats | open |
+| [spar-03](spar-03-lock-in-a-block.md) | `lock` inside a Python lease's block stops its command in an outage of 17 s | open |
