@@ -51,3 +51,4 @@ The five tests that passed by a thin margin before these fixes have not been loo
 - On MinIO, a renewal and a deletion between a break's read and its swap may leave a stale `stands_for`. Swaps outside leases were not checked for that server's trait.
 - A runner on demand whose result needs a lost file may keep its job for ever. `Forejudgement` keeps only the last of two expectations of one key.
 - Once, just after a recovery, a commit on demand gave `OutcomeUnknown` on a healthy bucket. 45 more recoveries did not repeat it.
+- From reading: a new limit does not count an ended job's thread that runs on, and nothing holds back an old slot that is retried while a newer one runs.
