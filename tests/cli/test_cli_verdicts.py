@@ -167,7 +167,25 @@ def test_a_module_that_lacks_a_library_is_left_to_others(cli, teammate, start):
     define(cli, task={"function": "mailer:main"})
     teammate.jobs.submit("task", "one")
     assert "nowhere" in work_until_idle(cli, code=1)[0]
-    assert ((job := teammate.jobs.show("one")).state, outcomes(job)) == ("pending", ["stopped"])
+    assert ((job := teammate.jobs.show("one")).state, outcomes(job)) == ("pending", [])
+
+
+def test_runners_that_lack_a_library_leave_its_job_to_one_that_has_it(cli, teammate):
+    (cli.folder / "mailer.py").write_text("import json, msgspec, pytest\nimport somelib\ndef main(job): pass\n")
+    define(cli, task={"function": "mailer:main", "attempts": 1})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli, code=1)
+    (cli.folder / "somelib.py").touch()
+    work_until_idle(cli)
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
+
+
+def test_a_function_has_no_arguments_in_argv(cli, teammate):
+    (cli.folder / "tool.py").write_text("import argparse\nargparse.ArgumentParser().parse_args()\ndef main(job): pass")
+    define(cli, task={"function": "tool:main"})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert outcomes(teammate.jobs.show("one")) == ["done"]
 
 
 MAIL = "open('sent', 'a').write('mail')\n"

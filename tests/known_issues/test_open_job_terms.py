@@ -1,7 +1,6 @@
 """Open bugs in how a job's limit, attempts and outages are counted."""
 
 import asyncio
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -58,7 +57,7 @@ def test_an_outage_fails_no_job_whose_pool_reads_on_demand(store, url, tmp_path)
 @open_bug("wake-01")
 def test_runners_that_lack_a_library_leave_its_job_to_one_that_has_it(url, tmp_path):
     bucketlog.init(url, tmp_path)
-    (tmp_path / "mailer.py").write_text("import a_library_that_is_missing\n")
+    (tmp_path / "mailer.py").write_text("print('starting')\nimport a_library_that_is_missing\n")
     with bucketlog.open(tmp_path) as db:
         db.jobs.submit("job", "one")
         for _ in range(3):
@@ -70,30 +69,3 @@ def test_runners_that_lack_a_library_leave_its_job_to_one_that_has_it(url, tmp_p
 def test_a_runner_keeps_its_jobs_through_an_outage_of_writes():
     violations = simulate(150, has_mirror=True).violations
     expect(all(violation.rule != "job spent" for violation in violations), "a sound runner has lost them")
-
-
-RUNNER_OF_A_LOST_BLOCK = """
-import contextlib, threading
-import bucketlog
-
-db, may_work = bucketlog.open(), threading.Event()
-
-def work():
-    may_work.wait()
-    db.work({"job": lambda job: db.put(job.id, 1) and None}, until_idle=True)
-
-with contextlib.suppress(bucketlog.LeaseLost), db.lease("startup") as lease:
-    threading.Thread(target=work).start()
-    db.break_lease("startup")
-    lease.put("refused", 1)
-db.forget_lost_leases()
-may_work.set()
-"""
-
-
-@open_bug("spar-01")
-def test_a_runner_that_a_lost_block_started_fails_no_job(cli):
-    with bucketlog.open(cli.folder, max_staleness=0) as db:
-        db.jobs.submit("job", "one")
-        assert cli.start(command=[sys.executable, "-c", RUNNER_OF_A_LOST_BLOCK]).wait(120) == 0
-        expect(db.jobs.show("one").state != "failed", "it claimed the job, whose write was refused")

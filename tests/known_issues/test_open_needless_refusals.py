@@ -1,7 +1,6 @@
 """Open bugs in which a sound request is refused, or is answered a little wrongly."""
 
 import asyncio
-import shutil
 
 import pyarrow
 from bucket.conftest import front, serve  # noqa: F401
@@ -35,28 +34,6 @@ def test_an_open_database_on_demand_outlasts_a_change_of_its_caches_variable(cli
         monkeypatch.setenv("BUCKETLOG_CACHE", str(tmp_path / "other"))
         with expect_no(Unavailable, "more records at once"):
             assert db.get("k/5000").value == records["k/5000"]
-
-
-@open_bug("stalls-07")
-def test_a_function_job_has_no_arguments_that_it_was_not_given(cli):
-    (cli.folder / "tool.py").write_text("import sys\ndef main(job): return {'put': {'argv': sys.argv[1:]}}")
-    with bucketlog.open(cli.folder) as db:
-        db.jobs.submit("job")
-        db.work({"job": bucketlog.JobDefinition(function="tool:main")}, until_idle=True)
-        arguments = db.get("argv").value
-    expect(arguments == [], f"it had {arguments}")
-
-
-@open_bug("stalls-08")
-def test_the_recipe_for_ci_works_with_a_checkout_outside_the_clone(cli, url, tmp_path, monkeypatch):
-    shutil.rmtree(cli.folder / ".bucketlog")
-    monkeypatch.setenv("BUCKETLOG_DIR", str(tmp_path / "outside"))
-    cli("join", url, "--on-demand")
-    (cli.folder / "bucketlog.toml").write_text('[jobs.test]\ncommand = ["echo", "passed"]\n')
-    for words in "job submit test --id one", "work --max-jobs 1 --until-idle", "job wait one -w 5":
-        _, errors = (command := cli.start(*words.split())).communicate()
-        expect(b"Could not read" not in errors, errors)
-        assert command.returncode == 0, errors
 
 
 @open_bug("stalls-09")

@@ -211,7 +211,15 @@ def known_fences(checkout: Checkout) -> list[Fence]:
 
     A block in a thread is also inside those that started the thread.
     """
-    starters = likely_blocks() if is_labelled(_scope(checkout)) else []
+    return _with_starters(checkout, likely_blocks() if is_labelled(_scope(checkout)) else [])
+
+
+def enclosing_fences(checkout: Checkout) -> list[Fence]:
+    """Those that a block would be inside, if the caller entered one."""
+    return _with_starters(checkout, likely_blocks())
+
+
+def _with_starters(checkout: Checkout, starters: list[Block]) -> list[Fence]:
     handed = [block for block in not_opted_out(own_blocks()) if block not in entered.get()]
     borrowed = *_borrowed(checkout, handed, is_certain=True), *_borrowed(checkout, starters, is_certain=False)
     return [*own_fences(checkout), *borrowed]

@@ -468,7 +468,8 @@ class LiveAttempt:
             return _Verdict("stopped", "It was told to stop along with its runner.")
         if self._is_left_to_others():
             return _Verdict("stopped", "Its runner could not load its function.")
-        return _Verdict("failed", ending.error)
+        # As a result, the failure counts only if the leases around its runner hold. If not, the job is sound.
+        return _Verdict("failed", ending.error, (Request(), {}) if ending.was_fenced else None)
 
     async def _finish(self, verdict: _Verdict) -> Attempt:
         try:

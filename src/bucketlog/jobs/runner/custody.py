@@ -25,7 +25,7 @@ from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.deadline import Timing
-from bucketlog.leases.fences import borrowers, own_fences
+from bucketlog.leases.fences import borrowers, enclosing_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holders_above import HoldersFence
@@ -78,7 +78,7 @@ class Custody:
         self._ttl_s = ttl_s
         self._release = release
         self._lineage = checkout.position.lineage
-        self._enclosing = own_fences(checkout)  # of the runner itself
+        self._enclosing = enclosing_fences(checkout)  # of the runner itself, and so of the job's own writes
         self._waiting = entry
         self._late = LateClaims(checkout, ttl_s)
         self.id = entry.id

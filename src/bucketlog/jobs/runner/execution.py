@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Final
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
-from bucketlog.errors import CannotStart, InvalidInput
+from bucketlog.errors import CannotStart, InvalidInput, LeaseLost
 from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.jobs.definitions import JobDefinition, JobFunction
 from bucketlog.jobs.model import RunningJob, WorkControl
@@ -54,6 +54,7 @@ class Ending(Struct):
     was_signalled: bool = False  # it failed after a signal that its runner got too
     error: str = ""  # fit for the log: it holds nothing that the job printed or raised
     exception: str = ""
+    was_fenced: bool = False  # what it raised is `LeaseLost`
     load_failure: str = ""  # why this runner could not import its function
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
     thread_ended: asyncio.Event | None = None  # if it has a thread, which may outlive that task
@@ -73,7 +74,7 @@ class Ending(Struct):
         self.run_clock = JobClockState(now - self.run_clock.time_at(now), max(now, until))
 
     def note_raised(self, error: BaseException) -> None:
-        self.error = f"It raised {type(error).__name__}."
+        self.error, self.was_fenced = f"It raised {type(error).__name__}.", isinstance(error, LeaseLost)
         self.exception = self.transcript.secrets.masked(traceback.format_exception_only(error)[-1].strip())
         self.transcript.write("".join(traceback.format_exception(error)).encode(errors="replace"))
 

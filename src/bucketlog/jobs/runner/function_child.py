@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Final
 
 from bucketlog.jobs.model import RunningJob
+from bucketlog.jobs.runner.loading import Imports
 from bucketlog.protocol.json_text import decode_value, encode_input
 
 _DISK_PATIENCE_S: Final = 30.0  # after that, waiting would keep the job from a runner that has room
@@ -28,9 +29,11 @@ def main() -> None:
     )
     result_file = Path(os.environ["BUCKETLOG_RESULT"])
     sys.path.insert(0, os.getcwd())  # only now, so that the workspace's modules cannot shadow those above
-    function = _load(sys.argv[1], Path(sys.argv[2]))
+    reference, unstarted = sys.argv[1:]
+    del sys.argv[1:]  # the job would take them for its own
+    function = _load(reference, Path(unstarted))
     if not callable(function):
-        sys.exit(f"{sys.argv[1]} is not a function")
+        sys.exit(f"{reference} is not a function")
     result = function(job)
     if inspect.iscoroutine(result):
         result = asyncio.run(result)
@@ -51,22 +54,18 @@ def _leave(result_file: Path, document: bytes) -> None:
 
 
 def _load(reference: str, unstarted: Path) -> Any:
-    """While that file exists, the function has not been loaded. It is empty only if no code has run to load it.
-
-    A script does its work on import, and one that then lacks a library looks like a module that has done nothing.
-    """
+    """While that file exists, the function has not been loaded. It is empty only if loading did none of the job."""
     unstarted.unlink()
-    module, loaded = reference.partition(":")[0], set(sys.modules)
+    imports = Imports(module := reference.partition(":")[0])
     try:
-        return pkgutil.resolve_name(reference)
+        with imports.noting():
+            return pkgutil.resolve_name(reference)
     except SystemExit:
         sys.exit(f"The module of {reference} exited as it was imported. Put that under `if __name__ == '__main__':`.")
     except (ImportError, SyntaxError) as error:
         frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__) if frame.f_globals is not globals()]
         if all(frame.f_code.co_name == "<module>" for frame in frames if frame.f_globals.get("__name__") == module):
-            has_package_run = any(getattr(sys.modules[name], "__file__", None) for name in sys.modules.keys() - loaded)
-            has_run = has_package_run or any(frame.f_code.co_name == "<module>" for frame in frames)
-            (draft := unstarted.with_suffix(".draft")).write_text("code has run" if has_run else "")
+            (draft := unstarted.with_suffix(".draft")).write_text("code has run" * imports.may_have_worked(error))
             draft.replace(unstarted)
         raise
 

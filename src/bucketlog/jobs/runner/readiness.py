@@ -20,17 +20,18 @@ from pathlib import Path
 from typing import Final
 
 from bucketlog.bucket.client import Retry
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import BorrowedFence, Checkout, Fence
 from bucketlog.errors import CannotStart, LeaseLost
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.runner import installation
 from bucketlog.jobs.runner.reporter import Reporter
-from bucketlog.leases.fences import inherited_fences
+from bucketlog.leases.fences import enclosing_fences, inherited_fences
 from bucketlog.leases.notes import leases_folder
 from bucketlog.operating_system import require_python
 
 _OUTDATED: Final = "bucketlog has changed on disk since this runner started. It takes no more jobs: start it again."
+_STARTER_LOST: Final = "It was started under a lease that is lost. If it is no part of that work, use `db.unfenced()`."
 _ALLOWED_S: Final = 0.25  # about as long as a claim takes, in which the disk could change anyway
 _FIRST_LOOK_S: Final = 4.0
 _LONGEST_LOOK_S: Final = 300.0
@@ -141,8 +142,20 @@ async def require_startable(checkout: Checkout, definition: JobDefinition) -> No
             fence.check()
     except LeaseLost as error:
         raise CannotStart(f"It would inherit a lease that has ended, from BUCKETLOG_FENCES. {error}") from error
+    for borrowed in enclosing_fences(checkout):
+        if isinstance(borrowed, BorrowedFence) and await _is_lost_for_good(borrowed):
+            raise CannotStart(_STARTER_LOST)
     if not callable(definition.function):
         await checkout.env.offload(lambda: _require_for_child(checkout, definition.command))
+
+
+async def _is_lost_for_good(fence: Fence) -> bool:
+    generation = fence.generation
+    try:
+        fence.check()
+    except LeaseLost:
+        return not await fence.goes_on_after(generation)
+    return False
 
 
 def require_function(reference: str, workspace: Path) -> None:
