@@ -1,6 +1,6 @@
 # stalls-07: a function job finds bucketlog's arguments in `sys.argv`
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,6 @@ Showed: It held the function's name and a path, which a job that parses its argu
 
 Cause: `jobs/runner/function_child.py` leaves its arguments there.
 
-Tried: No fix.
+Fix: They are removed before the job's module is loaded.
 
-Left to try: Remove them before the job's module is loaded.
-
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `test_a_function_has_no_arguments_in_argv` in `tests/cli/test_cli_verdicts.py`.

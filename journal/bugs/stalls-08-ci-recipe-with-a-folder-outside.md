@@ -1,6 +1,6 @@
 # stalls-08: the recipe for CI fails with `BUCKETLOG_DIR` outside the clone
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,9 @@ Showed: With that variable set as `docs/recipes.md` suggests, `work` could not r
 
 Cause: The variable also moves the workspace, where jobs are defined and run.
 
-Tried: No fix.
+Fix: The advice was wrong for jobs, and the recipe now gives it only to those who run none.
 
-Left to try: Let the workspace be named apart from the checkout, or drop that advice.
+Rejected: Running the current folder's jobs when the variable is set. A worktree that borrows a checkout in that way is
+promised the checkout's jobs.
 
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: Only the manual has changed. `tests/docs` runs the recipe itself.
