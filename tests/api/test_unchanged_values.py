@@ -2,9 +2,10 @@
 
 import io
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from enum import Enum
 from typing import Any, NamedTuple, TypedDict
 
 import msgspec
@@ -171,3 +172,41 @@ def test_a_long_number_is_made_whole_from_all_of_its_digits():
     assert [round(number), math.floor(number), math.trunc(number), math.ceil(number) - 1] == [whole] * 4
     assert round(number, 1) == Decimal("12345678901234567890.2") and round(number, 50) == number
     assert round(number, -1) == whole and not number.is_integer()
+
+
+class Currency(Enum):
+    EUR = "eur"
+
+
+class Row(msgspec.Struct, array_like=True):
+    name: str
+    total: float
+
+
+@pytest.mark.parametrize(
+    ("type", "value"),
+    [
+        (dict[Currency, float], {"eur": LONG}),
+        (dict[datetime, float], {"2020-01-02T03:04:05Z": LONG}),
+        (Row, ["a", LONG]),
+        (dict[str, int], {"1700000000.123456789": 1, "1700000000.1234567": 2}),
+        (dict[int, int], {str(2**63 + 1): 1}),
+    ],
+)
+@virtual
+async def test_a_long_number_is_written_back_whole_from_any_container(type, value):
+    with World() as world:
+        db = (await world.start("a")).db
+        await db.put("k", {"held": value})
+        await db.put("copy", (await db.get("k", type=make_dataclass("Holder", [("held", type)]))).value)
+        assert repr((await db.get("copy")).value) == repr((await db.get("k")).value)
+
+
+@pytest.mark.parametrize("key", ["1700000000.123456789", str(2**63 + 1)])
+@virtual
+async def test_a_dicts_key_is_not_rounded(key):
+    with World() as world:
+        db = (await world.start("a")).db
+        await db.put("k", {key: 1})
+        with pytest.raises(InvalidInput, match="would round"):
+            await db.get("k", type=dict[float, int])

@@ -1,10 +1,11 @@
 """Undoes or refuses what a typed read has rounded. msgspec has no hook for a field that is a `float` or a time."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import datetime, time, timedelta
 from decimal import Decimal
+from itertools import repeat
 from typing import Any, Final
 
 import msgspec
@@ -16,6 +17,7 @@ _Place = tuple[_Path, object]  # with the float or the time that is there
 
 _TIMES: Final = datetime, time, timedelta
 _MAYBE_LONG: Final = re.compile(rb'\d(?:[\d.]{15}|[eE]-\d{3}|\.\d{7,}[-+"A-Za-z])')
+_NUMBER: Final = re.compile(r"[-+.eE0-9]+")
 _MAYBE_A_TIME: Final = re.compile(r"\d:\d\d:\d|^[-+]?[Pp][\dTt]")
 _BELOW_MICROSECONDS: Final = re.compile(r"\.\d{6}0*[1-9]")
 
@@ -24,7 +26,7 @@ def unrounded(stored: bytes, typed: Any) -> Any:
     """`typed`, with an `ExactFloat` for each number that it rounded. Raises if a write-back would change a value."""
     if not _MAYBE_LONG.search(stored):
         return typed
-    leaves = list(_leaves(decode_stored(stored)))
+    leaves = list(_leaves(decode_stored(stored), _as_number_if_any))
     if not (long := {rough: it for _, it in leaves if _is_long(it) and (rough := _rough(it)) is not None}):
         return typed
     sources: dict[_Place, set[Any]] = {}
@@ -44,6 +46,12 @@ def unrounded(stored: bytes, typed: Any) -> Any:
                 f"so read it as a `{'Decimal' if type(it) is float else 'str'}`"
             )
     return typed
+
+
+def _as_number_if_any(key: str) -> object:
+    with suppress(ValueError):
+        return decode_stored(key) if _NUMBER.fullmatch(key) else key
+    return key
 
 
 def _is_long(stored: object) -> bool:
@@ -87,7 +95,7 @@ def _restored(value: Any, path: _Path, exact: dict[_Place, ExactFloat], seen: se
     return value
 
 
-def _leaves(value: object) -> Iterator[tuple[_Path, Any]]:
+def _leaves(value: object, read_key: Callable[[Any], object] = lambda key: key) -> Iterator[tuple[_Path, Any]]:
     """Its numbers, texts and times, with its dicts' keys."""
     left: list[tuple[_Path, object]] = [((), value)]
     seen = set()  # a `__post_init__` may link a child to its parent
@@ -98,15 +106,16 @@ def _leaves(value: object) -> Iterator[tuple[_Path, Any]]:
         elif id(value) not in seen:
             seen.add(id(value))
             left += [((*path, name), child) for name, child in _children(value)]
-            left += [(path, key) for key in value] if isinstance(value, dict) else ()
+            left += [(path, read_key(key)) for key in value] if isinstance(value, dict) else ()
 
 
 def _children(value: Any) -> Iterable[tuple[str | None, object]]:
     if isinstance(value, dict):
-        return zip(map(str, value), value.values(), strict=True)
+        return [(str(msgspec.to_builtins(key, enc_hook=str)), item) for key, item in value.items()]
     if isinstance(value, list | tuple | set | frozenset):
         return [(None, item) for item in value]
     if isinstance(value, msgspec.Struct):
-        return zip(value.__struct_encode_fields__, msgspec.structs.astuple(value), strict=True)
+        stored_as = repeat(None) if value.__struct_config__.array_like else value.__struct_encode_fields__
+        return zip(stored_as, msgspec.structs.astuple(value), strict=False)
     names = getattr(value, "__dataclass_fields__", None) or [it.name for it in getattr(value, "__attrs_attrs__", ())]
     return [(name, getattr(value, name, None)) for name in names]
