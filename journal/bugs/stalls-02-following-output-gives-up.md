@@ -1,6 +1,6 @@
 # stalls-02: `job logs -f` gives up in an outage
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,7 @@ Showed: It exited, though the job ran on.
 
 Cause: A read that fails for one timeout ends the following.
 
-Tried: No fix.
+Fix: While the job was last seen unfinished, a failed read is logged and the job is loaded again. So lost output of an
+ended job is still an error.
 
-Left to try: Try again, as `watch` does.
-
-Test: In `tests/known_issues/test_open_overruns.py`.
+Test: `tests/jobs/test_followed_output.py`.

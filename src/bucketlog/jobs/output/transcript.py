@@ -12,6 +12,7 @@ from typing import Final
 
 from msgspec import Struct, field
 
+from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.history.outputs import CHUNK_BYTES, unwrap_chunk, wrap_chunk
@@ -106,8 +107,24 @@ class OutputReader:
 
     async def next_batch(self) -> list[Output] | None:
         """None at the end."""
+        try:
+            return await self._next_batch()
+        except Unavailable as error:
+            if not self._awaits_more():
+                raise
+            self._checkout.client.require_keys()
+            logger.warning("waiting for the bucket, to go on with the job's output: %s", error)
+            self._is_read = True
+            return []
+
+    def _awaits_more(self) -> bool:
+        if not (self._follow and (job := self._job)):
+            return False
+        return not job.has_ended or any(each.outcome == "running" for each in job.attempts)
+
+    async def _next_batch(self) -> list[Output] | None:
         if (job := self._job) and self._is_read:
-            if not self._follow or (job.has_ended and all(each.outcome != "running" for each in job.attempts)):
+            if not self._awaits_more():
                 return None
             await asyncio.sleep(_FOLLOW_S)
         if job is None or self._is_read:
