@@ -2,6 +2,7 @@
 
 import os
 import select
+import sys
 from typing import IO
 
 
@@ -20,10 +21,19 @@ def is_open_stream(descriptor: int) -> bool:
         return False
 
 
+def wait_until_ready(descriptor: int, event: int, timeout_s: float | None = None) -> bool:
+    """`select` takes only 1,024 descriptors, and macOS's `poll` is known to miss the end of a named pipe."""
+    if sys.platform == "darwin":
+        reading, writing = ([descriptor], []) if event == select.POLLIN else ([], [descriptor])
+        return any(select.select(reading, writing, [], timeout_s))
+    (poll := select.poll()).register(descriptor, event)
+    return bool(poll.poll(None if timeout_s is None else timeout_s * 1000))
+
+
 def read_some(stream: IO[bytes], most_bytes: int) -> bytes:
     """Empty only at the end, even of a pipe that another program has made non-blocking."""
     while (data := stream.read(most_bytes)) is None:
-        select.select([stream], [], [])
+        wait_until_ready(stream.fileno(), select.POLLIN)
     return data
 
 
@@ -33,4 +43,4 @@ def write_all(descriptor: int, data: bytes) -> None:
         try:
             left = left[os.write(descriptor, left) :]
         except BlockingIOError:  # another program that shares the pipe made it non-blocking
-            select.select([], [descriptor], [])
+            wait_until_ready(descriptor, select.POLLOUT)

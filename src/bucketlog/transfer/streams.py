@@ -7,9 +7,7 @@ standard stream's buffer. So that thread waits for a pipe only where it can be t
 import io
 import os
 import select
-import selectors
 import stat
-import sys
 import threading
 from concurrent.futures import Future, wait
 from contextlib import suppress
@@ -17,22 +15,18 @@ from functools import partial
 from typing import IO, Final
 
 from bucketlog.local.workers import raise_if_stopped
-from bucketlog.standard_streams import read_some
+from bucketlog.standard_streams import read_some, wait_until_ready
 from bucketlog.threads import settle, start_daemon
 
 _STOP_CHECK_S: Final = 0.1
-# `select` takes only 1,024 descriptors, and macOS's `poll` is known to miss the end of a named pipe.
-_Selector: Final = selectors.SelectSelector if sys.platform == "darwin" else selectors.PollSelector
 
 
 def read_until_stopped(stream: IO[bytes], stop: threading.Event, most_bytes: int) -> bytes:
     """Empty only at the end. What a pipe's buffer holds waits until the pipe has more, or ends."""
     if (pipe := _pipe_under(stream)) is None:
         return read_some(stream, most_bytes)
-    with _Selector() as selector:
-        selector.register(pipe, selectors.EVENT_READ)
-        while not selector.select(_STOP_CHECK_S):
-            raise_if_stopped(stop)
+    while not wait_until_ready(pipe.fileno(), select.POLLIN, _STOP_CHECK_S):
+        raise_if_stopped(stop)
     if isinstance(stream, io.BufferedReader):
         data = stream.read1(most_bytes)
         if data or os.get_blocking(pipe.fileno()):  # otherwise it is also empty when it would have had to wait
@@ -67,7 +61,7 @@ def _write_all(stream: IO[bytes], data: bytes) -> None:
     while data:
         written: int | None = stream.write(data)
         if written is None and _is_non_blocking(stream):
-            select.select([], [stream], [])
+            wait_until_ready(stream.fileno(), select.POLLOUT)
         else:
             data = b"" if written is None else data[written:]
 
