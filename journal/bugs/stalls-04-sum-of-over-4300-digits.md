@@ -1,6 +1,6 @@
 # stalls-04: `scan --sum` ends with a traceback past 4,300 digits
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,6 @@ Showed: The sum of two numbers of 4,300 digits raised `ValueError`, and the comm
 
 Cause: Python refuses to print so long an integer.
 
-Tried: No fix.
+Fix: A whole sum that is longer than any value may be is refused, as `add` refuses one.
 
-Left to try: Refuse the sum with a clear error, or print it as a decimal.
-
-Test: In `tests/known_issues/test_open_raw_errors.py`.
+Test: `test_a_sum_with_more_digits_than_any_value_may_have_is_refused`.

@@ -1,6 +1,6 @@
 # stalls-10: an empty scan's Arrow columns are text
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,7 @@ Showed: `pyarrow.concat_tables` refused to join its table to one with numbers in
 
 Cause: Types come from the records, and a field with no values is given `string`.
 
-Tried: No fix.
+Fix: A field with no value has Arrow's null type. DuckDB compares that with text and numbers alike, where it refused to
+add up text.
 
-Left to try: Give it Arrow's null type.
-
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `test_a_table_in_which_a_field_has_no_value_can_be_joined_to_others`.

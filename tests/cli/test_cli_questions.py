@@ -25,3 +25,10 @@ def test_parquet_without_pyarrow_says_what_to_install(cli, tmp_path):
     assert "pip install pyarrow" in cli("export", "-o", "out.parquet", code=2, env=hidden).err
     assert cli("export", "--format", "csv", env=hidden).out == "key\n"
     assert [path.name for path in cli.folder.iterdir()] == [".bucketlog"]
+
+
+def test_a_sum_with_more_digits_than_any_value_may_have_is_refused(cli):
+    for key in "ab":
+        cli("put", key, f'{{"n": {"9" * 4300}}}')
+    assert "9" * 4300 in cli("scan", "a", "--sum", "n").out
+    assert "4,300 digits" in cli("scan", "--sum", "n", code=2).err

@@ -37,7 +37,7 @@ async def test_columns_and_types_come_from_every_record(world, tmp_path, monkeyp
     table = pyarrow.table(scan := await db.scan())
     types = {"_key": "string", "n": "int64", "x": "double", "mixed": "string", "in": "string"}
     types["big"] = pyarrow.decimal128(38, 0)
-    assert {it.name: it.type for it in table.schema} == types | {"late": "bool", "Key": "string", "value": "string"}
+    assert {it.name: it.type for it in table.schema} == types | {"late": "bool", "Key": "null", "value": "string"}
     assert [list(row.values()) for row in table.to_pylist()[199:]] == [
         ["k/199", 199, 199.0, 199, "199", '{"os":"mac"}', None, None, None],
         ["k/last", -(2**63), 0.5, 2**63, '"1"', None, True, None, None],
@@ -161,3 +161,11 @@ async def test_records_with_too_many_fields_make_no_file(world, tmp_path):
     with pytest.raises(InvalidInput, match="--fields"):
         await db.export(tmp_path / "out.csv")
     assert not list(tmp_path.iterdir())
+
+
+@virtual
+async def test_a_table_in_which_a_field_has_no_value_can_be_joined_to_others(world):
+    db = (await world.start("a")).db
+    await db.commit(put={"some/1": {"ms": 1}, "nulls/1": {"ms": None}, "nulls/2": {}})
+    tables = [pyarrow.table(await db.scan(prefix, fields=["ms"])) for prefix in ("some/", "nulls/", "empty/")]
+    assert pyarrow.concat_tables(tables, promote_options="default")["ms"].to_pylist() == [1, None, None]

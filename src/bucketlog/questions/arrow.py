@@ -18,7 +18,14 @@ except ImportError as error:
         "Arrow and Parquet need pyarrow, which bucketlog's extra `arrow` has: pip install pyarrow"
     ) from error
 
-_ARROW_TYPES: Final = {"text": "string", "bool": "bool", "int": "int64", "float": "float64", "json": "string"}
+_ARROW_TYPES: Final = {
+    "null": "null",
+    "text": "string",
+    "bool": "bool",
+    "int": "int64",
+    "float": "float64",
+    "json": "string",
+}
 
 _shapes: WeakKeyDictionary[Source, Shape] = WeakKeyDictionary()  # DuckDB asks for a stream several times in a query
 

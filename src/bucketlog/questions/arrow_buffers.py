@@ -26,6 +26,8 @@ def buffers_of(shape: Shape, batch: Columns) -> tuple[int, list[Buffers]]:
 
 
 def _column(cells: list[Any], column_type: ColumnType, digits: Digits | None) -> Buffers:
+    if column_type == "null":
+        return [None]
     validity = None
     if not {NoneType, UnsetType}.isdisjoint(map(type, cells)):
         cells, filler = [None if each is UNSET else each for each in cells], _UNDER_A_NULL[column_type]

@@ -28,12 +28,13 @@ class Digits(NamedTuple):
 
 
 NARROW_DECIMAL, WIDE_DECIMAL = 38, 76
-ColumnType = Literal["text", "bool", "int", "float", "decimal", "json"]
+ColumnType = Literal["null", "text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
 
 _MOST_COLUMNS: Final = 2000
 _SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
+    "null": set(),
     "text": {"text"},
     "bool": {"true or false"},
     "int": {_SHORT, _LONG},

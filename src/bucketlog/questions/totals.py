@@ -13,6 +13,7 @@ from msgspec import UNSET
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
 from bucketlog.protocol.numbers import ExactFloat, fits_a_float
+from bucketlog.protocol.records import MAX_NUMBER_BYTES
 from bucketlog.questions.conditions import hashable
 from bucketlog.questions.fields import EXACT, TYPE_NAMES, read_columns, require_fields, type_names
 from bucketlog.questions.filters import mismatch
@@ -24,6 +25,7 @@ _Types = dict[str, set[str]]  # that each field had
 
 _NUMBERS = {int, Decimal}
 _OWN_LABELS = {str, *_NUMBERS}
+_TOO_LONG_TO_PRINT = 10**MAX_NUMBER_BYTES
 
 
 class Tally:
@@ -54,6 +56,8 @@ class Tally:
             labels.sort(key=lambda label: [it if type(it) is tuple else hashable(it) for it in _each_in(label, by)])
         for label in labels:
             count, *sums = self._groups[label]
+            if any(type(each) is int and abs(each) >= _TOO_LONG_TO_PRINT for each in sums):
+                raise InvalidInput(f"A sum has over {MAX_NUMBER_BYTES:,} digits. Filter out its largest numbers.")
             values = dict(zip(by, map(_value_of, _each_in(label, by)), strict=True))
             yield values, count, dict(zip(summed, map(_value_of, sums), strict=True))
 
