@@ -1,6 +1,6 @@
 # stalls-12: kept runs with ascending keys never merge
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,6 @@ Showed: After following 40 layers, a checkout on demand held 120 kept records in
 Cause: `levels_of` counts neighbours whose keys follow one another as one level, and `merge_kept_runs` merges only
 levels.
 
-Tried: No fix.
+Fix: Over eight small runs at the end are merged too.
 
-Left to try: Also merge the small runs of one level.
-
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `test_small_runs_are_merged_though_their_keys_only_ascend`.

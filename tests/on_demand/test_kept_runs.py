@@ -245,3 +245,21 @@ async def test_verify_says_how_to_find_a_file_that_the_bucket_has_lost(world):
         await laptop.db.verify(bucket=True)
     await laptop.db.snapshot(full=True)
     await require_same(full, laptop)
+
+
+@virtual
+async def test_small_runs_are_merged_though_their_keys_only_ascend():
+    with World(tuning=SHORT_TAILS) as world:
+        full = await varied_store(world)
+        node = await on_demand(world, keep=["new/"], follow=False)
+        for number in range(40):
+            for key in rows("new/", range(3 * number, 3 * number + 3)):
+                await full.db.put(key, 1)
+            await node.db.sync()
+            await make_layer(full)
+            await node.db.sync()
+            await checkout_of(node.db).fetching.move_on()
+            await checkout_of(node.db).fetching._log.fetcher.merge_runs()
+        assert len(checkout_of(node.db).local.view().tables.runs) < 20
+        assert await scanned(node.db, "new/") == await scanned(full.db, "new/")
+        await node.db.verify()
