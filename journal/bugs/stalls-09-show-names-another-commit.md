@@ -1,15 +1,13 @@
 # stalls-09: `show 9999` says that there is no commit 9998
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
 Showed: That message, in a store with one commit.
 
-Cause: The error names the commit before the one that was asked for. It was not traced further.
+Cause: The command first asked for the log after the commit before it.
 
-Tried: No fix.
+Fix: The command first checks the number that it was given.
 
-Left to try: Check the number that was given first.
-
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `test_show_names_the_commit_that_it_was_asked_for`.

@@ -118,3 +118,7 @@ def test_log_says_where_the_history_ends(cli, teammate, mistake):
     assert cli("log", "--after", "2").err == cli("log", "-n", "1").err == ""
     with pytest.raises(HistoryGone):
         list(teammate.log(since=time.time() - 3600))
+
+
+def test_show_names_the_commit_that_it_was_asked_for(cli):
+    assert "no commit 9999:" in cli("show", "9999", code=2).err

@@ -118,7 +118,11 @@ def commit_before(head: Head, frame: Frame) -> int:
 
 def require_made(head: Head, commit: int) -> None:
     if commit > head.position.commit:
-        raise InvalidInput(f"There is no commit {commit}: the newest is {head.position.commit}.")
+        raise not_made(commit, head.position.commit)
+
+
+def not_made(commit: int, newest: int) -> InvalidInput:
+    return InvalidInput(f"There is no commit {commit}: the newest is {newest}.")
 
 
 def history_gone(head: Head, commit: int) -> HistoryGone:

@@ -13,7 +13,7 @@ from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, 
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict
 from bucketlog.history.events import Commit, Difference, Event, LineageChanged, Reverted
-from bucketlog.history.reading import DroppedHistory
+from bucketlog.history.reading import DroppedHistory, not_made
 
 _TERMINAL_COMMITS = 20
 _SHOWN_KEYS = 10
@@ -70,6 +70,8 @@ async def log(session: Session) -> None:
 async def show(session: Session) -> None:
     args, console = session.args, session.console
     async with session.open() as db:
+        if args.commit > db.position.commit and args.commit > (newest := (await db.sync()).commit):
+            raise not_made(args.commit, newest)
         about = await db.log(after=max(0, args.commit - 1), limit=1, system=True, brief=True)
         if about and about[0].commit == args.commit and not console.is_json:
             console.lines(map(text.safe, _heading(about[0])))
