@@ -1,6 +1,6 @@
 # other-29: a throttled token service is taken for a denial
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, a model, with a mock of STS.
 
@@ -11,9 +11,9 @@ State: partly fixed
 **Fix.** So do 408, 429, STS's codes for throttling, and `IDPCommunicationError`. Once a process's keys have worked, no failure
 of their source is a denial, since a new login may mend it.
 
-**Left.** botocore reports a throttled refresh of an SSO token as an expired login, so a new command then exits at once.
-
 **Tests.** `test_a_busy_token_service_is_no_denial` and `test_a_login_that_has_ended_is_waited_out`.
 
-Still open: That throttled refresh counts as a denial. Noting the status of the refresh's own reply, through botocore's
-events, was not tried. The test of this is in `tests/known_issues/test_open_raw_errors.py`.
+Fix: botocore reports any failed refresh of an SSO token as an expired login. Its events give the refresh's own failure,
+which now decides.
+
+Test: `test_a_failed_refresh_of_a_login_is_a_denial_only_if_it_was_refused`.

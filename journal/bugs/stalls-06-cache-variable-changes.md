@@ -1,6 +1,6 @@
 # stalls-06: a change of `BUCKETLOG_CACHE` breaks an open database on demand
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,6 @@ records than the cache holds.
 
 Cause: `local/pieces.py` remembers the folders that it reads from, but looks at the variable again for each write.
 
-Tried: No fix.
+Fix: The environment reads the variable once. A relative path therefore also outlasts a change of folder.
 
-Left to try: Read the variable once, when the database is opened.
-
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `test_an_open_database_outlasts_a_change_of_its_caches_variable`.

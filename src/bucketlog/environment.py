@@ -54,6 +54,7 @@ class Environment:
         # The system's generator cannot repeat itself in a forked process or a cloned machine.
         self.random: random.Random = random.SystemRandom()
         self.process: object = None  # tells apart the processes that a simulation runs in one
+        self._cache_folder = _chosen_cache_folder()  # once, so that what is written there is also looked for there
 
     def now(self) -> float:
         """Seconds since boot, counting suspend. Leases, staleness, pauses and single requests go by this clock."""
@@ -153,10 +154,7 @@ class Environment:
 
     def cache_folder(self) -> Path | None:
         """Where this machine's checkouts share files. `BUCKETLOG_CACHE` names another folder, or is `off`."""
-        if chosen := os.environ.get("BUCKETLOG_CACHE"):
-            return None if chosen.lower() in ("off", "0", "false", "no") else Path(chosen).absolute()
-        caches = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
-        return caches / "bucketlog" if caches.is_absolute() else None
+        return self._cache_folder
 
     def wakeups(self, folder: Path, group: str) -> Wakeups:
         return Wakeups(folder, group)
@@ -257,3 +255,10 @@ def _invented_boot_name() -> str:
         if os.lstat(link).st_uid == os.geteuid():
             return os.readlink(link)
     return name
+
+
+def _chosen_cache_folder() -> Path | None:
+    if chosen := os.environ.get("BUCKETLOG_CACHE"):
+        return None if chosen.lower() in ("off", "0", "false", "no") else Path(chosen).absolute()
+    caches = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
+    return caches / "bucketlog" if caches.is_absolute() else None

@@ -1,6 +1,7 @@
 """Keys that the bucket refuses, or that another loop has renewed. Every source is a file or a loopback mock."""
 
 import asyncio
+import hashlib
 import json
 import shlex
 import threading
@@ -9,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
-from bucket.scripted_server import KEYS, refusal, reply
+from bucket.scripted_server import KEYS, ScriptedServer, refusal, reply
 from waiting import until_async
 
 from bucketlog.bucket.client import BucketClient
@@ -182,7 +183,7 @@ async def test_a_login_that_has_ended_is_waited_out(start, web_identity, aws, st
 @pytest.fixture
 async def logged_out(start, aws, env, monkeypatch):
     """The bucket of a process whose program has failed for an hour, and when that ran."""
-    monkeypatch.setenv("BUCKETLOG_CACHE", str(aws.parent))
+    monkeypatch.setattr(env, "cache_folder", lambda: aws.parent)
     issue(aws, "old", life_s=100)
     bucket, runs_at = start(), []
     assert await works(bucket)
@@ -268,3 +269,25 @@ def test_a_relative_config_file_outlasts_a_change_of_folder(tmp_path, monkeypatc
     bucket = S3Bucket("s3://b/p", Environment(), KEYS | {"AWS_CONFIG_FILE": "config"})
     monkeypatch.chdir("/")
     assert bucket.twin().endpoint == "http://127.0.0.1:1"
+
+
+@pytest.mark.parametrize(("status", "code"), [(429, "TooManyRequestsException"), (400, "InvalidGrantException")])
+async def test_a_failed_refresh_of_a_login_is_a_denial_only_if_it_was_refused(
+    keyless, aws, url, monkeypatch, status, code
+):
+    with ScriptedServer(reply(status, b"{}", x_amzn_errortype=code)) as portal:
+        for service in "SSO", "SSO_OIDC":
+            monkeypatch.setenv(f"AWS_ENDPOINT_URL_{service}", portal.endpoint)
+        monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+        (aws / "config").write_text(
+            "[default]\nsso_session=work\nsso_account_id=123456789012\nsso_role_name=writer\n"
+            f"[sso-session work]\nsso_region=us-east-1\nsso_start_url={portal.endpoint}\n"
+        )
+        token = dict.fromkeys(["accessToken", "refreshToken", "clientId", "clientSecret"], "dummy")
+        token |= {"expiresAt": in_seconds(-60), "registrationExpiresAt": in_seconds(3600)}
+        (aws / "sso/cache").mkdir(parents=True)
+        (aws / f"sso/cache/{hashlib.sha1(b'work').hexdigest()}.json").write_text(json.dumps(token))
+        answer = await (bucket := S3Bucket(url, Environment())).get("k", timeout_s=60)
+        await bucket.close()
+        assert portal.requests
+    assert (answer.hint is Hint.DENIED) == (status == 400), answer.detail

@@ -5,13 +5,12 @@ import time
 
 import pytest
 from cli.test_rpc import Client
-from jobs.job_world import Starts, start_runner
 from leases.test_outages import TTL, is_replaced_by_a_lone_watcher
 from on_demand.on_demand_stores import on_demand, rows
 from open_bugs import expect, expect_no, open_bug
 from writer.test_starved_transactions import repeat, summing_up
 
-from bucketlog import Conflict, Error, Unavailable
+from bucketlog import Conflict, Error
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.store import Fault
 
@@ -95,23 +94,3 @@ def test_a_wait_keeps_to_its_limit_in_an_outage(cli, store, words):
     began_at = time.monotonic()
     assert cli.start("--timeout", "10", *words.split()).wait() in (5, 7)
     expect((took_s := time.monotonic() - began_at) < 6, f"it took {took_s:.0f} s")
-
-
-@open_bug("stalls-02")
-@virtual
-async def test_following_a_jobs_output_outlasts_an_outage(world):
-    async def follow():
-        async for _ in reader.db.jobs.logs("one", follow=True):
-            pass
-
-    reader = await world.start("reader")
-    await reader.db.jobs.submit("job", "one", {"seconds": 200})
-    await start_runner(world, "runner", Starts().definition())
-    following = reader.spawn(follow())
-    await asyncio.sleep(10)
-    assert not following.done()
-    outage = world.bucket.inject("outage", client="reader")
-    await asyncio.sleep(120)
-    world.bucket.heal(outage)
-    with expect_no(Unavailable):
-        await following

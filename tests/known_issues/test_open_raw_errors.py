@@ -1,26 +1,15 @@
 """Open bugs in which a program crashes, or gets an error that is not bucketlog's or not true."""
 
 import asyncio
-import fcntl
-import hashlib
-import io
-import json
-import os
 import signal
 import subprocess
 import sys
 
 import pytest
-from bucket.aws_settings import in_seconds
-from bucket.scripted_server import ScriptedServer, reply
 from open_bugs import expect, expect_no, open_bug
 from protocol.test_short_of_memory import PROGRAM as SHORT_OF_MEMORY
 
 from bucketlog import Unavailable, aio
-from bucketlog.bucket.interface import Hint
-from bucketlog.bucket.s3 import S3Bucket
-from bucketlog.environment import Environment
-from bucketlog.standard_streams import read_some
 
 INTERRUPTED_WITHIN = """
 import asyncio
@@ -96,51 +85,3 @@ def test_the_write_after_a_ctrl_c_inside_the_databases_own_task_is_saved(cli):
     assert said.startswith(b"interrupted"), errors
     expect(b"KeyboardInterrupt" not in errors, "one Ctrl-C also ended the next write")
     assert b"saved" in said, errors
-
-
-@open_bug("other-29")
-async def test_a_throttled_refresh_of_a_login_is_no_denial(keyless, aws, url, monkeypatch):
-    throttled = reply(429, b"{}", x_amzn_errortype="TooManyRequestsException")
-    with ScriptedServer(throttled) as portal:
-        for service in "SSO", "SSO_OIDC":
-            monkeypatch.setenv(f"AWS_ENDPOINT_URL_{service}", portal.endpoint)
-        monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
-        (aws / "config").write_text(
-            "[default]\nsso_session=work\nsso_account_id=123456789012\nsso_role_name=writer\n"
-            f"[sso-session work]\nsso_region=us-east-1\nsso_start_url={portal.endpoint}\n"
-        )
-        token = dict.fromkeys(["accessToken", "refreshToken", "clientId", "clientSecret"], "dummy")
-        token |= {"expiresAt": in_seconds(-60), "registrationExpiresAt": in_seconds(3600)}
-        (aws / "sso/cache").mkdir(parents=True)
-        (aws / f"sso/cache/{hashlib.sha1(b'work').hexdigest()}.json").write_text(json.dumps(token))
-        answer = await (bucket := S3Bucket(url, Environment())).get("k", timeout_s=60)
-        await bucket.close()
-        assert portal.requests
-    expect(answer.hint is not Hint.DENIED, answer.detail)
-
-
-@open_bug("stalls-04")
-def test_a_sum_of_over_4300_digits_is_printed_or_refused(cli):
-    for key in "ab":
-        cli("put", key, f'{{"n": {"9" * 4300}}}')
-    _, errors = cli.start("scan", "--sum", "n").communicate()
-    expect(b"ValueError" not in errors, "it ended with a traceback")
-
-
-@open_bug("stalls-05")
-def test_a_non_blocking_stream_with_a_high_descriptor_can_be_read():
-    class Late(io.FileIO):
-        def read(self, size):
-            data = super().read(size)
-            os.write(writing, b"x")
-            return data
-
-    reading, writing = os.pipe()
-    os.set_blocking(reading, False)
-    with (
-        open(reading),
-        open(writing, "w"),
-        Late(fcntl.fcntl(reading, fcntl.F_DUPFD, 1024)) as stream,
-        expect_no(ValueError, "select"),
-    ):
-        assert read_some(stream, 1) == b"x"

@@ -135,3 +135,13 @@ def test_a_blocking_commit_takes_its_keys_from_a_scan_that_must_fetch(runner):
     with bucketlog.open(runner) as db:
         db.commit(delete=db.scan("k/1").keys())
         assert db.scan("k/").count() == 8000
+
+
+def test_an_open_database_outlasts_a_change_of_its_caches_variable(url, runner, tmp_path, monkeypatch):
+    monkeypatch.setenv("BUCKETLOG_CACHE", str(tmp_path / "first"))
+    bucketlog.join(url, tmp_path / "bare", on_demand=True)
+    with bucketlog.open(tmp_path / "bare") as db:
+        assert db.get("k/0000").value == RECORDS["k/0000"]
+        monkeypatch.setenv("BUCKETLOG_CACHE", str(tmp_path / "other"))
+        assert db.get("k/5000").value == RECORDS["k/5000"]
+    assert not (tmp_path / "other").exists()

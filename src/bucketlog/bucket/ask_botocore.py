@@ -66,6 +66,7 @@ def look_up(
             found["route"] = _route(session, bucket, region)
     except Exception as error:
         return {"problem": _explain(error), "code": "BadSettings"}
+    failed_refreshes = _noting_failed_refreshes(session)
     try:
         if wants_keys:
             found["runs_a_program"] = runs_a_program = _chain_has(session, "credential_process")
@@ -73,7 +74,20 @@ def look_up(
         return found
     except Exception as error:
         found["source"] = error.kwargs["provider"] if isinstance(error, exceptions.CredentialRetrievalError) else ""
-        return found | {"problem": f"no AWS credentials: {_explain(error)}", "is_transient": _is_transient(error)}
+        cause = next(filter(_is_transient, failed_refreshes[-1:]), error)
+        return found | {"problem": f"no AWS credentials: {_explain(cause)}", "is_transient": _is_transient(cause)}
+
+
+def _noting_failed_refreshes(session: Any) -> list[Exception]:
+    """Of an SSO token. botocore reports each as an expired login, whatever its cause."""
+    failures: list[Exception] = []
+
+    def note_reply(parsed: Any, **_: object) -> None:
+        failures[:] = [exceptions.ClientError(parsed, "CreateToken")] if "Error" in parsed else []
+
+    session.register("after-call.sso-oidc.CreateToken", note_reply)
+    session.register("after-call-error.sso-oidc.CreateToken", lambda exception, **_: failures.append(exception))
+    return failures
 
 
 def _route(session: Any, bucket: str, region: str | None) -> tuple[str, str, str | None]:
