@@ -38,6 +38,9 @@ with the GIL now keeps its locks, as one that hangs in any other way does.
 
 Test: `tests/cli/test_cli_threaded_holders.py`, and with `OVERLOAD=1`, `tests/cli/test_cli_starved_holders.py`.
 
-Still open: A call that keeps the GIL for a TTL costs its lease in a program of under 16 threads, and in any process off
-Linux. A renewer for each lease that lasts to its first renewal would close the first, for 15 MB. It was not tried. The
-test of this is in `tests/known_issues/test_open_starved_renewals.py`.
+Later: On Linux, every program that takes a lease has a renewer. See [stalls-15](stalls-15-renewer-starts-too-late.md).
+
+Still open: A call that keeps the GIL for a TTL, or a greenlet that does not yield, costs its lease where there is no
+renewer: off Linux, and in a packaged program, which has no Python to start. The renewer needs `/proc` to see that its
+holder is paused, and no other system was at hand to try another way. The test of this is in
+`tests/known_issues/test_open_starved_renewals.py`.

@@ -1,4 +1,4 @@
-"""A Python program with many threads has a renewer keep its locks, for as long as it is running."""
+"""A Python program has a renewer keep its locks, for as long as it is running."""
 
 import os
 import signal
@@ -37,6 +37,36 @@ with bucketlog.open() as db, db.lease("x", ttl=9):
     wait_for_byte(ctypes.CDLL)
     wait_for_byte(ctypes.PyDLL)
 """
+BUSY_THREADS = """
+import contextlib, ctypes, os, threading, time
+import bucketlog
+
+def take_turns_as_on_a_crowded_machine():
+    busy.wait()
+    while time.monotonic() < end:
+        ctypes.PyDLL(None).usleep(100_000)
+
+busy = threading.Event()
+db, stack = bucketlog.open(), contextlib.ExitStack()
+lease = stack.enter_context(db.lease("x", ttl=6))
+*first, last = [threading.Thread(target=take_turns_as_on_a_crowded_machine) for _ in range(16)]
+for thread in first:
+    thread.start()
+end = time.monotonic() + 8
+busy.set()
+last.start()
+last.join()
+print("lost" if lease.is_lost else "kept", flush=True)
+os._exit(0)
+"""
+ONE_LONG_CALL = """
+import ctypes, bucketlog
+with bucketlog.open() as db, db.lease("x", ttl=9):
+    ctypes.{library}(None).sleep(10)
+    db.put("k", 1)
+print("kept")
+"""
+UNDER_GEVENT = "from gevent import monkey; monkey.patch_all()" + ONE_LONG_CALL.format(library="CDLL")
 
 
 def start(cli, before=0, after=0, in_fork=0):
@@ -64,10 +94,25 @@ def test_a_stopped_program_loses_the_lock_that_its_renewer_kept(cli):
     cli("lock", "x", "-w", "100", "--", "true")
 
 
-def test_a_program_with_few_threads_has_no_renewer_whatever_its_fork_starts(cli, store, url):
-    start(cli, after=8, in_fork=16)
+def test_a_fork_does_not_keep_its_dead_parents_lock(cli):
+    holder = start(cli, after=8, in_fork=16)
     until((cli.folder / "forked").exists)
-    await_renewals(store, url, 1)
-    found = renewers(cli)
-    (cli.folder / "gate").write_text("xxx")
-    assert not found
+    renewer_of(cli)
+    holder.kill()
+    try:
+        cli("lock", "x", "-w", "100", "--", "true")
+        assert not renewers(cli)
+    finally:
+        (cli.folder / "gate").write_text("xxx")
+
+
+@pytest.mark.parametrize(
+    "program",
+    [BUSY_THREADS, ONE_LONG_CALL.format(library="PyDLL"), UNDER_GEVENT],
+    ids=["busy threads", "a call that keeps the GIL", "a greenlet that does not yield"],
+)
+def test_a_lock_outlives_work_that_starves_every_other_thread_from_the_start(cli, program):
+    if "gevent" in program:
+        pytest.importorskip("gevent")
+    said, errors = cli.start(command=[sys.executable, "-c", program]).communicate(timeout=PATIENCE_S)
+    assert said == b"kept\n", errors

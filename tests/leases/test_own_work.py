@@ -16,7 +16,7 @@ from waiting import until
 import bucketlog
 from bucketlog import aio
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.supervisor.renewer import many_threads
+from bucketlog.supervisor.renewer import handle
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -87,7 +87,7 @@ def test_a_thread_that_renews_shortens_the_others_turns_only_meanwhile(url, tmp_
     bucketlog.init(url, tmp_path)
     usual_s, intervals_s = sys.getswitchinterval(), []
     monkeypatch.setattr(Heartbeat, "renew", note_interval)
-    monkeypatch.setattr(many_threads, "MANY_THREADS", sys.maxsize)  # as where there is no renewer
+    monkeypatch.setattr(handle, "_is_real", lambda checkout: False)  # as where there is no renewer
     with bucketlog.open(tmp_path) as db, db.lease("x"):
         until(lambda: intervals_s, limit_s=4 * TTL)
         until(lambda: sys.getswitchinterval() == usual_s, limit_s=4 * TTL)

@@ -1,16 +1,20 @@
 """Trouble with one lease or command holds up no other's renewals."""
 
 import asyncio
-import subprocess
+import contextvars
+import sys
+import threading
 from unittest import mock
 
+import pytest
 from lease_stage import take
 from waiting import until
 
 import bucketlog
 from bucketlog.environment import Environment
-from bucketlog.leases import blocks, handing_on
+from bucketlog.leases import blocks
 from bucketlog.supervisor.deadline_relay import DeadlineTable
+from bucketlog.supervisor.renewer import handle
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -39,11 +43,18 @@ def test_an_unexpected_error_with_one_command_leaves_the_others_their_deadlines(
             table.remove(relay)
 
 
-def test_a_block_that_starts_a_program_never_waits_for_the_renewers_lock_with_its_own(url, tmp_path, monkeypatch):
-    """The renewer is a program too, and is started under its lock."""
+@pytest.mark.skipif(sys.platform != "linux", reason="there is a renewer only on Linux")
+def test_the_renewer_starts_while_another_thread_has_the_blocks_lock(url, tmp_path):
+    """It is a program too, and is started under a lock of its own, which that thread may want."""
     bucketlog.init(url, tmp_path)
-    with bucketlog.open(tmp_path) as db, db.lease("x"):
-        held = []
-        monkeypatch.setattr(handing_on, "before_thread", lambda: held.append(blocks._changing._is_owned()))
-        subprocess.run(["true"], check=True)
-    assert not any(held)
+    renewer = handle.Renewer()
+    with bucketlog.open(tmp_path) as db, db.lease("x"), blocks._changing:
+        renewer._checkouts[db._inner._checkout] = 0
+        starter = threading.Thread(target=contextvars.copy_context().run, args=[renewer.look], daemon=True)
+        starter.start()
+        starter.join(60)
+        if starter.is_alive():
+            pytest.fail("it waits for that lock")
+    assert renewer._socket
+    renewer._dismiss()
+    renewer.file.close()

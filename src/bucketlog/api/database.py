@@ -43,7 +43,6 @@ from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
-from bucketlog.job_clock import current_clock
 from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
 from bucketlog.leases.grants import DEFAULT_TTL_S, lease_of_kind, user_lease
 from bucketlog.local.folder import kept_copies
@@ -476,12 +475,10 @@ class AsyncDatabase(AsyncAdministration):
     async def _acquire(self, name: str, ttl: float, wait: float | None) -> Holding:
         from bucketlog.leases.acquire import acquire
         from bucketlog.leases.regaining import kept_through_outages
+        from bucketlog.supervisor.renewer.handle import use_renewer
 
         checkout = self._checkout
-        if current_clock():  # a job's own process may keep the GIL too
-            from bucketlog.supervisor.renewer.handle import use_renewer
-
-            use_renewer(checkout)
+        use_renewer(checkout)  # the block may keep the GIL from its first line on
         lease = await acquire(checkout, user_lease(name), ttl, wait_s(wait), fences=own_fences(checkout))
         return kept_through_outages(checkout, lease)
 

@@ -26,15 +26,10 @@ class LeaseBlock:
     """The block of `db.lease`, and its release."""
 
     def __init__(self, checkout: Checkout, lease: Holding) -> None:
-        from bucketlog.leases.holder import HeldLease
-        from bucketlog.supervisor.renewer.many_threads import guard_from_threads
-
         self._lease, self._block = lease, new_block(checkout, lease)
         self._checkout, self._loop = checkout, asyncio.get_running_loop()
         self._has_release_begun = False  # and so stops the renewals, however it ends
         self._releasing: asyncio.Task[None] | None = None
-        if isinstance(lease, HeldLease):  # a job's has a renewer already
-            guard_from_threads(lease.heartbeat)
 
     @property
     def is_own(self) -> bool:

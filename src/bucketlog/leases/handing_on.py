@@ -8,7 +8,7 @@ all of the process's leases, so they leave alone whatever a test or a tracer has
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context
 from functools import partial
@@ -40,8 +40,6 @@ _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_as
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
 _JOBLIBS_POOL: Final = "joblib.externals.loky.process_executor"  # it keeps its workers from one block to the next
 _PROCESS_POOLS: Final = "concurrent.futures.process", "multiprocessing.pool", _JOBLIBS_POOL
-
-before_thread: Callable[[], object] = bool  # is called before the program starts a thread
 
 
 def wrap_standard_library() -> None:
@@ -293,8 +291,6 @@ def _start_bare_thread(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def _start_thread(original: Function, thread: threading.Thread) -> None:
-    if not thread.name.startswith("bucketlog"):  # a block starts its own under a lock that the renewer's start needs
-        before_thread()
     if thread.ident is None and (came_from := _origin_of_thread()):
         run = thread.run
 

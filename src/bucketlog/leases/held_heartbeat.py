@@ -190,12 +190,10 @@ class HeldHeartbeat(Generic[L]):
             self._side.cancel(self._renewal.run)
 
     def hand_to(self, delegate: Delegate | None) -> None:
-        """Leaves the renewals to another process. Call it once, from any thread."""
+        """Leaves the renewals to another process. Call it once, before the first grant is sent."""
         if delegate:
             self._delegate, self.deadline.refresh = delegate, delegate.refresh
             self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
-            if self.deadline.has_ended:  # perhaps just too soon for `on_end`
-                delegate.withdraw()
 
     def tell_delegate(self) -> None:
         if self._delegate:

@@ -14,7 +14,7 @@ from bucketlog.environment import Moment
 from bucketlog.errors import Diverged, Error
 from bucketlog.leases.deadline import GRANT_CLOSED, LOG_GONE, LOG_UNREAD
 from bucketlog.leases.expiry import delete_if_spent
-from bucketlog.leases.grants import BROKEN, Grant, Terms, read_grant
+from bucketlog.leases.grants import BROKEN, JOB_LEASES, USER_LEASES, Grant, Terms, read_grant
 from bucketlog.leases.held_heartbeat import Delegate, HeldHeartbeat
 from bucketlog.leases.holder import HeldLease, LeaseState
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
@@ -39,7 +39,7 @@ def holdings_of(checkout: Checkout) -> "Holdings":
 class Holdings:
     """All of one checkout's leases. It lasts from the first until the checkout is closed."""
 
-    # It is offered each new heartbeat of leases that may be regained.
+    # It is offered each new heartbeat of jobs or locks.
     delegate: ClassVar[Callable[[Checkout, HeldHeartbeat[HeldLease]], Delegate | None] | None] = None
 
     def __init__(self, checkout: Checkout) -> None:
@@ -64,7 +64,7 @@ class Holdings:
 
     def _heartbeat_for(self, grant: Grant) -> HeldHeartbeat[HeldLease]:
         """A watcher of one grant revokes them all, so only those share one that every watcher spares equally long."""
-        delegate = Holdings.delegate if grant.may_be_regained else None
+        delegate = Holdings.delegate if grant.name.startswith((JOB_LEASES, USER_LEASES)) else None
         kind = grant.ttl_s, grant.may_be_regained, grant.name.partition("/")[0], delegate
         self._heartbeats = {heartbeat: its for heartbeat, its in self._heartbeats.items() if heartbeat.leases}
         for heartbeat, its_kind in self._heartbeats.items():
@@ -107,8 +107,10 @@ class Holdings:
         await delete_if_spent(self._checkout, grant.heartbeat)
 
     def _note_lost(self, heartbeat: HeldHeartbeat[HeldLease]) -> None:
-        """Only our loop can replace its leases, so it goes on at least until that has run again."""
-        if renewal := heartbeat.renew_after_lapse():
+        """Only our loop can regain leases, so their heartbeat goes on at least until that has run again."""
+        if heartbeat.has_delegate and not heartbeat.first.may_be_regained:
+            heartbeat.end_unless_needed()
+        elif renewal := heartbeat.renew_after_lapse():
             self._lapsed.add(renewal)
             call_on(self._loop, heartbeat.end_unless_needed)
 

@@ -84,12 +84,17 @@ def _labelled(env: Mapping[Any, Any] | None, label: Label) -> dict[str, Any]:
     return {os.fsdecode(name): value for name, value in given.items()} | label.variables
 
 
+def unlabelled() -> Context:
+    """In which to start a program of bucketlog's own, which does no block's work."""
+    (context := Context()).run(origin.set, Origin(starts_worker=True))
+    return context
+
+
 def _own_variables() -> Mapping[Any, Any]:
     """With those that `os.putenv` or a C library has set. `os.environ` lacks them, and only a child is shown them."""
-    unlabelled, null, command = Context(), subprocess.DEVNULL, ["/usr/bin/env", "-0"]
-    unlabelled.run(origin.set, Origin(starts_worker=True))
+    null, command = subprocess.DEVNULL, ["/usr/bin/env", "-0"]
     with suppress(Exception):  # `env` may be missing, and `Popen` a fake
-        lister = unlabelled.run(subprocess.Popen, command, stdin=null, stdout=subprocess.PIPE, stderr=null)
+        lister = unlabelled().run(subprocess.Popen, command, stdin=null, stdout=subprocess.PIPE, stderr=null)
         if (listed := lister.communicate()[0]) and lister.returncode == 0:
             return {name: value for name, _, value in (it.partition(b"=") for it in listed.split(b"\0")) if name}
     return os.environ

@@ -23,10 +23,10 @@ from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holdings import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
+from bucketlog.leases.programs import unlabelled
 from bucketlog.operating_system import find_python
 from bucketlog.supervisor.renewer.shared_file import Order, Place, Posted, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process
-from bucketlog.tasks import call_on
 from bucketlog.threads import start_daemon
 
 # It is orphaned, since a job may wait for all of its process's children. A service manager signals every process at
@@ -41,36 +41,26 @@ _current: "Renewer | None" = None
 _lock = threading.RLock()
 
 
-def use_renewer(checkout: Checkout, may_start: Callable[[], bool] = lambda: True) -> "Renewer | None":
-    """From now on it renews the leases of this process's jobs, and their locks, until their checkouts are closed.
+def use_renewer(checkout: Checkout, may_start: Callable[[], bool] | None = None) -> "Renewer | None":
+    """From now on it renews this process's locks and its jobs' leases, until their checkouts are closed.
 
-    Its process starts with the first grant, and so delays no claim. `may_start` is false once that would run another
-    release. None where there can be no renewer.
+    Its process starts with the first grant, and so delays no claim. A runner's `may_start` is false once that would run
+    another release. None where there can be no renewer.
     """
-    with _lock, suppress(OSError):
-        if renewer := _renewer_for(checkout, may_start):
-            renewer.place_of(checkout)
-            return renewer
-    return None
-
-
-def hand_over(heartbeat: HeldHeartbeat[HeldLease]) -> None:
-    """Start a renewer for one that this process has renewed so far. Safe from any thread."""
-    with _lock, suppress(OSError):
-        is_wanted = not (heartbeat.has_delegate or heartbeat.deadline.has_ended)
-        if is_wanted and (renewer := _renewer_for(heartbeat.checkout, lambda: True)):
-            renewer.place_of(heartbeat.checkout, heartbeat.loop)
-            heartbeat.hand_to(renewer.take(heartbeat.checkout, heartbeat))
-            heartbeat.tell_delegate()
-
-
-def _renewer_for(checkout: Checkout, may_start: Callable[[], bool]) -> "Renewer | None":
     global _current
     if not (sys.platform == "linux" and find_python() and _is_real(checkout)):
         return None
-    _current = _current or Renewer(may_start)
-    Holdings.delegate = _current.take
-    return _current
+    with _lock, suppress(OSError):
+        renewer = _current = _current or Renewer()
+        renewer.may_start, Holdings.delegate = may_start or renewer.may_start, renewer.take
+        renewer.place_of(checkout)
+        return renewer
+    return None
+
+
+def _has_real_popen() -> bool:
+    """A program's tests may have put in a fake, to check which commands a block runs."""
+    return getattr(subprocess.Popen, "__module__", "") in ("subprocess", "gevent.subprocess")
 
 
 def _is_real(checkout: Checkout) -> bool:
@@ -81,8 +71,8 @@ def _is_real(checkout: Checkout) -> bool:
 class Renewer:
     """Safe from any thread."""
 
-    def __init__(self, may_start: Callable[[], bool]) -> None:
-        self._may_start = may_start
+    def __init__(self) -> None:
+        self.may_start: Callable[[], bool] = _has_real_popen
         self.file = SharedFile(_memory_file())
         self._socket: socket.socket | None = None  # by whose end each learns of the other's
         self._group = 0
@@ -103,16 +93,12 @@ class Renewer:
                 return Delegation(self, self.place_of(checkout), heartbeat)
         return None
 
-    def place_of(self, checkout: Checkout, loop: asyncio.AbstractEventLoop | None = None) -> int:
-        """A first call that is not on the checkout's loop must name that."""
-
-        def forget_when_closed() -> None:
-            checkout.in_background(_for_ever()).add_done_callback(lambda _: self._forget(checkout))
-
+    def place_of(self, checkout: Checkout) -> int:
+        """Call it on the checkout's loop."""
         with _lock:
             if checkout not in self._checkouts:
                 self._checkouts[checkout] = next(self._numbers)
-                call_on(loop, forget_when_closed) if loop else forget_when_closed()
+                checkout.in_background(_for_ever()).add_done_callback(lambda _: self._forget(checkout))
             self._post_place(checkout)
             return self._checkouts[checkout]
 
@@ -158,7 +144,7 @@ class Renewer:
                 self._restart_s = _FIRST_RESTART_S if self.reached else self._restart_s
             elif now > self._started_at + self._restart_s:
                 self._started_at, self._restart_s = now, min(2 * self._restart_s, _LONGEST_RESTART_S)
-                self._start()
+                unlabelled().run(self._start)  # a label needs the blocks' lock, whose holder may be waiting for ours
 
     def wake(self) -> None:
         """Sends SIGCONT, in case someone has stopped the renewer."""
@@ -196,7 +182,7 @@ class Renewer:
 
     def _start(self) -> None:
         # /proc may be an outer PID namespace's.
-        if not self._may_start() or (runner := read_process(int(os.readlink("/proc/self")))) is None:
+        if not self.may_start() or (runner := read_process(int(os.readlink("/proc/self")))) is None:
             return
         ours, theirs = socket.socketpair()
         # Copies, since gevent's `Popen` forks in Python, and so has `disown` close the originals.
