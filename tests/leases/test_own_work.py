@@ -26,7 +26,13 @@ SHORT_TTL = 5
 LONG_S = 2.5 * SHORT_TTL  # past the time for which one reading of `head` is trusted
 
 
-def test_a_lease_outlives_a_blocked_event_loop(url, tmp_path):
+@pytest.fixture
+def no_renewer(monkeypatch):
+    """As on other systems than Linux, where a thread renews."""
+    monkeypatch.setattr(handle, "_is_real", lambda checkout: False)
+
+
+def test_a_lease_outlives_a_blocked_event_loop(url, tmp_path, no_renewer):
     """As while a huge commit is judged. A rival watches all the time."""
 
     async def hold():
@@ -39,7 +45,7 @@ def test_a_lease_outlives_a_blocked_event_loop(url, tmp_path):
     asyncio.run(hold())
 
 
-def test_a_lease_outlives_a_blocked_log_handler(url, store, tmp_path, caplog):
+def test_a_lease_outlives_a_blocked_log_handler(url, store, tmp_path, caplog, no_renewer):
     is_read, was_blocked = threading.Event(), threading.Event()
 
     class Unread(logging.Handler):
@@ -79,7 +85,7 @@ def test_leases_outlive_busy_threads_and_leave_the_interpreter_as_it_was(url, tm
     until(lambda: sys.getswitchinterval() == interval_s)
 
 
-def test_a_thread_that_renews_shortens_the_others_turns_only_meanwhile(url, tmp_path, monkeypatch):
+def test_a_thread_that_renews_shortens_the_others_turns_only_meanwhile(url, tmp_path, monkeypatch, no_renewer):
     def note_interval(*arguments, renew=Heartbeat.renew):
         intervals_s.append(sys.getswitchinterval())
         return renew(*arguments)
@@ -87,7 +93,6 @@ def test_a_thread_that_renews_shortens_the_others_turns_only_meanwhile(url, tmp_
     bucketlog.init(url, tmp_path)
     usual_s, intervals_s = sys.getswitchinterval(), []
     monkeypatch.setattr(Heartbeat, "renew", note_interval)
-    monkeypatch.setattr(handle, "_is_real", lambda checkout: False)  # as where there is no renewer
     with bucketlog.open(tmp_path) as db, db.lease("x"):
         until(lambda: intervals_s, limit_s=4 * TTL)
         until(lambda: sys.getswitchinterval() == usual_s, limit_s=4 * TTL)
