@@ -144,7 +144,7 @@ KEY = Option("KEY", "any text; put -- before a key that starts with a dash")
 PREFIX = Option("[PREFIX]", "only the keys that start with this", default="")
 CONFIG = Option("--config FILE", "in place of the workspace's bucketlog.toml")
 MESSAGE = Option("-m --message TEXT", "say why, for the log", default="")
-OFFLINE = Option("--offline", "read the local copy as it is, without asking the bucket", excludes="time")
+OFFLINE = Option("--offline", "read the local copy as it is; ask the bucket only if it is unsound", excludes="time")
 AT = Option(
     "--at COMMIT",
     "as of this earlier commit, or a time ago such as 1h, or a date",

@@ -31,7 +31,7 @@ GROUPS = {
         Command("top", "top.top", "Show commits, leases, jobs and errors, live"),
     ],
     "Records": [
-        Command("get", "reads.get", "Print a record's value, or several; exit 3 if it is absent"),
+        Command("get", "reads.get", "Print a record's value (exit 3 if it is absent), or several"),
         Command("scan", "reads.scan", "Print records in key order, or filter, count and group them"),
         Command("ls", "reads.ls", "List the next level of names under a prefix, up to a slash"),
         Command("put", "writes.put", "Write a record"),
@@ -76,7 +76,7 @@ GROUPS = {
     ],
     "Upkeep": [
         Command("snapshot", "upkeep.snapshot", "Publish a snapshot now"),
-        Command("gc", "upkeep.collect", "Delete the objects that the kept history does not need"),
+        Command("gc", "upkeep.collect", "Delete expired records, and objects that history does not need"),
         Command("budget", "upkeep.budget", "Set how many polls a second the store's machines may send together"),
         Command(
             "wait-for-spares", "upkeep.wait_for_spares", "Set whether a write waits for a second copy in the bucket"

@@ -26,7 +26,7 @@ _WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _I
 
 @takes(
     Option("NAME", "a job that bucketlog.toml, or some runner, defines"),
-    Option("--id ID", "the same id is the same job, however often it is submitted"),
+    Option("--id ID", "the same id is the same job, until that is pruned or deleted"),
     Option("--args JSON", "given to the job as BUCKETLOG_JOB_ARGS"),
     Option("--queue QUEUE", "in place of the definition's"),
     Option("--priority N", "in place of the definition's; higher runs first", type=int),

@@ -23,7 +23,7 @@ _NOTICEABLE_WAIT_S = 1.0
 @takes(
     Option("NAME", "the lease's name"),
     TTL,
-    Option("-n --no-wait", "exit 5 at once if the lease is held", excludes="wait"),
+    Option("-n --no-wait", "exit 5 if the lease is held; a holder that looks dead is watched first", excludes="wait"),
     Option("-w --wait SECONDS", "wait at most this long, instead of for ever", type=seconds, excludes="wait"),
     Option("-E --held-exit-code CODE", "exit with this instead of 5", type=whole_number),
     example="bucketlog lock deploy -w 60 -- ./deploy.sh production",
