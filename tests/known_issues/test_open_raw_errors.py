@@ -1,6 +1,7 @@
 """Open bugs in which a program crashes, or gets an error that is not bucketlog's or not true."""
 
 import asyncio
+import os
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import pytest
 from open_bugs import expect, expect_no, open_bug
 from protocol.test_short_of_memory import PROGRAM as SHORT_OF_MEMORY
 
+import bucketlog
 from bucketlog import Unavailable, aio
 
 INTERRUPTED_WITHIN = """
@@ -85,3 +87,17 @@ def test_the_write_after_a_ctrl_c_inside_the_databases_own_task_is_saved(cli):
     assert said.startswith(b"interrupted"), errors
     expect(b"KeyboardInterrupt" not in errors, "one Ctrl-C also ended the next write")
     assert b"saved" in said, errors
+
+
+@open_bug("alarm-01")
+def test_a_signal_handlers_timeout_error_comes_out_of_a_read_unchanged(cli, monkeypatch):
+    def as_a_handler_may(*_):
+        raise TimeoutError
+
+    with bucketlog.open(cli.folder, follow=False) as db:
+        db.put("k", 1)
+        db.snapshot(full=True)
+    with bucketlog.open(cli.folder, follow=False) as db, db.view() as view, monkeypatch.context() as patch:
+        patch.setattr(os, "pread", as_a_handler_may)
+        with pytest.raises(TimeoutError), expect_no(bucketlog.DiskError):
+            view.get("k")
