@@ -90,14 +90,15 @@ def test_the_write_after_a_ctrl_c_inside_the_databases_own_task_is_saved(cli):
 
 
 @open_bug("alarm-01")
-def test_a_signal_handlers_timeout_error_comes_out_of_a_read_unchanged(cli, monkeypatch):
+def test_a_signal_handlers_timeout_error_comes_out_of_a_read_unchanged(cli, url, tmp_path, monkeypatch):
     def as_a_handler_may(*_):
         raise TimeoutError
 
     with bucketlog.open(cli.folder, follow=False) as db:
         db.put("k", 1)
         db.snapshot(full=True)
-    with bucketlog.open(cli.folder, follow=False) as db, db.view() as view, monkeypatch.context() as patch:
+    bucketlog.join(url, tmp_path / "b")
+    with bucketlog.open(tmp_path / "b", follow=False) as db, db.view() as view, monkeypatch.context() as patch:
         patch.setattr(os, "pread", as_a_handler_may)
         with pytest.raises(TimeoutError), expect_no(bucketlog.DiskError):
             view.get("k")
