@@ -138,7 +138,7 @@ Not checked: a crowd of 100 or more, which spreads its posts over four shards; a
 A third outside check aimed at what came with the faster write path. Its tests take minutes each and need a copy to fall
 behind in real time, so they run only when asked for:
 
-    PROMISE_CHECK=large PROMISE_CHECK_STRAINS=1 ./run test tests/promise_check -n 4 -rP --show-capture=stdout
+    PROMISE_CHECK=large OVERLOAD=1 ./run test tests/promise_check -n 4 -rP --show-capture=stdout
 
 | Promise | Check |
 |---|---|

@@ -1,4 +1,4 @@
-"""The promises while writers lag, wait in line, or write large values. Each takes minutes, so CI leaves them out."""
+"""The promises while writers lag, wait in line, or write large values. Each takes minutes."""
 
 import os
 
@@ -11,7 +11,7 @@ from promise_check.world import IS_LARGE, World
 from bucketlog_lab.store import LocalStore
 
 pytestmark = pytest.mark.skipif(
-    not (IS_LARGE and os.environ.get("PROMISE_CHECK_STRAINS")), reason="set PROMISE_CHECK=large PROMISE_CHECK_STRAINS=1"
+    not (IS_LARGE and os.environ.get("OVERLOAD")), reason="set PROMISE_CHECK=large OVERLOAD=1"
 )
 
 
