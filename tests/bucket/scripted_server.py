@@ -1,7 +1,9 @@
 """A loopback HTTP server that says exactly what a test tells it to."""
 
 import contextlib
+import errno
 import http.server
+import random
 import ssl
 import threading
 
@@ -31,6 +33,7 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
     """`answer` is the bytes of a reply, or a function from a `Request` to them. None sends nothing and hangs up."""
 
     request_queue_size = 128
+    allow_reuse_address = False
 
     def __init__(self, answer, certificate=None, reads_bodies=True, host="127.0.0.1"):
         super().__init__((host, 0), _Handler)
@@ -43,6 +46,17 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
             context.load_cert_chain(*certificate)
             self.socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=self.serve_forever, args=(0.005,), daemon=True).start()
+
+    def server_bind(self):
+        """Not to a port that the system hands out, since other tests' clients may still be calling their old ones."""
+        for port in random.SystemRandom().sample(range(20_000, 32_000), 100):
+            self.server_address = self.server_address[0], port
+            try:
+                return super().server_bind()
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+        raise OSError("no port is free")
 
     def __exit__(self, *_):
         self.shutdown()

@@ -35,6 +35,12 @@ def state_of(pid):
     return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
 
 
+def is_bystander(pid):
+    with suppress(OSError):
+        return b"# bystander" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    return False
+
+
 def family_of(pid):
     children = [int(child) for task in Path(f"/proc/{pid}/task").iterdir() for child in _words(task / "children")]
     return [pid, *(member for child in children for member in family_of(child))]
@@ -162,7 +168,8 @@ def test_a_signal_to_the_whole_service_hands_the_job_back(cli, teammate, trap, a
     for count, state in enumerate(states, 1):
         runner = cli.start("work")
         until(lambda count=count: len(_words(cli.folder / "starts")) == count)
-        for pid in reversed(family_of(runner.pid)):
+        # A service's processes are signalled oldest first, so its bystander is before its job. The rest may come last.
+        for pid in sorted(family_of(runner.pid), key=is_bystander)[::-1]:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGTERM)
         assert runner.wait(PATIENCE_S) == 0

@@ -183,6 +183,20 @@ async def test_a_lock_gets_no_reprieve(seed):
         assert await open_names(watcher) == ["job/j"]
 
 
+@pytest.mark.parametrize("seed", range(12))
+@virtual
+async def test_a_lock_whose_holder_dies_as_an_outage_begins_ends_a_ttl_after_it(seed):
+    """Its last renewal may first be seen after the outage, and the TTL counts from then."""
+    with World(seed) as world:
+        a, (watcher,) = await world.start("a"), await start_watchers(world, 1)
+        await a.run(claim(checkout_of(a), "lock/x", TTL))
+        await asyncio.sleep(20 + seed * TTL / 36)
+        a.crash()
+        await outage_of(world, 3 * TTL)
+        await asyncio.sleep(TTL + 12)
+        assert await open_names(watcher) == []
+
+
 @pytest.mark.parametrize("comes_back", [False, True])
 @virtual
 async def test_a_lock_that_a_job_took_is_spared_for_a_while_by_watchers_and_waiters(comes_back):

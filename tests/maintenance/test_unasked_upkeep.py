@@ -76,6 +76,7 @@ async def test_a_store_of_short_lived_writers_stays_bounded(follow):
             counts.append(len(world.bucket.objects))
         index, latest = head_of(world).index, sorted(counts[-120:])  # they rise and fall, with a collection every 40
         assert index.snapshots[0].commit > 100 and len(index.segments) < 25 and latest[60] < 100 and latest[0] < 40
+        assert max(counts) < (200 if follow else 130)  # a `close` may cut one collection short, which adds 80
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -49,7 +49,7 @@ async def test_commits_show_promptly_while_a_fifth_of_polls_are_throttled():
         world.bucket.inject("slow_down", "GET", "head", probability=0.2)
         await asyncio.sleep(20)
         lags_s = []
-        for number in range(50):
+        for number in range(400):  # with fewer, chance decides the 99th percentile
             commit = (await writer.db.put("k", number)).commit
             lags_s += await asyncio.gather(*(time_to_show(commit, [node]) for node in nodes))
         assert sorted(lags_s)[len(lags_s) * 99 // 100] < 1.25

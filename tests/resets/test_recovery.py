@@ -34,7 +34,6 @@ async def test_a_recovery_keeps_the_records_and_never_repeats_a_number(loss):
         await behind.db.sync()
         backup = dict(world.bucket.objects)
         await fill(a.db, 3, prefix="later")
-        await asyncio.sleep(1)  # for the last write's spare
         expected, feed = await records(a.db), a.db.watch()
         if loss == "damaged":
             world.bucket.write("head", world.bucket.read("head")[:-5])

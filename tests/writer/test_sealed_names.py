@@ -247,14 +247,17 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
 
     async def write(db, number):
         for size in range(0, 600, 40):
-            await db.commit(add={"n": 1}, put={f"k{number}": "v" * size})
+            last = await db.commit(add={"n": 1}, put={f"k{number}": "v" * size})
+        return last.commit
 
     async def main():
         await aio.init(server.url(prefix), tmp_path / "0")
         await asyncio.gather(*(aio.join(server.url(prefix), tmp_path / str(n)) for n in range(1, 8)))
         dbs = [await aio.open(tmp_path / str(n), max_staleness=0) for n in range(8)]
-        await asyncio.gather(*(write(db, n) for n, db in enumerate(dbs)))
+        own_commit, *_ = await asyncio.gather(*(write(db, n) for n, db in enumerate(dbs)))
         await asyncio.gather(*(db.close() for db in dbs))
+        async with await aio.open(tmp_path / "0") as db:
+            assert (await db.get("n")).version >= own_commit
         assert len(f"{prefix}/") + max(map(len, opened)) > 750
         async with await aio.open(tmp_path / "0", max_staleness=0) as db:
             assert (await db.get("n")).value == 8 * 15

@@ -52,12 +52,15 @@ class Reader:
         self.seen: list[Seen] = []
         self.puts: dict[str, Any] = {}
         self.deletes: list[str] = []
+        self.last_asked = ""  # a key or a prefix
 
     def get(self, key: str) -> Any:
+        self.last_asked = key
         self.seen.append(_seen(key, [record := self._source.get(key)]))
         return record
 
     def scan(self, prefix: str) -> list[Any]:
+        self.last_asked = prefix
         self.seen.append(_seen(prefix, records := list(self._source.scan(prefix)), is_prefix=True))
         return records
 
@@ -166,7 +169,10 @@ class Recorder:
             self._read(began, view, [], self._max_staleness)
             try:
                 await function(reader := Reader(view))
-            except NotFetched:
+            except NotFetched as error:
+                holding = view._view.tables.holding
+                if holding is None or reader.last_asked.encode().startswith(holding.keep):
+                    raise AssertionError(f"it lacks {reader.last_asked!r}, which it keeps") from error
                 await view.fetch(prefix="")
                 await function(reader)
         self._read(began, view, reader.seen, None)
