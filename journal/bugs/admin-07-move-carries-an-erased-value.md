@@ -1,6 +1,6 @@
 # admin-07: a value that is erased during a move stays at the new place
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,15 +9,11 @@ with the value.
 
 Cause: The move pruned its target once, by the `head` of its first pass.
 
-Fix: If the floor has risen since, the move collects at the new place once that is open. It cannot do so sooner, since
-the backup there needs those objects. If the mover is killed or cut off just then, they stay until the next `gc`.
+Fix: If the floor has risen since, the move makes the last `head` the backup's, and prunes by it before it opens the
+place. It deletes the output of deleted jobs then too. The first fix pruned only after the opening, which a mover that
+was killed just then never did. oncall-01 and oncall-02 were other gaps in it.
 
-Cost: One more listing, in such a move.
-
-Later: oncall-01 and oncall-02 were gaps in this fix.
+Cost: In such a move, writes pause for a swap, a listing and the deletions more. In every move, the pause includes one
+look at the ledger for each shared output.
 
 Test: `tests/copies/test_erasure_during_a_move.py`.
-
-Still open: If the mover is killed as the new place opens, the value stays there, as does the output of a deleted job
-(oncall-02). Nothing more was tried. The opening round could note that a collection is owed. The test of this is in
-`tests/known_issues/test_open_erasures.py`.

@@ -1,6 +1,6 @@
 # hull-08: a move opens a place that was cleared after its copying
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,7 +9,10 @@ Showed: A former place was cleared of all but `head` just before a move back clo
 
 Cause: Only the first backup checks that what it copied is still there.
 
-Fix: None tried yet. A listing after the opening could send again what has gone, but must not bring back what the live
-store has erased.
+Fix: The move lists its target while writes are paused, and again once that is open. Each time it sends again what has
+gone and is still needed: at first by the last `head`, and then by the live one, so nothing erased comes back. If it
+cannot, it exits 1 and says to keep the old place.
 
-Test: `test_a_move_back_sends_again_what_was_cleared_meanwhile`, in `tests/known_issues/test_open_bugs_of_places.py`.
+Cost: One listing of `lineages/` during the pause, beside its other requests, and two listings after it.
+
+Test: `tests/copies/test_cleared_targets.py`.

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from maintenance.test_erasure import SECRET
-from places import FAR, start_at
+from places import FAR, open_places, start_at
 from test_erasure_after_recovery import erase, holding
 from test_job_output import outputs, run_job
 from test_left_out import idle
@@ -94,3 +94,29 @@ async def test_a_move_that_is_run_again_in_a_diverged_checkout_deletes_no_output
         await mover.run(mover.db.move(NEW, endpoint=FAR))
         await diverged.run(diverged.db.move(NEW, endpoint=FAR))
         assert outputs(world.bucket.place(NEW, FAR)) == outputs(world.bucket) != {}
+
+
+def die_as_the_new_place_opens(world, mover):
+    world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
+
+
+@virtual
+async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_move():
+    with World() as world:
+        a, mover = await idle(world, "a", "mover")
+        await run_job(world, "deleted")
+        await a.db.put("token", SECRET)
+        await a.db.snapshot()
+        new = world.bucket.place(NEW)
+        copied = world.bucket.inject("hold", "LIST", "inbox/", count=1, when=lambda _: bool(holding(new)))
+        moving = mover.spawn(mover.db.move(NEW))
+        await copied.reached()
+        assert outputs(new)
+        await a.run(a.db.jobs.delete("deleted"))
+        await a.run(erase(a.db))
+        die_as_the_new_place_opens(world, mover)
+        copied.release()
+        await asyncio.wait([moving], timeout=60)
+        assert open_places(world) == [NEW] and mover.crashed
+        assert not holding(new) and not outputs(new)
+        await (await start_at(world, "c", NEW)).db.verify(bucket=True)

@@ -3,33 +3,13 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import BACKUP, HOME, NEW, contents, recover_to, start_at
-from open_bugs import expect, expect_no, open_bug
+from copies.places import BACKUP, contents, recover_to, start_at
+from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
-from bucketlog import Conflict, Unavailable, aio
+from bucketlog import Conflict, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-@open_bug("hull-08")
-@virtual
-async def test_a_move_back_sends_again_what_was_cleared_meanwhile():
-    with World(tuning=ON_REQUEST) as world:
-        a = await world.start("a", follow=False)
-        await a.db.put("k", 1)
-        await a.db.snapshot()
-        await a.db.move(NEW)
-        world.bucket.place(NEW).faults = []
-        swap = world.bucket.place(NEW).inject("hold", "PUT", "head", count=1)
-        moving = a.spawn(a.db.move(HOME))
-        await swap.reached()
-        for key in set(world.bucket.keys()) - {"head"}:
-            world.bucket.delete(key)
-        world.bucket.place(NEW).heal(swap)
-        await moving
-        with expect_no(Unavailable):
-            assert (await (await start_at(world, "c", HOME)).db.get("k")).value == 1
 
 
 @open_bug("hull-11")

@@ -45,24 +45,6 @@ def die_as_the_new_place_opens(world, mover):
     world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
 
 
-@open_bug("admin-07")
-@virtual
-async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_move(world):
-    a, mover = await idle(world, "a", "mover")
-    await a.db.put("token", SECRET)
-    await a.db.snapshot()
-    new = world.bucket.place(NEW)
-    copied = world.bucket.inject("hold", "LIST", "inbox/", count=1, when=lambda _: bool(holding(new)))
-    moving = mover.spawn(mover.db.move(NEW))
-    await copied.reached()
-    await a.run(erase(a.db))
-    die_as_the_new_place_opens(world, mover)
-    copied.release()
-    await asyncio.wait([moving], timeout=60)
-    assert open_places(world) == [NEW]
-    expect(not holding(new), "the new place holds the value")
-
-
 @open_bug("leak-13")
 @virtual
 async def test_an_erasure_empties_a_forwarding_address_that_still_holds_the_last_head(world):

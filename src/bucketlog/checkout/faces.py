@@ -75,6 +75,9 @@ class Rebuilder:
     async def restore(self, head: Head) -> None:
         await restore(self._client, self._local, head, confirmation=None)
 
+    async def restore_on_demand(self, head: Head) -> None:
+        await self._replica.catch_up.rebuild(head, keep=())
+
     async def pass_reset(self, head: Head) -> None:
         """`head` ends with one that follows the copy. Of a layered one, it needs and trusts only its own layer."""
         snapshot, plan = head.index.snapshots[-1], None

@@ -5,7 +5,7 @@ which spares whatever a later `head` can need. So backups may be killed, or race
 """
 
 import math
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import TypeVar
@@ -102,12 +102,13 @@ class Copier:
         self._progress = progress or unreported
         self._listed: dict[str, Listed] = {}  # at the target
         self._sound: set[str] = set()
+        self._senders: dict[str, Callable[[], Awaitable[object]]] = {}  # for each of the log's objects that it copied
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
         self._checked_at = math.inf  # the store's commit when the target was compared with it
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
-        self._outputs: set[str] = set()  # that the store lists
+        self._outputs: dict[str, Listed] = {}  # that the store lists
         self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
@@ -138,17 +139,47 @@ class Copier:
             self._reserved = found.replaces
             await self.survey()
             head = await self._on_newest(self.copy)
-            await self.copy_outputs()
-            here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
-            home = replace(head.index.home or here, is_backup=True)
-            kept = replace(head, index=replace(head.index, home=home), combining=CombinerInfo())  # with no name key
-            body = backup_head(self._store_id, kept.encode())
+            self.outputs_commit = self._checkout.position.commit
+            await self.copy_outputs([names.OUTPUTS], await shared_outputs(self._checkout))
+            body = self.as_backup(head)
+            if body == found.body and (now := await examine(to)).is_missing:  # no swap would notice
+                found = now
             is_published = found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces)
             if is_published and not await self._forget_if_deleted():
+                await self.publish_traits()
                 return head
             if retry.failures == _VAIN_PASSES:
                 raise to.unavailable(f"replace the head of {to.bucket.url}, since other backups keep coming first")
             await retry.pause()
+
+    def as_backup(self, head: Head) -> bytes:
+        here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
+        home = replace(head.index.home or here, is_backup=True)
+        kept = replace(head, index=replace(head.index, home=home), combining=CombinerInfo())  # with no name key
+        return backup_head(self._store_id, kept.encode())
+
+    async def publish_traits(self) -> None:
+        publish = partial(self._to.bucket.traits.publish, REQUEST_TIMEOUT_S)
+        await self._to.until_answered(Action.WRITE, f"upload {self._to.bucket.url}/{TRAITS}", publish)
+
+    async def add(self, key: str, data: bytes) -> None:
+        """An object that the source does not have."""
+        await self._to.create(key, data)
+        self._senders[key] = partial(self._to.create, key, data)
+
+    def copied(self, prefix: str) -> set[str]:
+        return {key for key in (*self._sound, *self._senders) if key.startswith(prefix)}
+
+    def outputs_at_target(self) -> list[str]:
+        return sorted(key for key in {*self._sound, *self._listed} if key.startswith(names.OUTPUTS))
+
+    async def send_again(self, keys: Collection[str]) -> None:
+        """Some of those that it has `copied`."""
+        self._uploads.update(keys)
+        for key in keys:
+            self._listed.pop(key, None)
+        await run_each([key for key in keys if key in self._senders], lambda key: self._senders[key]())
+        await send_outputs(self._source, self._to, [self._outputs[key] for key in keys if key in self._outputs], {})
 
     async def _forget_if_deleted(self) -> bool:
         """Whether a copied object has gone. MinIO accepts the swap of `head` even at a place that was emptied."""
@@ -210,15 +241,15 @@ class Copier:
         try:
             with suppress(Missing, DamagedObject):
                 await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
+                self._senders[names.TRAIL] = self._copy_trail
         except Unavailable as error:
             if self._unread is None or isinstance(await self._source.get(names.TRAIL), Fetched):
                 raise
             logger.warning("%s. The backup does without it. If the server has lost it, delete it.", error.problem)
 
-    async def copy_outputs(self, prefixes: Iterable[str] | None = None) -> None:
-        self.outputs_commit = self._checkout.position.commit
-        shared = await shared_outputs(self._checkout) if prefixes is None else []
-        listed = await list_outputs(self._source, (names.OUTPUTS,) if prefixes is None else prefixes)
+    async def copy_outputs(self, prefixes: Iterable[str], shared: Iterable[str] = ()) -> None:
+        """`shared` has the last object of each output that the listing must not leave out."""
+        listed = await list_outputs(self._source, prefixes)
         await require_listed(self._source, shared, listed)
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         self._sound.update(await sound_outputs(self._to, there))
@@ -281,8 +312,7 @@ class Copier:
         elif not is_tested:  # a rule or an encryption may have come since
             head = await to.until_answered(Action.READ, f"read {to.bucket.url}/head", partial(to.get, names.HEAD))
             await require_lasting(to, Deadline(to.env, to.patience_s), head.expiration)
-            publish = partial(to.bucket.traits.publish, REQUEST_TIMEOUT_S)
-            await to.until_answered(Action.WRITE, f"upload {to.bucket.url}/{TRAITS}", publish)
+            await self.publish_traits()
         return found
 
     async def _take_encryption(self) -> None:
@@ -396,6 +426,11 @@ class Copier:
 
     async def _copy(self, key: str, check: Callable[[bytes], T]) -> T:
         """What `check` makes of the object, as it is read back from the target."""
+        found = await self._find_or_send(key, check)
+        self._senders[key] = partial(self._find_or_send, key, check)
+        return found
+
+    async def _find_or_send(self, key: str, check: Callable[[bytes], T]) -> T:
         # One try: a server may never give an object that has rotted, and sending it again does no harm.
         if key in self._listed and isinstance(found := await self._to.get(key), Fetched):
             with suppress(Corrupt):

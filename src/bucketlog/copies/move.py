@@ -6,7 +6,7 @@
    Store the end mark, which shows that the swap passed no saved round.
 4. Swap the backup's `head` for a live one, one round further on. That round raises the floor past every upload to the
    old place, so a writer that follows uploads its objects again.
-5. Take that last `head` out of the forwarding address.
+5. Send again whatever has been deleted there meanwhile, and take that last `head` out of the forwarding address.
 """
 
 import asyncio
@@ -20,6 +20,8 @@ from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logg
 from bucketlog.bucket.interface import CREATE
 from bucketlog.checkout import Checkout, Fence, LargeWrite
 from bucketlog.copies.backup import Copier
+from bucketlog.copies.restocking import find_gone, restock
+from bucketlog.copies.unlisted import shared_in
 from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.jobs.ledger import keys
 from bucketlog.jobs.output import output
@@ -53,6 +55,7 @@ from bucketlog.resets.head_status import (
     leads_to,
     replace_head,
 )
+from bucketlog.resets.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
@@ -64,6 +67,7 @@ _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
 _RACING_TIMEOUTS = 4  # losing races is no outage, and the copying was costly
 _RACES_BEFORE_A_TURN = 3
 _HEARTBEATS_AT_ONCE = 192
+_RESTOCKING_TRIES = 3
 
 
 async def move(
@@ -120,7 +124,7 @@ async def _collected_to(client: BucketClient, store_id: bytes) -> Reached:
 
 
 async def _drop_collected(new: BucketClient, last: Head) -> None:
-    """What the old place let go after it had been copied may hold erased values. The backup needed it until now."""
+    """What the old place let go after it had been copied may hold erased values. An earlier `head` there needs it."""
     try:
         with suppress(Missing):  # the new place has had a collection of its own
             is_garbage = await garbage_test(new, last, last.index.history_s)
@@ -170,6 +174,7 @@ class _Mover:
         self._copier = Copier(checkout, old, to, progress)
         self._may_be_closed = False
         self._last_view: LocalView | None = None  # if it was this run that closed the old place
+        self._pruned_floor = 0  # of the `head` by which this run pruned the new place
         self._last_head: tuple[BucketClient, Head] | None = None  # with its place, from the closing or later
         self._etags: dict[tuple[BucketClient, str], str] = {}  # of the heartbeats at both places
         self._are_etags_early = False  # they were listed just before this run closed the old place
@@ -187,6 +192,7 @@ class _Mover:
                 f"The move has not finished, and the store may take no writes until it does. {error.problem}",
                 advice=f"Run {forward_between(self._old.bucket, to.bucket, 0).again}.",
             ) from error
+        failure = await self._restock_opened()
         await _shed_handover(self._old, opening.round)
         has_followed = False
         if to.bucket.endpoint == self._old.bucket.endpoint:
@@ -196,7 +202,33 @@ class _Mover:
         else:
             await empty_mirrors_left(self._checkout, self._old, self._last_head)
         await self._drop_pruned_outputs(opening, has_followed)
+        if failure:
+            raise Unfinished(
+                f"The store has moved to {to.bucket.url}, but not all of its objects could be found there. "
+                f"{failure.problem}",
+                advice=f"Keep those at {self._old.bucket.url} until `bucketlog verify --bucket` passes.",
+            ) from failure
         return Move(to.bucket.url, opening.commit, opening.lineage.hex(), *self._copier.sent)
+
+    async def _restock_opened(self) -> Error | None:
+        """The swap that opened the new place may have come long after the last look at its objects."""
+        copier, to, retry = self._copier, self._to, Retry(self._env)
+        try:
+            gone = await find_gone(copier, to, names.LINEAGES) | await find_gone(copier, to, names.OUTPUTS)
+            while gone and not (found := await examine(to)).forward:
+                if found.head is None:
+                    raise Unavailable("Its head has been deleted or damaged too")
+                try:
+                    await restock(self._checkout, copier, to, gone, found.head)
+                    await copier.take_back()
+                    break
+                except Missing:  # a collection may have overtaken that `head`
+                    if retry.failures == _RESTOCKING_TRIES:
+                        raise
+                    await retry.pause()
+        except Error as error:
+            return error
+        return None
 
     async def _drop_pruned_outputs(self, opening: Position, has_followed: bool) -> None:
         """A job may have been deleted after its output was copied. A diverged copy also lacks jobs that are kept."""
@@ -239,6 +271,7 @@ class _Mover:
             if handover := await self._handover():
                 return handover
             raise
+        self._pruned_floor = first.index.floor
         self._copier.require_no_unfinished_recovery(first, Conflict)
         await delete_left_behind(self._checkout, self._to, first)
         posts = [entry.key for entry in await self._to.listing(names.INBOX) if names.round_of(entry.key)]
@@ -357,6 +390,8 @@ class _Mover:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
         at, to = last.position, self._to
         found, index = await self._hand_over(last, handover.heartbeats)
+        if last.index.history_round and last.index.floor != self._pruned_floor:
+            found = await self._prune_again(last, found)
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
         index, (_, made_by) = replace(index, date_lag_s=to.clock.date_lag_s()), to.clock.widest_bounds()
@@ -370,12 +405,22 @@ class _Mover:
         with suppress(Unavailable):  # the next writer would
             await to.create(spare, encode_segment(spare, at.store_id, opened.frames[-1:])[1])
 
+    async def _prune_again(self, last: Head, found: HeadStatus) -> HeadStatus:
+        """Before the opening, since nobody would run the move again for a mover that was killed after it."""
+        while not found.forward and await self._to.swap(names.HEAD, self._copier.as_backup(last), found.replaces):
+            found = await self._require_waiting(last.position.round)
+        await _drop_collected(self._to, last)
+        return await self._require_waiting(last.position.round)
+
     async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[HeadStatus, Index]:
         """Copy the rest, and mark the heartbeats. However long it is paused, it replaces none after the opening."""
         round, store_id = last.position.round, self._checkout.store_id
         markers = {self._old: departure, self._to: arrival}
         found: list[HeadStatus] = []
-        index = last.index
+        index, gone = last.index, set[str]()
+
+        async def list_copied() -> None:
+            gone.update(await find_gone(self._copier, self._to, names.LINEAGES))
 
         async def seal() -> None:
             """Their spares stay behind."""
@@ -383,7 +428,7 @@ class _Mover:
             if frames := last.unsealed():
                 key = names.new_object("segments", last.position, self._env.random)
                 segment, data = encode_segment(key, store_id, frames)
-                await self._to.create(key, data)
+                await self._copier.add(key, data)
                 index = index.with_sealed(segment) or index
 
         async def mark(heartbeat: tuple[BucketClient, str]) -> None:
@@ -403,7 +448,14 @@ class _Mover:
             await look()  # so those versions are from before the opening
             await marks()
 
-        await run_all([self._copier.copy(last), self._copy_last_outputs(), seal(), mark_all(), self._mark_end(last)])
+        steps = [list_copied(), self._copier.copy(last), seal(), mark_all(), self._mark_end(last)]
+        await run_all([*steps, self._copy_last_outputs(self._last_view)] if self._last_view else steps)
+        if gone:
+            gone |= await find_gone(self._copier, self._to, names.OUTPUTS)
+            await self._require_waiting(round)
+            await restock(self._checkout, self._copier, self._to, gone, last)
+        if self._last_view is None:
+            await self._copy_all_outputs(last)
         return found[0], index
 
     def _forward_from(self, last: Position) -> Forward:
@@ -430,13 +482,25 @@ class _Mover:
 
         await run_all(map(list_at, (self._old, self._to)))
 
-    async def _copy_last_outputs(self) -> None:
+    async def _copy_all_outputs(self, last: Head) -> None:
+        """While both places are closed, the checkout cannot catch up, and one on demand may be unable to read."""
+        async with records_at(self._checkout, self._to, last) as records:
+            await self._copier.copy_outputs([names.OUTPUTS], await records.read(shared_in))
+            await self._drop_copied_outputs_of_pruned(records)
+
+    async def _drop_copied_outputs_of_pruned(self, records: Records) -> None:
+        if copied := self._copier.outputs_at_target():
+            pruned = await records.read(partial(output.pruned_in, object_keys=copied))
+            with suppress(Unavailable):  # it is tried again once the store takes writes
+                await self._to.delete(pruned)
+
+    async def _copy_last_outputs(self, view: LocalView) -> None:
         """Listing all of them again would lengthen the pause with every job that the ledger keeps."""
-        if (view := self._last_view) is None:
-            return await self._copier.copy_outputs()
-        ids = set(await self._env.offload(partial(_jobs_changed_after, view, self._copier.outputs_commit)))
+        records = Records(self._checkout, view)
+        ids = set(await records.read(partial(_jobs_changed_after, commit=self._copier.outputs_commit)))
         ids.update(grant.name.removeprefix(JOB_LEASES) for grant in open_grants(view, JOB_LEASES))
         await self._copier.copy_outputs(sorted(map(output.folder_of, ids)))
+        await self._drop_copied_outputs_of_pruned(records)
 
     async def _require_waiting(self, round: int) -> HeadStatus:
         """The new place, while it holds only an earlier state of the store that was closed at that round."""

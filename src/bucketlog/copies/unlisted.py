@@ -16,7 +16,7 @@ async def shared_outputs(checkout: Checkout) -> list[str]:
     """Ask before listing, so that all had been uploaded by then."""
 
     async def read() -> list[str]:
-        view = await checkout.read_as_is(lambda view: view)  # while a move has both places closed, it cannot catch up
+        view = await checkout.read_as_is(lambda view: view)  # another run of a move may have closed the store
         return await checkout.env.offload(lambda: shared_in(view))
 
     return await checkout.repairing(read)
