@@ -154,8 +154,9 @@ async def test_a_place_that_was_left_by_way_of_another_server_is_remembered(worl
     assert open_places(world) == [NEW]
 
 
+@pytest.mark.parametrize("is_recovered", [False, True])
 @virtual
-async def test_no_move_goes_over_a_history_that_a_rollback_cut_off(world):
+async def test_no_move_goes_over_a_history_that_a_rollback_cut_off(world, is_recovered):
     a, b = await idle(world, "a", "b")
     await b.db.put("first", 1)
     earlier = dict(world.bucket.objects)
@@ -165,6 +166,10 @@ async def test_no_move_goes_over_a_history_that_a_rollback_cut_off(world):
     await asyncio.sleep(5)
     world.bucket.objects = earlier
     await fill(b.db, 12)
+    if is_recovered:
+        world.bucket.delete("head")
+        await recover_to(b, None)
+        await fill(b.db, 2)
     await b.db.snapshot()
     await b.db.gc(keep_history=0)
     before = set(world.bucket.place(NEW).keys("lineages/"))

@@ -40,12 +40,12 @@ def holding(place):
 
 
 def lose(world, loss):
-    """The trail is what proves that the backup is of the same history."""
-    for key in ["head"] if loss == "head" else set(world.bucket.keys()) - {names.TRAIL}:
+    kept = {names.TRAIL} if loss == "all but the trail" else set()
+    for key in ["head"] if loss == "head" else set(world.bucket.keys()) - kept:
         world.bucket.delete(key)
 
 
-@pytest.mark.parametrize("loss", ["head", "all but the trail"])
+@pytest.mark.parametrize("loss", ["head", "all but the trail", "everything"])
 @virtual
 async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(loss):
     with World() as world:
@@ -80,8 +80,9 @@ async def test_a_backup_that_may_hold_the_last_copy_of_a_commit_is_not_deleted(d
         if not do_records_fit:
             await a.db.delete("kept")
         await a.run(erase(a.db))
+        [joiner] = await idle(world, "joiner")  # which has not come through the backup's last round
         world.bucket.objects.clear()
-        assert "gc --keep-history 0" in (await recover_to(a, BACKUP, discard=True)).finding
+        assert "gc --keep-history 0" in (await recover_to(joiner, BACKUP, discard=True)).finding
         assert holding(place)
         await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
         assert not holding(place)
@@ -92,7 +93,7 @@ async def test_a_recovery_that_cannot_delete_them_says_so():
     with World() as world:
         a, _ = await backed_up(world)
         await a.run(erase(a.db))
-        lose(world, "all but the trail")
+        lose(world, "everything")
         world.bucket.inject("internal", "DELETE", "lineages/")
         with pytest.raises(Unfinished, match=r"is recovered.*gc --keep-history 0"):
             await recover_to(a, BACKUP, timeout=3)

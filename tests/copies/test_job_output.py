@@ -3,7 +3,8 @@
 import asyncio
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
+from copies.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
+from copies.test_left_out import lose_footprints
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Diverged, InvalidInput, JobDefinition, Unavailable, Unfinished
@@ -248,6 +249,7 @@ async def lose_the_store_long_after_a_backup(world):
         await a.db.put("k", n)
     await asyncio.sleep(5)
     world.bucket.objects.clear()
+    lose_footprints(a)
     return a, kept
 
 
@@ -273,3 +275,38 @@ async def test_an_erasure_drops_the_output_that_a_recovery_had_to_keep():
         await recover_to(a, BACKUP, discard=True)
         await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
         assert outputs(world.bucket.place(BACKUP)) == kept != {}
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+@virtual
+async def test_a_backup_has_the_output_of_all_its_jobs_though_one_is_deleted_as_it_runs(is_first):
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        await run_job(world, "one")
+        if not is_first:
+            await a.db.backup(BACKUP)
+        await a.db.snapshot()
+        copying = world.bucket.inject("hold", "PUT", client="a", count=1, when=lambda key: "/parts/" in key)
+        backup = a.spawn(a.db.backup(BACKUP))
+        await copying.reached()
+        await b.db.jobs.delete("one")
+        copying.release()
+        await backup
+        await (await start_at(world, "c", BACKUP)).db.verify(bucket=True)
+
+
+@virtual
+async def test_a_recovery_in_place_deletes_erased_output_that_a_rollback_brought_back():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await run_job(world, "kept")
+        kept = outputs(world.bucket)
+        await run_job(world, "erased")
+        earlier = dict(world.bucket.objects)
+        await a.db.jobs.delete("erased")
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await recover_to(a, None)
+        assert outputs(world.bucket) == kept

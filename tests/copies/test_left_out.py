@@ -13,6 +13,12 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
+def lose_footprints(node):
+    """So that it can prove no more than a checkout that joined lately."""
+    node.db._checkout.local.compact()
+    (node.machine.path / ".bucketlog/footprints").unlink()
+
+
 async def idle(world, *machines):
     return [await world.start(name, follow=False) for name in machines]
 
@@ -110,6 +116,7 @@ async def test_the_records_of_a_backup_far_behind_choose_only_the_advice(is_roll
         await b.db.snapshot()
         await b.db.gc(keep_history=0)
         world.bucket.objects.clear()
+        lose_footprints(b)
         assert (await recover_to(b, BACKUP, dry_run=True)).abandoned_commit == 6
         with pytest.raises(Diverged, match="a checkout that has them" if is_rolled_back else "records fit"):
             await recover_to(b, BACKUP)
@@ -310,6 +317,7 @@ async def test_a_state_that_came_back_from_before_a_rewind_is_in_doubt_until_it_
         await a.db.rewind(1)
         await fill(a.db, 60, prefix="later")
         world.bucket.objects, held = earlier, await kept_records(a)
+        lose_footprints(a)
         with pytest.raises(Diverged, match="--discard"):
             await recover_to(a, None)
         await recover_to(a, None, discard=True)

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from places import NEW, recover_to
-from test_left_out import idle
+from test_left_out import idle, lose_footprints
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Diverged
@@ -42,6 +42,7 @@ async def test_an_empty_prefix_is_not_advised_where_it_would_not_help(to):
         await a.db.put("z", 1)
         await asyncio.sleep(5)
         world.bucket.objects = earlier
+        lose_footprints(a)
         with pytest.raises(Diverged, match="--discard") as refused:
             await recover_to(a, to)
         assert "empty prefix" not in str(refused.value)

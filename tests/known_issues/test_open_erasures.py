@@ -10,10 +10,10 @@ from copies.test_erasure_after_recovery import backed_up, erase, holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
 from mirror.mirror_world import founder
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
-from bucketlog import Diverged, Unfinished
+from bucketlog import Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 
@@ -139,14 +139,3 @@ async def test_an_erasure_reaches_a_post_that_came_late_to_a_removed_mirror(worl
     await asyncio.sleep(30)
     await a.run(erase(a.db))
     expect(not holding(mirror), "the former mirror holds the value")
-
-
-@open_bug("hull-12")
-@virtual
-async def test_a_recovery_onto_a_backup_drops_what_was_erased_though_the_whole_store_is_lost(world):
-    a, backup = await backed_up(world)
-    await a.run(erase(a.db))
-    world.bucket.objects.clear()
-    with expect_no(Diverged):
-        await recover_to(a, BACKUP)
-    expect(not holding(backup), "the live store's prefix holds the value")

@@ -8,6 +8,7 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
+from posixpath import dirname
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -25,12 +26,13 @@ from bucketlog.bucket.client import (
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import TRAITS
-from bucketlog.checkout import Checkout
-from bucketlog.copies.unlisted import shared_outputs
+from bucketlog.checkout import Checkout, Collected
+from bucketlog.copies.unlisted import shared_in
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
-from bucketlog.jobs.output.output import of_pruned_jobs
-from bucketlog.maintenance.collection import garbage_test
+from bucketlog.jobs.output.output import of_pruned_jobs, pruned_in
+from bucketlog.maintenance.collection import first_collected_round, garbage_test
 from bucketlog.maintenance.unfinished import uploads_among
+from bucketlog.places.departures import has_left
 from bucketlog.places.residence import has_remains, require_format
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import divergence, names
@@ -41,9 +43,10 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head
 from bucketlog.protocol.segments import SegmentRef, decode_segment
-from bucketlog.resets.erased import kept_by_move, recovered_at, require_no_earlier_try, rounds_below
+from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
 from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs, sound_outputs
+from bucketlog.resets.scratch_checkout import records_at
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.stored_log.put_back import require_not_put_back
@@ -109,6 +112,7 @@ class Copier:
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
         self._outputs: dict[str, Listed] = {}  # that the store lists
+        self._unneeded_outputs: list[str] = []  # at the target, of jobs that have left the ledger
         self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
@@ -138,9 +142,7 @@ class Copier:
             found = await self._reserve(reopens)
             self._reserved = found.replaces
             await self.survey()
-            head = await self._on_newest(self.copy)
-            self.outputs_commit = self._checkout.position.commit
-            await self.copy_outputs([names.OUTPUTS], await shared_outputs(self._checkout))
+            head = await self._on_newest(self._copy_with_outputs)
             body = self.as_backup(head)
             if body == found.body and (now := await examine(to)).is_missing:  # no swap would notice
                 found = now
@@ -151,6 +153,29 @@ class Copier:
             if retry.failures == _VAIN_PASSES:
                 raise to.unavailable(f"replace the head of {to.bucket.url}, since other backups keep coming first")
             await retry.pause()
+
+    async def _copy_with_outputs(self, head: Head) -> Head:
+        """The ledger of that very `head` says which output the copy needs."""
+
+        async def read_ledger() -> tuple[list[str], list[str]]:
+            async with records_at(self._checkout, self._source, head) as records:
+                there = self.outputs_at_target()
+                return await records.read(shared_in), await records.read(partial(pruned_in, object_keys=there))
+
+        try:
+            shared, self._unneeded_outputs = await self._checkout.repairing(read_ledger)
+        except Collected as error:
+            raise Missing(error.problem) from error
+        await self.copy(head)
+        self.outputs_commit = head.position.commit
+        await self.copy_outputs([names.OUTPUTS], shared)
+        attempts = set(map(dirname, shared))
+        needed = {*shared, *(key for key in self._outputs if dirname(key) in attempts)}
+        if lacking := needed.difference(self.outputs_at_target()):
+            await self._checkout.sync()
+            if deleted := await of_pruned_jobs(self._checkout, lacking):
+                raise Missing(f"{deleted[0]} was deleted with its job during the copy", advice="Try again.")
+        return head
 
     def as_backup(self, head: Head) -> bytes:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
@@ -265,8 +290,7 @@ class Copier:
         with suppress(Missing):  # a later backup has pruned it
             is_garbage = await garbage_test(self._to, head, head.index.history_s)
             # That the store lacks an output is not enough: while its job is kept, this may be its only copy.
-            outputs = await of_pruned_jobs(self._checkout, [key for key in self._listed if key not in self._outputs])
-            doomed = [*filter(is_garbage, self._listed), *outputs]
+            doomed = [*filter(is_garbage, self._listed), *self._unneeded_outputs]
             await self._to.delete(doomed)
             return len(doomed)
         return 0
@@ -327,11 +351,13 @@ class Copier:
         ours = await self._checkout.head()
         if forward.round >= ours.position.round:
             return False
-        if _was_recovered(ours, forward.round):
-            return await self._leads_here(self._to, forward)
-        if forward.round < recovered_at(ours):  # pruning spares what a recovery left behind
+        if _was_recovered(ours, forward.round) and not await self._leads_here(self._to, forward):
+            return False
+        if forward.round < first_collected_round(self._to, ours, ours.index.history_s):  # so pruning spares it
             return True
-        if last := last or await kept_by_move(self._to, forward, await rounds_below(self._to, forward.round + 1)):
+        last = last or await kept_by_move(self._to, forward, await rounds_below(self._to, forward.round + 1))
+        is_recorded = partial(has_left, url=self._to.bucket.url, forward=forward, last=last)
+        if last and not await self._checkout.read(is_recorded, None):
             await self._require_in_log(last)  # a rollback may have cut that history off
         return True
 
@@ -348,15 +374,15 @@ class Copier:
         to = self._to
         if not (found.is_backup or await self._is_copy(found.home)):
             raise occupied(to.bucket, "a store that takes writes")
+        _require_history_kept(to, theirs, ours := await self._checkout.head())
+        if _was_recovered(ours, theirs.position.round):
+            self._require_same_home(theirs)
         await self._require_in_log(theirs)
 
     async def _require_in_log(self, theirs: Head) -> None:
         to = self._to
 
         async def is_prefix(ours: Head) -> bool:
-            _require_history_kept(to, theirs, ours)
-            if _was_recovered(ours, theirs.position.round):
-                self._require_same_home(theirs)
             with suppress(Diverged):
                 divergence.require_not_ahead(theirs.position, ours.position)
                 return await self._checkout.is_proven_prefix(theirs.position, ours)

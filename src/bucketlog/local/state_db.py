@@ -1,7 +1,7 @@
 """A copy's state and its newest rounds, as they are stored in its state file."""
 
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored
 from bucketlog.local.disk import damaged, disk_errors, exists
+from bucketlog.local.footprints import leads_on, note_rounds
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
@@ -27,7 +28,7 @@ from bucketlog.protocol.encoding import (
     unwrap_first,
     wrap,
 )
-from bucketlog.protocol.frames import decode_frames
+from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.position import Position
 
 STATE_FOLDER: Final = "state"
@@ -172,6 +173,8 @@ class StateDb:
         self, expected: CopyState | None, state: CopyState, added: Rounds | None = None, forget_through: int = -1
     ) -> bool:
         """False, with nothing written, unless the state is still `expected`."""
+        if expected and forget_through >= 0:
+            note_rounds(self._folder, state.position.store_id, self.readable_frames(forget_through))
         change, (last_data, last_state) = _change(state, added, forget_through), self._decoded
         if not self._file.swap(last_data if last_state is expected else _encode(expected), change):
             return False
@@ -192,6 +195,11 @@ class StateDb:
                 yield rounds
             if (after := row.last_round) >= through:
                 return
+
+    def readable_frames(self, through: int) -> Iterator[Frame]:
+        with suppress(Corrupt, DiskError):
+            for rounds in self.rounds(0, through, with_attachments=False):
+                yield from rounds.frames
 
     def _decode(self, data: bytes, attachments: bytes) -> Rounds:
         try:
@@ -215,3 +223,9 @@ class StateDb:
         """Rounds are forgotten a row at a time."""
         contents = self._contents()
         return rows[0].last_round if contents and (rows := contents.rows_after(round - 1)) else round
+
+
+def has_come_from(folder: Path, env: Environment, start: Position, is_goal: Callable[[int, bytes], object]) -> bool:
+    """Slow. Whether that checkout's footprints lead from there to a round and a mark that `is_goal` accepts."""
+    with closing(StateDb(folder, env)) as database:
+        return leads_on(folder, database.readable_frames(EVERY_ROUND), start, is_goal)

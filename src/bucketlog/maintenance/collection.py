@@ -310,6 +310,14 @@ def _reaches_past_history(index: Index, history_round: int) -> bool:
     return bool(index.segments) and index.first_round <= history_round
 
 
+def first_collected_round(client: BucketClient, head: Head, history_s: float) -> int:
+    """What a recovery left behind may hold saved writes that it lacks. People get the length of the history to look."""
+    recoveries = {lineage.commit for lineage in head.index.lineages if lineage.cause == "recover"}
+    begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
+    recent = [ref for ref in head.index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
+    return recent[-1].position.round if recent else 0
+
+
 async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
     """Raises unless every manifest was read."""
     index = head.index
@@ -321,11 +329,7 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
 
     await run_each(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)
-    # What a recovery left behind may hold saved writes that it lacks, so people get the length of the history to look.
-    recoveries = {lineage.commit for lineage in index.lineages if lineage.cause == "recover"}
-    begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
-    recent = [ref for ref in index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
-    spared_below = recent[-1].position.round if recent else 0
+    spared_below = first_collected_round(client, head, history_s)
 
     def is_garbage(key: str) -> bool:
         if (round := names.round_of(key)) is None or not spared_below <= round < index.floor:

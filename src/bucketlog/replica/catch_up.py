@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.errors import Corrupt, Diverged, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.local.footprints import note_leap
 from bucketlog.local.holding import Keep
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
@@ -179,9 +180,10 @@ class CatchUp:
 
     async def _require_prefix(self, held: Position, head: Head, is_damaged: bool) -> None:
         if await self._is_in_history(held, head):
-            return
+            return note_leap(self._local.folder, held, head.position)
         damage = None if is_damaged else await self._find_damage()
-        is_remembered = await self._is_remembered(held, head)
+        if is_remembered := await self._is_remembered(held, head):
+            note_leap(self._local.folder, held, head.position)
         if damage and not is_remembered:
             finding = f"it is too old to compare with the log, and its records do not match its own digest ({damage})"
             raise divergence.diverged(finding) from damage

@@ -9,6 +9,7 @@ from msgspec import Struct
 from bucketlog.bucket.client import DamagedObject, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
+from bucketlog.local.state_db import has_come_from
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -87,6 +88,9 @@ class LeftOut:
     async def note_head(self, url: str, head: Head, held: Position, *, is_copy: bool, is_closed: bool) -> None:
         """The client must be at its place."""
         is_ours = self._is_ours(head, held)
+        trace = partial(has_come_from, self._checkout.folder, self._checkout.env, head.position, self._ancestry.has)
+        if is_ours is None and await self._checkout.env.offload(trace):
+            is_ours = self._proofs[head.position] = True
         # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
         # So may a `head` that a recovery left behind.
         needs_proof = is_copy or (not is_closed and head.position.round + RECOVERY_GAP <= held.round)

@@ -54,11 +54,11 @@ class RecoveredOutputs:
 
     async def take(self) -> None:
         client, survey = self._checkout.client, self._survey
-        if not survey.is_elsewhere:
+        if not (survey.is_elsewhere or survey.purge):  # a rollback also brings back what was erased
             return
         there, shared = set(await list_outputs(client)), await self._shared()
         attempts = set(map(dirname, shared))
-        for place in self._places:
+        for place in self._places if survey.is_elsewhere else ():
             async with aclosing(place.client()) as old:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
                 if place is self._source:

@@ -871,7 +871,7 @@ SHARING = [RELOCATE, "work on pipelines", "submit failing job"]
 
 
 @plant(move._Mover, "_copy_last_outputs", breaks=["output lost"], needs=SHARING)
-async def a_move_leaves_the_last_output_behind(copy_last_outputs, mover):
+async def a_move_leaves_the_last_output_behind(copy_last_outputs, mover, view):
     pass
 
 

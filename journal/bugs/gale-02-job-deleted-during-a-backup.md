@@ -1,0 +1,17 @@
+# gale-02: a backup lacks the output of a job that is deleted while it runs
+
+State: fixed
+
+Found by: a tester, a model.
+
+Showed: The backup exited 0, and listed the job without its output, so `verify --bucket` failed there.
+
+Cause: It copied one `head`, but copied and pruned output by a later ledger.
+
+Fix: It reads the ledger of the `head` that it copies. If output has gone with its job before it was copied, it goes on
+to a newer `head`.
+
+Cost: A checkout that is on demand, or has already passed that `head`, fetches the jobs' records through a scratch one.
+
+Test: `test_a_backup_has_the_output_of_all_its_jobs_though_one_is_deleted_as_it_runs`, in
+`tests/copies/test_job_output.py`.

@@ -1,0 +1,55 @@
+"""A checkout that has come through a backup's last round can prove that, though the whole store is lost."""
+
+import asyncio
+
+import pytest
+from copies.places import BACKUP, recover_to, start_at
+from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_left_out import idle
+from upkeep_helpers import ON_REQUEST, fill, records
+
+from bucketlog import Diverged
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.mark.parametrize("way", ["by each round", "by snapshots"])
+@virtual
+async def test_a_recovery_onto_an_old_backup_needs_no_discard_and_drops_what_was_erased(way):
+    with World(tuning=ON_REQUEST) as world:
+        a, backup = await backed_up(world)
+        [writer] = [a] if way == "by each round" else await idle(world, "writer")
+        for _ in range(2):
+            await fill(writer.db, 80)
+            await writer.run(erase(writer.db))
+            await a.db.sync()
+        await fill(a.db, 80)
+        expected = await records(a.db)
+        world.bucket.objects.clear()
+        assert (await recover_to(a, BACKUP, dry_run=True)).abandoned_commit is None
+        await recover_to(a, BACKUP)
+        assert not holding(backup)
+        assert await records((await start_at(world, "c", BACKUP)).db) == expected
+
+
+@virtual
+async def test_footprints_of_a_history_that_was_rolled_back_prove_nothing():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("balance", 0)
+        earlier = dict(world.bucket.objects)
+        await a.db.add("balance", 1000)
+        await a.db.backup(BACKUP)
+        await fill(a.db, 80)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        for _ in range(300):
+            await b.db.add("balance", 1)
+        await asyncio.sleep(5)
+        await a.db.close()
+        await b.db.close()
+        theirs, ours = (node.machine.path / ".bucketlog/footprints" for node in (a, b))
+        ours.write_bytes(theirs.read_bytes() + b"torn" + ours.read_bytes())
+        world.bucket.objects.clear()
+        with pytest.raises(Diverged):
+            await recover_to(b, BACKUP)
