@@ -17,7 +17,7 @@ from typing import NamedTuple, TypeVar
 from bucketlog.errors import InvalidInput
 from bucketlog.interpreter import short_switch_interval
 from bucketlog.job_clock import current_clock
-from bucketlog.threads import OFFLOADED, NoThread, start_daemon, waits_for_threads
+from bucketlog.threads import OFFLOADED, MayStall, NoThread, start_daemon, waits_for_threads
 from bucketlog.tuning import Tuning
 from bucketlog.wakeups import Wakeups
 
@@ -178,6 +178,14 @@ class Environment:
                 await asyncio.sleep(_THREAD_RETRY_S)
         with short_switch_interval():
             return await asyncio.wrap_future(working)
+
+    async def wait_for_disk(self, sync: Callable[[], None]) -> None:
+        """Unlike `offload`, it waits for no thread: a write must be possible without one, as at exit."""
+        try:
+            syncing = OFFLOADED.submit(MayStall(sync))
+        except RuntimeError:
+            return sync()
+        await asyncio.wrap_future(syncing)
 
     def start_thread(self, name: str, work: Callable[[], object]) -> None:
         start_daemon(name, work)

@@ -8,6 +8,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import LeaseHeld
+from bucketlog.cli.rpc.channels import Input
 from bucketlog.cli.rpc.messages import MOST_BYTES
 from bucketlog.cli.rpc.methods import METHODS
 from bucketlog.cli.rpc.server import Server
@@ -21,7 +22,7 @@ class Client:
     is_dead = False
 
     def __init__(self, node):
-        self.input, self.lines, self.ids = asyncio.StreamReader(MOST_BYTES), asyncio.Queue(), count(1)
+        self.input, self.lines, self.ids = Input(), asyncio.Queue(), count(1)
         self.input.end, self.output = self.input.feed_eof, self
         self.is_reading = asyncio.Event()
         self.is_reading.set()
@@ -435,3 +436,23 @@ async def test_writes_that_wait_their_turn_pass_no_rewind(client, node, other):
     assert ["error" in reply and reply["error"]["data"]["error"] for reply in replies] == ["Conflict"] * 3
     assert (await client.call("get", key="k"))["value"] == "good"
     assert (await client.call("put", key="k", value="new"))["commit"] == 3
+
+
+@pytest.mark.parametrize("is_backed_up", [False, True])
+@virtual
+async def test_a_write_that_has_not_yet_been_read_passes_no_rewind(is_backed_up, monkeypatch):
+    if is_backed_up:
+        monkeypatch.setattr("bucketlog.cli.rpc.channels.MOST_BYTES", 1000)
+        monkeypatch.setattr("bucketlog.cli.rpc.channels._CAUGHT_UP_BYTES", 500)
+    with World() as world:
+        client, other = Client(await world.start("server")), await world.start("other")
+        await client.call("put", key="k", value="good")
+        world.bucket.inject("unsent", "PUT", client="server")
+        ids = [client.send("put", key="k", value="late") for _ in range(300)]
+        await asyncio.sleep(6)
+        await other.db.rewind(1)
+        client.send("put", key="k", value="perhaps held up at the client")
+        world.bucket.heal()
+        assert not any(["result" in await client.lines.get() for _ in ids])
+        assert ("result" in await client.lines.get()) is not is_backed_up
+        assert await client.call("put", key="k", value="new") != "Conflict"

@@ -51,7 +51,7 @@ async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing, after
 
 @virtual
 async def test_a_write_that_has_read_head_needs_no_date_to_be_refused(monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.lineage._prepared_at", lambda *_: 0)
+    monkeypatch.setattr("bucketlog.writer.lineage._had_begun_by", lambda *_: asyncio.sleep(0, True))
     with World() as world:
         a, b = await used_checkouts(world)
         world.bucket.inject("unsent", "PUT", client="a")
@@ -158,3 +158,60 @@ async def test_a_call_passes_no_rewind_that_came_while_its_machine_slept():
         a.resume()
         with pytest.raises(Conflict, match="rewound"):
             await writing
+
+
+@pytest.mark.parametrize("after_s", [0, 0.2, 0.7, 1.5])
+@virtual
+async def test_a_write_that_has_not_read_head_passes_no_rewind_just_after_its_start(after_s):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("hold", client="a")
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await asyncio.sleep(after_s)
+        await b.db.rewind(1)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+@virtual
+async def test_a_write_passes_no_rewind_that_was_sent_before_it_and_landed_after(is_followed):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        swap = world.bucket.inject("hold", "PUT", "head", client="b")
+        rewinding = b.spawn(b.db.rewind(1))
+        await swap.reached()
+        await asyncio.sleep(8)
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await asyncio.sleep(0.1)
+        world.bucket.heal()
+        world.bucket.inject("unsent", client="a")
+        await rewinding
+        if is_followed:
+            await b.db.put("next", 1)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.3, 0.6, 0.9])
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("cause", ["rewind", "recover"])
+@virtual
+async def test_a_write_is_saved_as_soon_as_an_unseen_lineages_maker_has_returned(cause, is_followed, phase_s):
+    with World() as world:
+        a, b = await used_checkouts(world)
+        await b.db.sync()
+        await asyncio.sleep(phase_s)
+        world.bucket.inject("unsent", client="a")
+        if cause == "rewind":
+            await b.db.rewind(1)
+        else:
+            world.bucket.write("head", b"damaged")
+            await b.run(aio.recover(b.machine.path, environment=b.env, bucket=b.bucket))
+        if is_followed:
+            await b.db.put("next", 1)
+        world.bucket.heal()
+        await a.run(a.db.put("r/1", "new"))

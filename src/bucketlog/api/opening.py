@@ -14,7 +14,7 @@ from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.traits import Traits
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, naming_writes, outlast_doubt
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
@@ -166,7 +166,13 @@ async def recover_async(
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:
             fences, empty = ambient_fences(checkout), partial(empty_mirrors_left, checkout)
-            return await recover(checkout, message, dry_run, fences, target, waivers, outputs, output_from, empty)
+            with naming_writes():
+                recovery = await recover(
+                    checkout, message, dry_run, fences, target, waivers, outputs, output_from, empty
+                )
+                if not dry_run:
+                    await outlast_doubt()
+            return recovery
 
 
 def _blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

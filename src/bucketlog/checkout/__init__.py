@@ -18,6 +18,7 @@ from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
 from bucketlog.writer.lineage import CallLineage as CallLineage
+from bucketlog.writer.lineage import outlast_doubt as outlast_doubt
 from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt
 from bucketlog.writer.naming import naming_writes as naming_writes

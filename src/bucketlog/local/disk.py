@@ -118,9 +118,9 @@ def try_lock(path: Path, *, shared: bool = False, create: bool = False) -> Descr
     return descriptor
 
 
-def sync(path: Path) -> None:
+def sync(file: Path | Descriptor) -> None:
     """Returns once the file or folder would outlast a power cut."""
-    descriptor = Descriptor(path)
+    descriptor = file if isinstance(file, Descriptor) else Descriptor(file)
     os.fsync(descriptor.number)
     if flush_drive := getattr(fcntl, "F_FULLFSYNC", None):  # macOS's fsync stops at the drive's cache
         try:

@@ -186,7 +186,8 @@ class Head(Struct, frozen=True):
         stored_by: float = int(stored_at) + 1 + self.index.date_lag_s
         if stored_by + 1 < self.position.time:  # more than rounding explains, so the bucket's clock has gone back
             stored_by = seen_by
-        return stored_by - self.position.time if self.frames and stored_by > self.frames[-1].made_by else 0.0
+        is_in_time = not self.frames or stored_by <= self.frames[-1].made_by < math.inf
+        return 0.0 if is_in_time else max(0.0, stored_by - self.position.time)
 
     def then_noting(
         self,

@@ -11,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_writes
+from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_writes, outlast_doubt
 from bucketlog.errors import Error, Unavailable
 from bucketlog.history.erasures import is_erased, require_unerased
 from bucketlog.history.reading import replanning
@@ -79,6 +79,8 @@ class Reset(LargeWrite):
                 await checkout.sync()  # while the parts are still here to be adopted
             except Error as error:
                 logger.warning("commit %d is saved, but this checkout has not reached it: %s", decision.commit, error)
+            if self._records.went_back_to is not None:
+                await outlast_doubt()
         return decision
 
     async def _upload(self, lenders: Sequence[SnapshotRef], head: Head) -> None:

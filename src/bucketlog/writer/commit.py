@@ -54,7 +54,7 @@ class Committer:
         self._env = client.env
         self._local = local
         self._log, self._replica = log, log.replica
-        self.writer = Writer(client, local, log)
+        self.writer = Writer(client, local, log, partial(unsettled.under_way.sync, self._env))
         self._packer = Packer(client, local, log, self._announce)
         self._unsettled = unsettled
         self._settling: dict[bytes, asyncio.Task[None]] = {}

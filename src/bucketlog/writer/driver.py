@@ -29,7 +29,7 @@ from bucketlog.writer.mailbox import OutgoingPost, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
 from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.outbox import Outbox
-from bucketlog.writer.pending import PendingWrites, Write
+from bucketlog.writer.pending import PendingWrites, SyncNotes, Write
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.starvation import Starvation
 from bucketlog.writer.timing import (
@@ -73,8 +73,8 @@ _GATHERINGS_SHARE = (
 class Writer:
     """One task drives all of a process's writes, so that concurrent ones share a round or a post."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, log: Log) -> None:
-        self._client = client
+    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, sync_notes: SyncNotes) -> None:
+        self._client, self._sync_notes = client, sync_notes
         self._env = env = client.env
         self._local, self._log = local, log
         self._replica, self._poller = log.replica, log.poller
@@ -83,7 +83,7 @@ class Writer:
         self._replica.changed.relays.append(self._work)
         self._pending = PendingWrites(log, local, env, self._work)
         self.machine = Machine(env.tuning, env.random, env.now())
-        self.rounds = Rounds(client, local, log, self._pending, self._work)
+        self.rounds = Rounds(client, local, log, self._pending, self._work, sync_notes)
         self._children, self._listening = Children(), Children()
         self._answerer = Answerer(client, log, self._children)
         self._answer_fetcher = AnswerFetcher(client, local, log, self._pending, self.machine.lag, self._work)
@@ -197,7 +197,7 @@ class Writer:
                 case InboxMode():
                     self._listen(action, facts.known.combining)
                 case Send(writes, ahead):
-                    self._send(cast(Sequence[Write], writes), ahead)
+                    await self._send(cast(Sequence[Write], writes), ahead)
                 case Peek() | Ask():
                     self._request(action)
                 case Look(max_age_s, is_of_head):
@@ -343,7 +343,7 @@ class Writer:
             self._fell_back_at = now
         return self._inbox
 
-    def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:
+    async def _send(self, writes: Sequence[Write], ahead: Known | None) -> None:
         known, round_s = ahead or self._replica.known, self.rounds.large_round_s
         self._pending.ready((header := cast(HeadHeader, known.header)).position)
         if not (writes := [write for write in writes if write.may_be_sent]):
@@ -353,6 +353,8 @@ class Writer:
         outgoing = OutgoingPost(
             self._client, self._inbox_for(writes, header.combining), self._pending, writes, known, header, *terms
         )
+        moved_at = self._client.moved_at
+        await outgoing.send_guard.wait_for_notes(self._sync_notes)
         outbox = None if ahead else self._outbox_for(writes, header)
         if outbox and outgoing.leave_in(outbox):
             self.machine.post_left(writes, header.position.round, self._env.now())
@@ -360,7 +362,7 @@ class Writer:
         outbox = outbox if outbox and outbox.open() else None
         if not outbox:  # or it may have others' posts in it
             self._own_posts.append(outgoing.key)
-        moved_at, sent_at = self._client.moved_at, self._env.now()
+        sent_at = self._env.now()
 
         async def send() -> None:
             if outbox:
@@ -404,15 +406,16 @@ class Writer:
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():
             return
         listener, recent, posted = self._listener, RecentRounds(head.position), []
+        expires = math.inf
         if swap.info.combiner == self.machine.id and self._will_hear_mirror():
             swap = swap._replace(info=replace(swap.info, hears_mirror=True))
         if listener and not listener.room.is_empty:
             listener.recent = recent = self._recent(listener.recent, head.position)
             listener.room.prune(recent, self._client.time())  # at the last moment: this process may have been paused
-            posted = listener.room.proposals()
+            posted, expires = listener.room.proposals(), listener.room.first_expiry()
             if is_calm(head.combining.crowd) and shards_for(swap.info.crowd) > shards_for(head.combining.crowd):
                 del posted[1:]  # a first large round is slow to judge, and until it lands the crowd rings and resends
-        ending, offered = await self.rounds.make(head, known.etag, posted, recent, swap)
+        ending, offered = await self.rounds.make(head, known.etag, posted, recent, swap, expires)
         self.machine.swap_ended(ending, self._env.now())
         if listener and ending is RequestResult.DONE:
             listener.room.served(offered, swap.info.guest)

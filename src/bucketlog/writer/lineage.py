@@ -1,19 +1,25 @@
 """Keeps a call in one lineage, however often its writes are sent, so that none of them passes a rewind or a recovery.
 
 A write does not wait to read `head`: it goes out in the lineage that its checkout held when the call began. If the
-store has another, the call decides once whether that was there before it.
+store has another, the call decides once whether that was there before it. Any doubt counts against the call.
 """
 
+import asyncio
 import math
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import Error, Unavailable
+from bucketlog.bucket.interface import Fetched
+from bucketlog.errors import Error, HistoryGone, Unavailable
 from bucketlog.local.copy import LocalCopy
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
 from bucketlog.protocol.index import Index
 from bucketlog.replica.log import Log
 
-_DATE_ERROR_S = 2.0  # the bucket rounds its dates, and they take time to arrive
+_ROUNDING_S = 1.0  # of the bucket's dates
+_DOUBT_S = 3.0  # a lineage's date and a call's are both rounded, and take time to arrive
+_LONGEST_SWAP_S = 17 * 60.0  # from its round's date until its signature has surely expired
 
 
 class CallLineage:
@@ -50,18 +56,43 @@ class CallLineage:
                 head = log.replica.known.head
                 if head is None or head.position.lineage != first:
                     head = await log.index_of_head()
+                now, _ = client.clock.widest_bounds()  # the earliest, since a date that is ahead would let it pass
+                called_at = now - client.env.age_s(self._made_at) - self._first_age_s
+                was_there = await _had_begun_by(called_at, first, head.index, client, log)
         except (TimeoutError, Unavailable):
             raise client.nothing_written() from None
-        now, _ = client.clock.widest_bounds()  # the earliest, since a date that is ahead would let the call pass
-        called_by = now + _DATE_ERROR_S - client.env.age_s(self._made_at) - self._first_age_s
-        return self.settle_as(self._held if _prepared_at(head.index, first) > called_by else first)
+        return self.settle_as(first if was_there else self._held)
 
 
-def _prepared_at(index: Index, id: bytes) -> float:
-    """When the lineage began, by the bucket's clock. Once its own snapshot is collected, the latest that can be."""
+async def outlast_doubt() -> None:
+    """For whoever has just begun a lineage. Afterwards the dates show any new call that the lineage came first."""
+    await asyncio.sleep(_DOUBT_S)
+
+
+async def _had_begun_by(time: float, id: bytes, index: Index, client: BucketClient, log: Log) -> bool:
+    """False unless the bucket's dates prove it."""
     started = next((lineage for lineage in index.lineages if lineage.id == id), None)
     if started is None or started.fork is None:
-        return 0.0
+        return True
     if own := next((ref for ref in index.snapshots if ref.reset_commit == started.commit), None):
-        return own.time
-    return next((ref.position.time for ref in index.snapshots if ref.position.commit >= started.commit), math.inf)
+        if not own.time <= time <= own.time + _LONGEST_SWAP_S:
+            return own.time < time
+        with suppress(HistoryGone):
+            return await _stored_by(own.position.round + 1, client, log) <= time
+        return False
+    later = (ref for ref in index.snapshots if ref.position.commit >= started.commit)
+    seen_at = (ref.position.time if ref.position.commit > started.commit else ref.time for ref in later)
+    return next(seen_at, math.inf) + _ROUNDING_S <= time
+
+
+async def _stored_by(round: int, client: BucketClient, log: Log) -> float:
+    """A round is dated before it is sent. Only the next can tell of its delay, or for the newest, the bucket."""
+    reply = await client.get_start(names.HEAD, HEADER_ROOM)
+    with suppress(Error):
+        if isinstance(reply, Fetched) and reply.modified and HeadBytes(reply.body).header.position.round == round:
+            return int(reply.modified) + _ROUNDING_S
+    if log.replica.known.round <= round and (await log.whole_head()).position.round <= round:
+        return log.replica.head_stored_at() + _ROUNDING_S
+    own, following = [frame async for frames in log.rounds(round - 1, round + 1) for frame in frames]
+    made_by = own.made_by if own.made_by < math.inf else own.time + _ROUNDING_S
+    return min(max(made_by, own.time + following.previous_delay_s), following.made_by)

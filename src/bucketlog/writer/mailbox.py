@@ -88,7 +88,7 @@ class OutgoingPost:
         if timing.is_calm(crowd):
             ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
-        self._send_guard = SendGuard(posted, None)
+        self.send_guard = SendGuard(posted, None)
 
     def leave_in(self, outbox: Outbox) -> bool:
         """False if it must still be sent."""
@@ -112,7 +112,7 @@ class OutgoingPost:
             replies = await asyncio.gather(*(self._put(*put) for put in self._puts))
         *rung, posted = replies
         if all(isinstance(reply, Unknown) and reply.hint is Hint.UNSENT for reply in replies):
-            self._send_guard.undo()
+            self.send_guard.undo()
         if isinstance(posted, Unknown):
             self._inbox.note_failure("post to the inbox", posted)
             self.is_name_refused = posted.status in (400, 414)
@@ -127,4 +127,4 @@ class OutgoingPost:
         return await self._inbox.put(key, body, replaces, self._may_send)
 
     def _may_send(self) -> bool:
-        return self._env.now() < self._send_by and self._send_guard.may_send()
+        return self._env.now() < self._send_by and self.send_guard.may_send()

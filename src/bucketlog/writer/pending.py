@@ -1,7 +1,7 @@
 """This process's undecided writes. Once one may have been sent, only the log can say how it ended."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -24,6 +24,8 @@ from bucketlog.writer.vocabulary import WaitingWrite
 CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WINDOWS = 16
+
+SyncNotes = Callable[[], Awaitable[None]]  # makes the ids that have been drawn outlast a power cut
 
 
 class OutOfOrder(Unavailable):
@@ -247,6 +249,15 @@ class SendGuard:
         """`through` is the last round that could decide them; None for the end of each one's window."""
         self._undoings = [write.note_sent(through or window_of(write.id)[-1]) for write in writes]
         self._asking = [write for write in writes if write.request]  # a cancellation needs no lease
+
+    async def wait_for_notes(self, sync_notes: SyncNotes) -> None:
+        """Call it before the request leaves, or a power cut could hide it from the checkout's next write."""
+        try:
+            if self._asking:
+                await sync_notes()
+        except Error:
+            self.undo()
+            raise
 
     def may_send(self) -> bool:
         return not any(write.lost_lease() for write in self._asking)

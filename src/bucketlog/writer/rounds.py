@@ -16,7 +16,7 @@ from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import ConfirmSwap
 from bucketlog.tasks import Flag
-from bucketlog.writer.pending import PendingWrites, SendGuard, Write
+from bucketlog.writer.pending import PendingWrites, SendGuard, SyncNotes, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
 from bucketlog.writer.vocabulary import RequestResult, Swap
 
@@ -33,11 +33,19 @@ class SwapResult(NamedTuple):
 class Rounds:
     """This process's tries at replacing `head`."""
 
-    def __init__(self, client: BucketClient, local: LocalCopy, log: Log, pending: PendingWrites, work: Flag) -> None:
+    def __init__(
+        self,
+        client: BucketClient,
+        local: LocalCopy,
+        log: Log,
+        pending: PendingWrites,
+        work: Flag,
+        sync_notes: SyncNotes,
+    ) -> None:
         self._client, self._env = client, client.env
         self._local = local
         self._log, self._replica = log, log.replica
-        self._pending = pending
+        self._pending, self._sync_notes = pending, sync_notes
         self.builder = RoundBuilder(client, local, log, work)
         self._large_round = -1  # the last that this process made for a large write
         self._unreplaced_etag = ""  # of the head that the last failed swap named
@@ -71,8 +79,10 @@ class Rounds:
         if are_ready and not any(are_ready):
             await old_records.fetched.wait(_FETCH_WAIT_S)
 
-    async def make(self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap) -> SwapResult:
-        """Try for the round after `head`. Nothing is waited for before the request leaves."""
+    async def make(
+        self, head: Head, etag: str, posted: list[Proposal], recent: RecentRounds, swap: Swap, expires: float
+    ) -> SwapResult:
+        """Try for the round after `head`. `expires` is when the first of the `posted` does."""
         began_at, at, view = self._env.now(), head.position, self._local.view()
         writes = self._pending.ready(at)
         agenda, large_write = self._agenda(head, writes, posted)
@@ -95,10 +105,18 @@ class Rounds:
             return SwapResult(RequestResult.HELD_BACK)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         send_guard = SendGuard([write for write in writes if write.id in ids], new_head.position.round)
+        built = self._env.moment()
+        await send_guard.wait_for_notes(self._sync_notes)
+
+        def may_send() -> bool:
+            """It is asked once the request is signed. After a pause, its own writes may have been given up too."""
+            is_fresh = self._env.age_s(built) < self._env.tuning.proposal_lifetime_s
+            return is_fresh and self._client.time() < expires and send_guard.may_send()
+
         confirm: ConfirmSwap = self._log.confirmer.confirm_swap
         if mirror := self._log.mirror.current():
             confirm = mirror.copying_after(confirm)
-        reply = await self._replica.swap(new_head, etag, attachments, send_guard.may_send, confirm)
+        reply = await self._replica.swap(new_head, etag, attachments, may_send, confirm)
         if large_write:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):

@@ -7,10 +7,12 @@ from contextlib import suppress
 from pathlib import Path
 from weakref import WeakSet
 
+from bucketlog.environment import Environment
 from bucketlog.errors import DiskError
-from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, try_lock, unusable
+from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, sync, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.write_state import Stage
+from bucketlog.tasks import call_on
 from bucketlog.writer.pending import Write
 
 _NO_ID = bytes(ID_BYTES)
@@ -28,7 +30,7 @@ class UnsettledWrites:
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
         self._settled: set[bytes] = set()  # of those that other processes still have under way
-        self.under_way = _UnderWay(folder / "sending")
+        self.under_way = _UnderWay(folder / "sending", self._folder)
 
     def add(self, id: bytes) -> bool:
         """False if the disk could not take it."""
@@ -65,16 +67,20 @@ class UnsettledWrites:
 class _UnderWay:
     """A process that is killed notes nothing, so each keeps the ids that it has sent in a file that it holds a lock on.
 
-    The file is a row of slots, and is never synced. A write whose id the disk cannot take is not sent.
+    The file is a row of slots. A write is sent only once its id would outlast a power cut, and an id that may still
+    land leaves the file only once its flag in `doubts` would.
     """
 
-    def __init__(self, folder: Path) -> None:
-        self._folder, self._name = folder, str(folder)
+    def __init__(self, folder: Path, doubts: Path) -> None:
+        self._folder, self._name, self._doubts = folder, str(folder), doubts
         self._file: Descriptor | None = None
         self._file_name = ""
         self._slots: dict[Write, int] = {}
         self._free: list[int] = []
+        self._abandoned: list[int] = []  # slots that wait for their flags to be synced
         self._suffix = ""
+        self._notes = self._synced_notes = 0
+        self._synced_name = ""
 
     @property
     def writes(self) -> list[Write]:
@@ -94,18 +100,53 @@ class _UnderWay:
 
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
-            self._slots[write] = self._free.pop() if self._free else len(self._slots)
+            self._slots[write] = self._free.pop() if self._free else len(self._slots) + len(self._abandoned)
+        self._notes += 1
         try:
             os.pwrite((self._file or self._create(id)).number, id, self._slots[write] * ID_BYTES)
         except OSError as error:
-            raise DiskError(f"Nothing was written. {unusable(self._folder, error.strerror)}") from error
+            raise self._refusal(error) from error
+
+    async def sync(self, env: Environment) -> None:
+        """Afterwards the ids that were noted before the call would outlast a power cut."""
+        file, name, notes = self._file, self._file_name, self._notes
+        if file is None or notes == self._synced_notes:
+            return
+
+        def sync_all() -> None:
+            sync(file)
+            if name != self._synced_name:
+                _sync_with_parent(self._folder)
+
+        try:
+            await env.wait_for_disk(sync_all)
+        except OSError as error:
+            raise self._refusal(error) from error
+        self._synced_notes, self._synced_name = notes, name
+
+    def _refusal(self, error: OSError) -> DiskError:
+        return DiskError(f"Nothing was written. {unusable(self._folder, error.strerror)}")
 
     def forget(self, write: Write) -> None:
-        if (slot := self._slots.pop(write, None)) is not None:
-            self._free.append(slot)
-            if self._file:
-                with suppress(OSError):
-                    os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
+        if (slot := self._slots.pop(write, None)) is None:
+            return
+        if write.stage is not Stage.UNKNOWN:
+            return self._free_slot(slot)
+        self._abandoned.append(slot)
+        call_on(write.result.get_loop(), self._free_abandoned)  # thousands may end at once, and share one sync
+
+    def _free_abandoned(self) -> None:
+        if self._abandoned:
+            with suppress(OSError):
+                _sync_with_parent(self._doubts)
+                while self._abandoned:
+                    self._free_slot(self._abandoned.pop())
+
+    def _free_slot(self, slot: int) -> None:
+        self._free.append(slot)
+        if self._file:
+            with suppress(OSError):
+                os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
 
     def take_over(self, add: Callable[[bytes], bool]) -> list[bytes]:
         """Hand over the ids of the processes that have died. Gives those that living ones have sent for clients."""
@@ -122,17 +163,24 @@ class _UnderWay:
             return _ids_in(path) if path.suffix == _SERVED else []
         if all([add(id) for id in _ids_in(path)]):  # noqa: C419
             with suppress(OSError):
+                _sync_with_parent(self._doubts)
                 path.unlink()
         return []
 
     def close(self) -> None:
-        if self._file and not self._slots:
+        self._free_abandoned()
+        if self._file and not (self._slots or self._abandoned):
             with suppress(OSError):
                 (self._folder / self._file_name).unlink()
         self.let_go()
 
     def let_go(self) -> None:
         self._file, self._file_name = None, ""
+
+    def let_go_in_child(self) -> None:
+        if self._file:
+            self._file.close()  # a sync that was under way at the fork holds it for ever
+        self.let_go()
 
     def _create(self, first_id: bytes) -> Descriptor:
         name = first_id.hex() + self._suffix
@@ -145,6 +193,12 @@ class _UnderWay:
         return file
 
 
+def _sync_with_parent(folder: Path) -> None:
+    with suppress(FileNotFoundError):  # then nothing in it is left to keep
+        sync(folder)
+        sync(folder.parent)
+
+
 def _ids_in(path: Path) -> list[bytes]:
     data = path.read_bytes()
     return sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
@@ -153,7 +207,7 @@ def _ids_in(path: Path) -> list[bytes]:
 def _in_forked_child() -> None:
     """Lets go of the parent's locks, which the child would otherwise keep after the parent's death."""
     for under_way in _locking:
-        under_way.let_go()
+        under_way.let_go_in_child()
 
 
 _locking: WeakSet[_UnderWay] = WeakSet()

@@ -60,6 +60,9 @@ class WaitingRoom:
     def proposals(self) -> list[Proposal]:
         return [proposal for proposal, _ in self._proposals.values()]
 
+    def first_expiry(self) -> float:
+        return min((expires for _, expires in self._proposals.values()), default=math.inf)
+
     def next_turn(self) -> tuple[bytes, int] | None:
         return next(((writer, turn.ms) for writer, (turn, _) in self._turns.items()), None)
 

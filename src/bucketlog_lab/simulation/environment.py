@@ -122,6 +122,10 @@ class VirtualEnvironment(Environment):
     def free_disk_bytes(self, folder: Path) -> int:
         return self.free_bytes
 
+    async def wait_for_disk(self, sync: Callable[[], None]) -> None:
+        sync()
+        await asyncio.sleep(0)
+
     async def offload(self, work: Callable[[], T]) -> T:
         # Other tasks run while a thread works, so they get a turn on both sides of it.
         await asyncio.sleep(self.offload_s / 2)

@@ -9,17 +9,21 @@ import stat
 import sys
 import termios
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from io import FileIO
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, cast
 
+from bucketlog.checkout import CallLineage
 from bucketlog.cli.console import STDIN, STDOUT
 from bucketlog.cli.rpc.messages import MOST_BYTES
 from bucketlog.standard_streams import read_some, write_all
 from bucketlog.tasks import call_on
 
 _CHUNK_BYTES: Final = 1 << 16
+_MOST_ARRIVALS: Final = 1 << 16  # after which the newest serves for what follows
+_CAUGHT_UP_BYTES: Final = MOST_BYTES // 2
 
 
 class Input(asyncio.StreamReader):
@@ -27,6 +31,39 @@ class Input(asyncio.StreamReader):
         super().__init__(MOST_BYTES)
         self._is_all_sent = is_all_sent  # as in a file
         self._has_ended = False
+        self._source: Any = None
+        self._begin_lineage: Callable[[], CallLineage] | None = None
+        self._arrivals: deque[tuple[int, CallLineage]] = deque()  # each for the bytes after so many
+        self._received = 0
+        self._is_backed_up = False  # what comes now may have waited at the client since the last arrival
+
+    def note_arrivals(self, begin_lineage: Callable[[], CallLineage]) -> None:
+        """A write may wait here long before it is read, and must pass no rewind meanwhile."""
+        self._begin_lineage = begin_lineage
+        self._arrivals.append((0, begin_lineage()))
+
+    def lineage_of_last_message(self) -> CallLineage:
+        """Call it after each."""
+        unread = self._unread
+        while len(self._arrivals) > 1 and self._arrivals[1][0] < self._received - len(unread):
+            self._arrivals.popleft()
+        if self._is_backed_up and len(unread) < _CAUGHT_UP_BYTES and unread[-1:] in b"\n":
+            self._is_backed_up = bool(self._bytes_in_kernel())
+        return self._arrivals[0][1]
+
+    @property
+    def _unread(self) -> bytearray:
+        return cast(bytearray, vars(self)["_buffer"])
+
+    @property
+    def _stream(self) -> Any:
+        return self._source and (self._source.get_extra_info("socket") or self._source.get_extra_info("pipe"))
+
+    def _bytes_in_kernel(self) -> int:
+        if self._stream and not self._source.is_closing():
+            with suppress(OSError):
+                return int.from_bytes(fcntl.ioctl(self._stream, termios.FIONREAD, bytes(4)), sys.byteorder)
+        return 0
 
     def set_transport(self, transport: Any) -> None:
         super().set_transport(transport)
@@ -37,17 +74,22 @@ class Input(asyncio.StreamReader):
         """It ends after what the client has sent by now, including what the kernel still holds."""
         if self._is_all_sent or self._source.is_closing():
             return
-        stream = self._source.get_extra_info("socket") or self._source.get_extra_info("pipe")
+        left = self._bytes_in_kernel()
         with suppress(OSError):
-            left = int.from_bytes(fcntl.ioctl(stream, termios.FIONREAD, bytes(4)), sys.byteorder)
-            while left and (data := os.read(stream.fileno(), left)):
+            while left and (data := os.read(self._stream.fileno(), left)):
                 self.feed_data(data)
                 left -= len(data)
         self.feed_eof()
 
     def feed_data(self, data: Any) -> None:
-        if not self._has_ended:
-            super().feed_data(data)
+        if self._has_ended:
+            return
+        is_new = not (self._is_all_sent or self._is_backed_up)
+        if is_new and self._begin_lineage and len(self._arrivals) < _MOST_ARRIVALS:
+            self._arrivals.append((self._received, self._begin_lineage()))
+        self._received += len(data)
+        super().feed_data(data)
+        self._is_backed_up |= len(self._unread) > 2 * MOST_BYTES  # where asyncio stops reading
 
     def feed_eof(self) -> None:
         self._has_ended = True

@@ -48,6 +48,7 @@ class Connection:
         self.running = 0  # calls that have begun and not ended
         self.progress = 0  # those that have ended
         self.abandoned_writes = 0  # that failed or were dropped, with nobody left to tell
+        self._reader.note_arrivals(checkout_of(db).begin_lineage)
         self._reading = asyncio.create_task(self._read())
 
     def end_input(self) -> None:
@@ -110,8 +111,8 @@ class Connection:
             for others, turn in self._turns.values()
             if is_batch or any(call.must_follow(other) for call in calls for other in others)
         }
-        has_write = any(call.kind is Kind.WRITE for call in calls)
-        lineage = checkout_of(self._client.db).begin_lineage() if has_write else None
+        arrived_in = self._reader.lineage_of_last_message()
+        lineage = arrived_in if any(call.kind is Kind.WRITE for call in calls) else None
         task = asyncio.create_task(self._answer(members, is_batch, earlier, lineage))
         self._turns[task] = calls, asyncio.get_running_loop().create_future()
         task.add_done_callback(self._end_turn)
