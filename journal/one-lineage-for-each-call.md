@@ -20,18 +20,22 @@ PUTs or all its requests failing, found that 17 of the 18 passed a rewind.
 it to each request, below the loops that plan again and above those that pack again. None of them handles a lineage.
 
 If the store has left the lineage that was held, the call takes the one in the first reply to a request for `head` that
-was sent after it began. After an outage that reply may be long after the call. So a lineage whose snapshot the bucket's
-clock dates over 2 s after the call's start is not taken either.
+was sent after it began. After an outage that reply may be long after the call. So a lineage is taken only if the
+bucket's dates prove that its first round was stored before the call began.
 
 A transaction and an expiry sweep name the lineage that they read, and read again after a rewind, as before. bucketlog's
 own writes, such as those of leases, each count as a call, and their loops plan again.
 
-## What cannot be told
+## Close dates
 
-A call that has read nothing cannot tell a rewind just after its start from one just before, which must not refuse it.
-So it is saved if the rewind's date is within those 2 s, or if the bucket's clock jumped between the two. That is the
-same result as if the call had been made a moment later. If any request has failed since the call began, close dates
-give a `Conflict` instead (reef-03).
+A call that has read nothing cannot tell a rewind just after its start from one just before, since dates are whole seconds.
+
+| Option | Outcome |
+|---|---|
+| Save the write if the dates are within 2 s | wrong-41: it passed a rewind |
+| Refuse it if a request has failed too | Undone. It refused writes just after a recovery elsewhere, and left the rest open. |
+| Always refuse it | A script that rewinds and then writes in another checkout would fail. |
+| Always refuse it, and have `rewind` and `recover` wait out the doubt before they return | Chosen. They take 3 s longer. |
 
 ## Cost
 

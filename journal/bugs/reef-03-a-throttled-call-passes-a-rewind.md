@@ -20,5 +20,4 @@ Test: `test_a_call_passes_no_rewind_whose_snapshot_has_been_collected` and
 `test_a_call_that_a_rewind_overtakes_is_a_conflict` in `tests/writer/test_call_lineage.py`.
 
 Undone: Settling the doubt against a call that had met a failed request. Following a forwarding address counts as one, so
-plain writes just after a recovery elsewhere were refused. So wrong-41 is again open for any call that has not read `head`, and
-only reef-03's collected snapshot is fixed.
+plain writes just after a recovery elsewhere were refused. The second fix of wrong-41 settled it.

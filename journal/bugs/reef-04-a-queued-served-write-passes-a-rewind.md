@@ -1,6 +1,6 @@
 # reef-04: a write that waits its turn in `serve` passes a rewind
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -15,7 +15,11 @@ Cost: None.
 
 Test: `test_writes_that_wait_their_turn_pass_no_rewind` in `tests/cli/test_rpc.py`.
 
-Still open: `serve` stops reading a connection that has 256 calls or 16 MiB under way, or whose replies are not being
-read. A write that it reads only after the rewind is saved. Dating those from the pause was considered and not built: a
-client that kept the connection full would be refused for ever. The test of this is in
-`tests/known_issues/test_open_unheard_writes.py`.
+Second fix: `serve` takes no more messages from a connection that has 256 calls or 16 MiB under way, and those passed a
+rewind. Now the lineage begins when the message's bytes arrive. Past 32 MiB no more can arrive, so all that follows
+counts from that moment, until the client has no backlog left. A file counts from when `serve` began to read it.
+
+Cost: One look at the local copy's status for each read of the connection. After a rewind, a client that stays over 32
+MiB ahead gets `Conflict` until it lets `serve` catch up.
+
+Test: `test_a_write_that_has_not_yet_been_read_passes_no_rewind` in the same file.

@@ -1,6 +1,6 @@
 # rows-03: a power cut can lose a write's note, and so its order
 
-State: open
+State: fixed
 
 Found by: a model, by reading the manual. A test then showed it.
 
@@ -9,6 +9,9 @@ put then landed.
 
 Cause: `writer/unsettled.py` never syncs the ids that are under way.
 
-Fix: Nothing was tried. Syncing the note would fix it, and add the disk's delay to every write.
+Fix: A swap or a post waits until its ids are synced, on a thread, so that a slow disk holds up no renewal. An abandoned
+write's id leaves the note only once its flag is synced.
 
-Test: `tests/known_issues/test_open_write_order.py`.
+Cost: One sync for each swap or post that has a new id, and two of folders for a process's first.
+
+Test: `tests/writer/test_late_landings.py`.

@@ -1,6 +1,6 @@
 # rows-04: a paused combiner lands an abandoned write after 16 minutes
 
-State: open
+State: fixed
 
 Found by: a model, by reading the manual. A test then showed it.
 
@@ -9,6 +9,9 @@ post then landed.
 
 Cause: A post's expiry is checked before the round is built, and not as its swap leaves.
 
-Fix: Nothing was tried. `SendGuard.may_send` could check it, as it does a lease.
+Fix: Once the swap is signed, it leaves only if no waiting post has expired, and its round is younger than a post's
+lifetime. That covers the process's own abandoned writes too.
 
-Test: `tests/known_issues/test_open_write_order.py`.
+Cost: None known.
+
+Test: `test_a_combiner_that_was_paused_lands_no_write_that_has_expired` in `tests/writer/test_late_landings.py`.

@@ -1,6 +1,6 @@
 # wrong-41: an open database's write passes a rewind
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -17,11 +17,15 @@ Cost: See that entry.
 Test: `test_a_write_that_has_read_head_needs_no_date_to_be_refused` and
 `test_a_write_that_a_recovery_overtakes_is_a_conflict` in `tests/writer/test_call_lineage.py`.
 
-Still open: A call whose requests are held up, with none failing, and
-that has not yet read `head`, passes a rewind that is dated within about 2 s of its start. It [cannot
-tell](../one-lineage-for-each-call.md#what-cannot-be-told) that from a rewind just before it. Refusing both would fail
-the first write after any unseen rewind. The test of this is in `tests/known_issues/test_open_write_order.py`.
-
 Undone: Settling the doubt against a call that had met a failed request. Following a forwarding address counts as one, so
-plain writes just after a recovery elsewhere were refused. So wrong-41 is again open for any call that has not read `head`, and
-only reef-03's collected snapshot is fixed.
+plain writes just after a recovery elsewhere were refused.
+
+Second fix: A call that had not read `head` still passed a rewind that was dated within 2 s of its start, or whose swap
+had been held up. Now the lineage is dated by when its round was stored, and any doubt counts against the call. `rewind`
+and `recover` wait 3 s before they return, so a call that follows them is not in doubt, as it was in the attempt above.
+
+Cost: Those 3 s. A checkout that has not heard of the lineage can get one `Conflict` during them, or for as much longer
+as its date is behind.
+
+Test: `test_a_write_that_has_not_read_head_passes_no_rewind_just_after_its_start` and the two after it, in the same
+file.
