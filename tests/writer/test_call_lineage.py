@@ -215,3 +215,30 @@ async def test_a_write_is_saved_as_soon_as_an_unseen_lineages_maker_has_returned
             await b.db.put("next", 1)
         world.bucket.heal()
         await a.run(a.db.put("r/1", "new"))
+
+
+@pytest.mark.parametrize("error_s", [-60, 60])
+@pytest.mark.parametrize("machine", "ab")
+@virtual
+async def test_a_machines_wrong_date_refuses_no_write_after_a_rewind(machine, error_s):
+    with World() as world:
+        world.machine(machine).clock.wall_error_s = error_s
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        await b.db.rewind(1)
+        await b.db.put("next", 1)
+        world.bucket.heal()
+        await a.run(a.db.put("r/1", "new"))
+
+
+@virtual
+async def test_a_write_passes_no_rewind_though_the_buckets_date_then_leaps_ahead():
+    with World() as world:
+        a, b = await used_checkouts(world)
+        world.bucket.inject("unsent", client="a")
+        writing = a.spawn(a.db.put("r/1", "late"))
+        await b.db.rewind(1)
+        world.bucket.clock_error_s = 600
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await writing

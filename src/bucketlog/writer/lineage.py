@@ -14,7 +14,7 @@ from bucketlog.errors import Error, HistoryGone, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
-from bucketlog.protocol.index import Index
+from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.replica.log import Log
 
 _ROUNDING_S = 1.0  # of the bucket's dates
@@ -31,6 +31,7 @@ class CallLineage:
             seen += [status.position] if (status := local.status()) else []
         self._held = max(seen, key=lambda at: at.round).lineage if seen else b""
         self._made_at, self._first_age_s = client.env.moment(), age_s
+        self._dated_at = client.clock.time() if client.clock.is_settled else math.inf
         self._first_read = log.replica.requests.next_read()
         self._settled = b""
 
@@ -56,12 +57,15 @@ class CallLineage:
                 head = log.replica.known.head
                 if head is None or head.position.lineage != first:
                     head = await log.index_of_head()
-                now, _ = client.clock.widest_bounds()  # the earliest, since a date that is ahead would let it pass
-                called_at = now - client.env.age_s(self._made_at) - self._first_age_s
-                was_there = await _had_begun_by(called_at, first, head.index, client, log)
+                was_there = await _had_begun_by(self._called_at(client), first, head.index, client, log)
         except (TimeoutError, Unavailable):
             raise client.nothing_written() from None
         return self.settle_as(first if was_there else self._held)
+
+    def _called_at(self, client: BucketClient) -> float:
+        """By the bucket's clock, which dates lineages too. If that has leapt ahead since, by its earlier dates."""
+        now = min(client.clock.time(), client.bucket.time() or math.inf)
+        return min(self._dated_at, now - client.env.age_s(self._made_at)) - self._first_age_s
 
 
 async def outlast_doubt() -> None:
@@ -78,21 +82,21 @@ async def _had_begun_by(time: float, id: bytes, index: Index, client: BucketClie
         if not own.time <= time <= own.time + _LONGEST_SWAP_S:
             return own.time < time
         with suppress(HistoryGone):
-            return await _stored_by(own.position.round + 1, client, log) <= time
+            return await _stored_by(own, client, log) <= time
         return False
     later = (ref for ref in index.snapshots if ref.position.commit >= started.commit)
     seen_at = (ref.position.time if ref.position.commit > started.commit else ref.time for ref in later)
     return next(seen_at, math.inf) + _ROUNDING_S <= time
 
 
-async def _stored_by(round: int, client: BucketClient, log: Log) -> float:
+async def _stored_by(reset: SnapshotRef, client: BucketClient, log: Log) -> float:
     """A round is dated before it is sent. Only the next can tell of its delay, or for the newest, the bucket."""
-    reply = await client.get_start(names.HEAD, HEADER_ROOM)
+    round, reply = reset.position.round + 1, await client.get_start(names.HEAD, HEADER_ROOM)
     with suppress(Error):
         if isinstance(reply, Fetched) and reply.modified and HeadBytes(reply.body).header.position.round == round:
             return int(reply.modified) + _ROUNDING_S
     if log.replica.known.round <= round and (await log.whole_head()).position.round <= round:
         return log.replica.head_stored_at() + _ROUNDING_S
     own, following = [frame async for frames in log.rounds(round - 1, round + 1) for frame in frames]
-    made_by = own.made_by if own.made_by < math.inf else own.time + _ROUNDING_S
-    return min(max(made_by, own.time + following.previous_delay_s), following.made_by)
+    stored_by = max(reset.time + _ROUNDING_S, own.time + following.previous_delay_s)
+    return min(stored_by, following.time + 2 * _ROUNDING_S)  # the delay also holds any error of its builder's date
