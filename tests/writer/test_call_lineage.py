@@ -242,3 +242,17 @@ async def test_a_write_passes_no_rewind_though_the_buckets_date_then_leaps_ahead
         world.bucket.heal()
         with pytest.raises(Conflict, match="rewound"):
             await writing
+
+
+@virtual
+async def test_a_retry_does_not_revive_a_job_that_a_rewind_has_cancelled_meanwhile():
+    with World() as world:
+        a, b = await world.start("a", max_staleness=0), await world.start("b")
+        await a.db.put("first", 1)
+        await a.db.commit(put={"order": 1}, submit=[{"name": "ship", "id": "j", "delay": 600}])
+        world.bucket.inject("unsent", client="a")
+        retrying = a.spawn(a.db.jobs.retry("j"))
+        await b.db.rewind(1)
+        world.bucket.heal()
+        with pytest.raises(Conflict, match="rewound"):
+            await retrying

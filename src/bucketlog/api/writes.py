@@ -11,7 +11,15 @@ from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.forks import FORKED
-from bucketlog.checkout import CLOSED, BorrowedFence, Checkout, Fence, naming_writes, note_only_commit
+from bucketlog.checkout import (
+    CLOSED,
+    BorrowedFence,
+    Checkout,
+    Fence,
+    naming_writes,
+    note_callers_code,
+    note_only_commit,
+)
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
@@ -130,6 +138,7 @@ class AsyncWrites:
 
         It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
+        note_callers_code()
         # Its reads must wait out an outage for as long as its commit would.
         with on_clock(slowest(fence.clock for fence in self._fences() if isinstance(fence, BorrowedFence))):
             return await TransactionRuns(self._checkout, self._save, message).run(function)

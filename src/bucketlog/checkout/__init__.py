@@ -7,6 +7,7 @@ from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
+from bucketlog.writer.calls import note_callers_code as note_callers_code
 from bucketlog.writer.calls import note_only_commit as note_only_commit
 from bucketlog.writer.calls import queued_in as queued_in
 from bucketlog.writer.fencing import Fence as Fence

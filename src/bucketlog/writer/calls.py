@@ -72,6 +72,7 @@ class Call:
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
         self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
         self.is_one_commit = False  # it writes nothing after that
+        self.runs_callers_code = False  # whose calls are new ones, though they share its place
         self.depth = 0  # of the blocks that are open in it, in any task
         self.past_senders: list[Sender] = []
 
@@ -221,12 +222,14 @@ def queued_in(lineage: CallLineage | None) -> Iterator[None]:
 def as_one_call(folder: Path, lineage: CallLineage) -> Iterator[None]:
     """Gives the block's writes to that checkout one lineage, and one place in their caller's order.
 
-    An inner block shares the place.
+    An inner block shares the place, and the lineage too if it is only a step of the same call.
     """
     if (call := current_call()) is None or call.run.folder != folder:
         key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_markers()[0])
         call = Call(_runs.get(key) or _runs.setdefault(key, LoopRun(folder, loop, marker)))
         call.run.calls[call] = None
+    elif call.task is asyncio.current_task() and not call.runs_callers_code:
+        lineage = _lineage.get()
     call.depth += 1
     token, lineage_token = _call.set(call), _lineage.set(lineage)
     try:
@@ -248,6 +251,11 @@ def note_only_commit() -> None:
     """For a call that has just begun, and is about to make its one commit. Part of a larger call is no such thing."""
     if (call := current_call()) and call.depth == 1:
         call.is_one_commit = True
+
+
+def note_callers_code() -> None:
+    if call := current_call():
+        call.runs_callers_code = True
 
 
 @contextmanager

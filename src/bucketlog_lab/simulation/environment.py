@@ -123,8 +123,7 @@ class VirtualEnvironment(Environment):
         return self.free_bytes
 
     async def wait_for_disk(self, sync: Callable[[], None]) -> None:
-        sync()
-        await asyncio.sleep(0)
+        sync()  # a virtual disk takes no time
 
     async def offload(self, work: Callable[[], T]) -> T:
         # Other tasks run while a thread works, so they get a turn on both sides of it.
