@@ -25,15 +25,15 @@ async def test_a_feed_gives_the_write_that_follows_the_call(delay_s):
 
 
 @virtual
-async def test_a_feed_that_could_not_start_says_so_once_and_then_starts():
+async def test_a_feed_that_could_not_start_says_so_and_then_starts():
     with World() as world:
         a = await world.start("a", max_staleness=0, follow=False)
         world.bucket.inject("outage")
         feed = a.db.watch()
         await asyncio.sleep(100)
-        world.bucket.heal()
         with pytest.raises(Unavailable):
             await anext(feed)
+        world.bucket.heal()
         reading = asyncio.ensure_future(anext(feed))
         await asyncio.sleep(0)
         await a.db.put("k", 1)
@@ -50,8 +50,6 @@ async def test_a_feed_opened_in_an_outage_skips_no_write_of_its_own_process_and_
         feed = a.db.watch()
         await asyncio.sleep(writes_at_s)
         await a.db.put("k", "first")
-        with pytest.raises(Unavailable):
-            await anext(feed)
         await a.db.put("k", "second")
         assert (await anext(feed)).value == "first"
 
@@ -86,3 +84,20 @@ async def test_an_async_scan_goes_on_after_an_outage_and_a_timeout():
                 async for record in records:
                     values.append(record.value)
         assert values + [record.value async for record in records] == list(range(3000))
+
+
+@pytest.mark.parametrize("outage_s", [5, 100])
+@virtual
+async def test_a_feed_opened_in_an_outage_skips_no_write_of_another_checkout(outage_s):
+    with World() as world:
+        a, b = await world.start("a", max_staleness=0, follow=False), await world.start("b", follow=False)
+        await b.db.put("k", "before")
+        await asyncio.sleep(3)
+        world.bucket.inject("outage", client="a")
+        feed = a.db.watch()
+        await b.db.put("k", "first")
+        await asyncio.sleep(outage_s)
+        world.bucket.heal()
+        await asyncio.sleep(10)
+        await b.db.put("k", "second")
+        assert (await anext(feed)).value == "first"

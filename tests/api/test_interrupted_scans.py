@@ -53,3 +53,13 @@ def test_a_scan_that_has_been_read_refuses_to_give_a_part_for_the_whole(first, s
     else:
         with pytest.raises(Error, match="already been read"):
             WAYS[second](scan)
+
+
+def test_only_a_kept_iterator_goes_on_after_a_loop_has_left_a_scan():
+    scan = Scan(iter([batch(0, 10), batch(10, 10)]), 1, "")
+    assert any(records := iter(scan))
+    with pytest.raises(Error, match="already been read"):
+        list(scan)
+    with pytest.raises(Error, match="already been read"):
+        aiter(scan)
+    assert len(list(records)) == 19

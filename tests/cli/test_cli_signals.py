@@ -56,9 +56,9 @@ from bucketlog.protocol.frames import Frame
 
 decision_on = Frame.decision_on
 
-def signalling(frame, id):
+def signalling(frame, *arguments):
     os.kill(os.getpid(), signal.SIGTERM)
-    return decision_on(frame, id)
+    return decision_on(frame, *arguments)
 
 Frame.decision_on = signalling
 sys.argv[1:] = ["--json", "put", "a", "1"]

@@ -145,3 +145,14 @@ def test_an_open_database_outlasts_a_change_of_its_caches_variable(url, runner, 
         monkeypatch.setenv("BUCKETLOG_CACHE", str(tmp_path / "other"))
         assert db.get("k/5000").value == RECORDS["k/5000"]
     assert not (tmp_path / "other").exists()
+
+
+def test_a_blocking_commit_takes_its_keys_from_an_iterable_that_must_fetch(runner):
+    class Keys:
+        def __iter__(self):
+            return view.scan("k/1").keys()
+
+    with bucketlog.open(runner) as db:
+        view = db.view()
+        db.commit(delete=Keys())
+        assert db.scan("k/").count() == 8000

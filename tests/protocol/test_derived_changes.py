@@ -262,3 +262,18 @@ def test_the_second_half_of_a_round_is_for_cheap_writes_and_keeps_each_writers_o
         for n, (writer, keys) in enumerate(sizes)
     ]
     assert built(Budget(cost(10), cost(8), cost(2)), *writes) == ([Verdict.COMMITTED] * (7 - len(put_off)), put_off)
+
+
+def test_a_commit_counts_the_records_under_its_prefix_that_it_also_names():
+    state = Records({b"t/%d" % number: (b"1", 1) for number in range(10)})
+    request = build_request({"t/0": 2, "t/new": 2}, ["t/1", "t/absent"], add={"t/2": 1}, delete_prefix=["t/", "t/0"])
+    draft, _ = Judge(state, state.position(1)).build([proposed(request)], RecentRounds(START), INDEX, {})
+    frame = draft.frame(state.position(1), 0.0)
+    assert with_effects(frame.decision_on(draft.ids[0]), request, inline_writes(frame, 2)).deleted == 10
+
+
+def test_each_of_two_expectations_of_one_key_holds_when_judged_ahead():
+    state = Records({b"k": (b"1", 1)})
+    request, _, judgement = posted(replace(build_request({"k": 2}), expect=[(b"k", 7), (b"k", 1)]), state)
+    judge = Judge(state, state.position(1), forejudged={proposed(request).id: judgement.remainder})
+    assert judge.build([proposed(request)], RecentRounds(START), INDEX, {})[0].verdicts == [Verdict.CONFLICT]

@@ -162,3 +162,25 @@ async def test_saved_writes_that_a_nested_gathering_has_not_returned_are_named(i
             async with asyncio.timeout(10):
                 await outer(asyncio.wait_for(asyncio.sleep(99), siblings_s), *(batches(a.db) for _ in range(10)))
         assert await count_saved(world, a, ids := write_ids(ended.value)) == len(ids) == 30
+
+
+@virtual
+async def test_every_write_of_a_long_task_group_is_named():
+    with World() as world:
+        a = await world.start("a", follow=False)
+        with pytest.raises(TimeoutError) as interruption:
+            async with asyncio.timeout(100), asyncio.TaskGroup() as group:
+                for _ in range(11):
+                    await asyncio.wait([group.create_task(a.db.add("n")) for _ in range(1000)])
+                group.create_task(asyncio.sleep(600))
+        assert len(write_ids(interruption.value)) == (await a.db.get("n")).value == 11_000
+
+
+@virtual
+async def test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named():
+    with World() as world:
+        a = await world.start("a")
+        with pytest.raises(TimeoutError) as ended:
+            async with asyncio.timeout(10):
+                await asyncio.gather(asyncio.shield(a.db.add("n")), asyncio.sleep(60))
+        assert await count_saved(world, a, write_ids(ended.value)) == 1

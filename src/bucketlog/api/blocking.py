@@ -7,7 +7,7 @@ import atexit
 import os
 import sys
 import weakref
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
@@ -59,7 +59,7 @@ def _blocking(method: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(method)
     def call(self: Any, /, *args: Any, **kwargs: Any) -> Any:
         for name in _LISTED_BY_THE_CALLER & kwargs.keys():
-            if isinstance(kwargs[name], Iterator):
+            if isinstance(kwargs[name], Iterable) and not isinstance(kwargs[name], str | bytes | Mapping):
                 kwargs[name] = list(kwargs[name])
         work = getattr(self._inner, method.__name__)(*args, **kwargs)
         if isinstance(work, AsyncStream):

@@ -7,7 +7,7 @@ import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from functools import cached_property, partial
 from itertools import chain, islice, repeat
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from bucketlog.api.records import decode_as
 from bucketlog.api.results import Group, Record
@@ -95,6 +95,7 @@ class Scan:
         self._records = all_of(map(partial(self._ahead.records_of, commit, lineage, type), self._batches))
         self._until_pause = _RECORDS_BETWEEN_PAUSES
         self._reader: object = None
+        self._has_loop = False
 
     @cached_property
     def _source(self) -> Source:
@@ -114,16 +115,21 @@ class Scan:
         return self._ahead.was_taken_from or self._ahead.has_more()
 
     def __iter__(self) -> Iterator[Record]:
+        """A second loop would get only what the first has left."""
+        if self._has_loop and self._ahead.was_taken_from:
+            raise Error("This scan has already been read. Scan again, or keep `iter(scan)` to read it in parts.")
+        self._has_loop = True
         return self._read_by(self._records)
 
     def __next__(self) -> Record:
-        return next(iter(self))
+        return next(self._read_by(self._records))
 
-    def __aiter__(self) -> Self:
-        return self
+    def __aiter__(self) -> AsyncIterator[Record]:
+        iter(self)
+        return _AsyncRecords(self)
 
     async def __anext__(self) -> Record:
-        records = iter(self)
+        records = self._read_by(self._records)
         if not self._until_pause:
             self._until_pause = _RECORDS_BETWEEN_PAUSES
             await asyncio.sleep(0)  # a long scan must not hold up renewals
@@ -206,6 +212,14 @@ class Scan:
             Group(group=values, count=count, sum=sums, commit=self.commit, lineage=self.lineage)
             for values, count, sums in tally.groups()
         ]
+
+
+class _AsyncRecords(AsyncIterator[Record]):
+    def __init__(self, scan: Scan) -> None:
+        self._scan = scan
+
+    async def __anext__(self) -> Record:
+        return await anext(self._scan)
 
 
 def _take_steps(steps: Iterator[object], count: int = _STEPS_IN_A_TURN) -> bool:

@@ -6,10 +6,12 @@ A generator would not do. It ends for good at any exception, and then looks as i
 import asyncio
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.results import Position
 from bucketlog.checkout.mark import Mark
+from bucketlog.errors import Error
 from bucketlog.history.events import Event
 from bucketlog.history.footing import Footing
 from bucketlog.protocol.position import Position as LogPosition
@@ -19,6 +21,8 @@ if TYPE_CHECKING:
     from bucketlog.history.feed import Feed
 
 T = TypeVar("T")
+
+_PROMPT_S = 1.0  # the bucket's dates are no finer
 
 
 class AsyncStream(AsyncIterator[T]):
@@ -84,6 +88,9 @@ class AsyncWatch(AsyncStream[Event]):
         self._footing = Footing(database._checkout)
         self._after = database._checkout.mark_now() if after is None else after
         self._feed: Feed | None = None
+        self._known_commit = 0  # which surely came before the call
+        with suppress(Error):
+            self._known_commit = database._checkout.position.commit
 
     @property
     def commit(self) -> int | None:
@@ -101,10 +108,21 @@ class AsyncWatch(AsyncStream[Event]):
 
     async def _started(self) -> "Feed":
         if self._feed is None:
-            after = await self._after.position_or_failure() if isinstance(self._after, Mark) else self._after
+            after = await self._place_of(self._after) if isinstance(self._after, Mark) else self._after
             self._commit = after.commit if isinstance(after, LogPosition) else after
             self._feed = self._start(after, self._footing)
         return self._feed
+
+    async def _place_of(self, mark: Mark) -> int | LogPosition:
+        """If the bucket was slow to answer, the feed goes back to the newest commit that is surely older than it."""
+        from bucketlog.history.dates import commit_surely_made_by
+
+        checkout, found = self._database._checkout, await mark.position()
+        if mark.delay_s <= _PROMPT_S or found.commit <= self._known_commit:
+            return found
+        head = await checkout.head()
+        older = await commit_surely_made_by(checkout, head, checkout.clock.time() - mark.age_s)
+        return found if older >= found.commit else max(older, self._known_commit)
 
     async def _next_batch(self) -> list[Event] | None:
         if (batch := await (await self._started()).next_batch()) is None:

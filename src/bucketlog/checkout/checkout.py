@@ -256,7 +256,7 @@ class Checkout:
 
     def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
-        self._marks = [*(old for old in self._marks if not old.is_placed), mark := Mark(self.sync)]
+        self._marks = [*(old for old in self._marks if not old.is_placed), mark := Mark(self.sync, self.env)]
         return mark
 
     async def _after_marks(self, timeout_s: float) -> None:

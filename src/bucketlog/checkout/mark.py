@@ -4,16 +4,23 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from bucketlog.environment import Environment
 from bucketlog.protocol.position import Position
+from bucketlog.tasks import retrieve_failure
 
 
 class Mark:
     """The first position that a read finds from now on. After a failure, whoever next needs it reads again."""
 
-    def __init__(self, sync: Callable[[], Coroutine[Any, Any, Position]]) -> None:
+    def __init__(self, sync: Callable[[], Coroutine[Any, Any, Position]], env: Environment) -> None:
         self._sync = sync
-        self._failure: BaseException | None = None
+        self._env, self._made_at = env, env.moment()
+        self.delay_s = 0.0  # until it was placed. Others may have written meanwhile
         self._reading = self._read()
+
+    @property
+    def age_s(self) -> float:
+        return self._env.age_s(self._made_at)
 
     @property
     def is_placed(self) -> bool:
@@ -24,19 +31,11 @@ class Mark:
             self._reading = self._read()
         return await asyncio.shield(self._reading)
 
-    async def position_or_failure(self) -> Position:
-        """A failure is raised once, even if a later read has worked: others may have written between the two."""
-        try:
-            if self._failure:
-                raise self._failure
-            return await self.position()
-        except Exception:
-            self._failure = None
-            raise
-
     def _read(self) -> asyncio.Task[Position]:
-        def note_failure(task: asyncio.Task[Position]) -> None:
-            self._failure = (not task.cancelled() and task.exception()) or self._failure
+        async def read() -> Position:
+            position = await self._sync()
+            self.delay_s = self.age_s
+            return position
 
-        (task := asyncio.create_task(self._sync())).add_done_callback(note_failure)
+        (task := asyncio.create_task(read())).add_done_callback(retrieve_failure)
         return task

@@ -7,7 +7,7 @@ so whoever makes the round can finish the judgement.
 
 from bisect import bisect_left
 from collections.abc import Callable, Collection, Iterable
-from typing import Final
+from typing import Any, Final
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -106,7 +106,7 @@ class Forejudgement:
         self.results = _by_key(uploaded)
         self.results.update(self._derived)
         self._result_keys = sorted(self.results)
-        self._terms = {name: dict(getattr(findings.terms, name)) for name in _KEYED_TERMS}
+        self._terms = {name: _grouped(getattr(findings.terms, name)) for name in _KEYED_TERMS}
         self._prefixes = Prefixes(findings.terms.prefixes)
         self._untouched = frozenset(findings.untouched)
         self._other_keys = self._untouched.union(*self._terms.values())
@@ -116,6 +116,9 @@ class Forejudgement:
         count = len(uploaded.keys) + len(findings.derived.keys)
         if len(self.results) != count or len(findings.replaced) != count * _HASH_BYTES:
             raise Corrupt("a commit's findings are not those of its attachment")
+        under = (_between(self._result_keys, prefix, prefix_end(prefix)) for prefix in self._prefixes.outermost)
+        self._named = {key for keys in under for key in keys if self.results[key] is not None}.union(findings.named)
+        self._rewritten = {key for key in self._named if self._replaced_term(key)}  # at the findings' position
         is_malformed = b"" in self.results.values() or self._result_keys[-1:] >= [END]
         self._refusal = (Verdict.MALFORMED, None) if is_malformed else findings.refusal
 
@@ -139,7 +142,9 @@ class Forejudgement:
         cleared = {key for key in keys if self._prefixes.over(key) is not None}
         inline = _by_key(request.writes)
         inline |= {key: self._derived[key] for key in keys if key in cleared and key in self._derived}
-        deleted, named = findings.doomed, set(findings.named)
+        deleted, named = findings.doomed, self._named
+        rewritten = len(self._rewritten) - len(cleared & self._rewritten)
+        rewritten += sum(get(key) is not None for key in cleared if key in inline or key in named)
         for key in changed:
             if key in cleared and key not in inline and key not in named and results.get(key) is None:
                 if key in results:
@@ -147,7 +152,9 @@ class Forejudgement:
                 elif get(key):
                     inline[key] = None
         terms = {
-            name: [(key, by_key[key]) for key in keys if key in by_key and (name == "expect" or key not in cleared)]
+            name: [
+                (key, term) for key in keys if name == "expect" or key not in cleared for term in by_key.get(key, ())
+            ]
             for name, by_key in self._terms.items()
         }
         reopened = {key: results[key] for key in keys if key in results}
@@ -160,6 +167,7 @@ class Forejudgement:
             content_sum=int.from_bytes(findings.content_sum) - _content_sum(reopened.items()),
             outline=self._outline,
             deleted=deleted,
+            rewritten=rewritten,
         )
         rest = replace(request, writes=Writes(list(inline), list(inline.values())), ranges=[], prefixes=[], **terms)
         refusal = self._refusal or self._conflict_with(changed)
@@ -182,6 +190,14 @@ class Forejudgement:
     def _replaced_term(self, key: bytes) -> int:
         at = bisect_left(self._result_keys, key) * _HASH_BYTES
         return int.from_bytes(self._findings.replaced[at : at + _HASH_BYTES])
+
+
+def _grouped(terms: Iterable[tuple[bytes, Any]]) -> dict[bytes, tuple[Any, ...]]:
+    """A key may have several conditions, and each must hold."""
+    grouped: dict[bytes, tuple[Any, ...]] = {}
+    for key, term in terms:
+        grouped[key] = (*grouped.get(key, ()), term)
+    return grouped
 
 
 def _by_key(writes: Writes) -> dict[bytes, bytes | None]:

@@ -82,6 +82,7 @@ class Note(Struct, array_like=True, gc=False, omit_defaults=True):
     key: bytes | None = None  # the key that caused a refusal
     outline: AttachmentOutline | None = None  # release 0.1.0 leaves it out
     deleted: int = 0  # records that its attachment deleted for being under its prefixes
+    rewritten: int = 0  # records under its prefixes that it also wrote or deleted by key
 
 
 class Decision(Struct, frozen=True):
@@ -92,7 +93,7 @@ class Decision(Struct, frozen=True):
     round: int
     key: bytes | None = None
     totals: dict[bytes, bytes] = {}  # what its adds came to, as JSON
-    deleted: int = 0  # records under its prefixes. A round's note counts only its attachment's
+    deleted: int = 0  # records under its prefixes. Its note counts those that its round does not show
 
 
 class _Body(Struct, array_like=True):
@@ -226,7 +227,8 @@ class Frame(Struct, frozen=True, gc=False):
     def verdicts(self) -> bytes:
         return self.data[self._verdicts_at : self._verdicts_at + self.decision_count]
 
-    def decision_on(self, id: bytes) -> Decision | None:
+    def decision_on(self, id: bytes, counts_deleted: bool = True) -> Decision | None:
+        """To count, it must decode all of the round's notes."""
         at, stride = _PREFIX.size - 1, self._id_stride
         while (at := self.data.find(id[-stride:], at + 1, self._ids_end)) >= 0:
             if self._ids([number := (at - _PREFIX.size) // stride]) == [id]:
@@ -235,10 +237,12 @@ class Frame(Struct, frozen=True, gc=False):
                     raise Corrupt(f"round {self.round} has a verdict of no known kind")
                 verdict = Verdict(verdicts[number])
                 commit = self.commit - verdicts.count(Verdict.COMMITTED, number + 1)
-                if verdict <= Verdict.EDITED and not self.has_attachments:
+                if verdict <= Verdict.EDITED and not counts_deleted:
                     return Decision(id, verdict, commit, self.lineage, self.round)
                 note = _notes(self)[number]
-                return Decision(id, verdict, commit, self.lineage, self.round, note.key, deleted=note.deleted)
+                return Decision(
+                    id, verdict, commit, self.lineage, self.round, note.key, deleted=note.deleted + note.rewritten
+                )
         return None
 
     @property

@@ -152,6 +152,7 @@ class Settled(NamedTuple):
     content_sum: int
     outline: AttachmentOutline | None
     deleted: int  # for its note
+    rewritten: int
 
 
 class Remainder(NamedTuple):
@@ -290,7 +291,7 @@ class Judge:
         inline, note = settled.inline, draft.notes[-1]
         self._digest += settled.content_sum * (2 * draft.commit + 1) - settled.replaced_sum
         self._unlisted = settled, draft.commit
-        note.outline, note.deleted = settled.outline, settled.deleted
+        note.outline, note.deleted, note.rewritten = settled.outline, settled.deleted, settled.rewritten
         draft.attached_changes += len(settled.results) - len(inline.keys)
         draft.changes.extend(inline.keys, inline.values, repeat(draft.commit, len(inline.keys)))
 
@@ -306,14 +307,17 @@ class Judge:
     def _commit(self, draft: Draft, proposal: Proposal, request: Request, attached: Mapping[str, Writes]) -> None:
         keys, values = request.writes.keys, request.writes.values
         uploaded = attached[request.attachment] if request.attachment else None
+        rewritten = 0
         if request.derives_changes():
             written = dict(zip(keys, values, strict=True))
             if uploaded:
                 written = dict(zip(uploaded.keys, uploaded.values, strict=True)) | written
-            doomed = {key: None for key in self._keys_under(request.prefixes) if key not in written}
+            cleared = dict.fromkeys(self._keys_under(request.prefixes))
+            doomed = {key: None for key in cleared if key not in written}
             derived, failures = derive(request, self._value, written)
             if failures:
                 return self._refuse(draft, proposal, *failures[0])
+            rewritten = sum(key in written or key in derived for key in cleared) if cleared else 0
             derived = doomed | derived
             keys, values = [*keys, *derived], [*values, *derived.values()]
         all_keys, all_values, size, commit = keys, values, len(proposal.author) + len(request.message), draft.commit + 1
@@ -321,7 +325,7 @@ class Judge:
             all_keys, all_values, size = uploaded.keys + keys, uploaded.values + values, size - uploaded.size()
         if not self._apply(all_keys, all_values, commit, size):
             return self._refuse(draft, proposal, Verdict.MALFORMED, None)
-        note = Note(proposal.author, request.message, request.attachment)
+        note = Note(proposal.author, request.message, request.attachment, rewritten=rewritten)
         if uploaded:
             note.outline = AttachmentOutline.of(uploaded, request.attachment_index)
             draft.attached_changes += len(uploaded.keys)

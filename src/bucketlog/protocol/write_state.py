@@ -71,6 +71,7 @@ class WriteState:
         self.id = b""
         self.cancelled_id = b""  # by another write, perhaps in a round that this one never reads
         self.is_internal = False  # it is none of the caller's writes, so no error names it
+        self.has_prefixes = False
         self.seen: Position | None = None  # the log holds no decision on `id` up to here
         self._confirmed_round = 0  # the last of those rounds that is known to be confirmed
         self._exposures: list[int] = []  # for each request that may have been sent, the last round that it could reach
@@ -138,7 +139,7 @@ class WriteState:
     def read(self, frame: Frame) -> None:
         """Take in a confirmed round of the log. Any but the one that follows `seen` says nothing."""
         if self.may_land and self.seen and frame.follows(self.seen):
-            if decision := frame.decision_on(self.id):
+            if decision := frame.decision_on(self.id, self.has_prefixes):
                 self.decide(decision)
             else:
                 self.seen = frame.position(self.seen.store_id)
@@ -146,7 +147,7 @@ class WriteState:
 
     def read_unconfirmed(self, frame: Frame) -> None:
         """It proves nothing, but lets the write be sent again under the same id."""
-        if self.may_land and self.seen and frame.follows(self.seen) and not frame.decision_on(self.id):
+        if self.may_land and self.seen and frame.follows(self.seen) and not frame.decision_on(self.id, False):
             self.seen = frame.position(self.seen.store_id)
 
     def note_confirmed(self, round: int) -> None:

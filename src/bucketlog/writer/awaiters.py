@@ -5,8 +5,8 @@ private attributes say that, and this is the one module that reads them.
 """
 
 import asyncio
-from collections import deque
-from collections.abc import Iterator, Sequence
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import filterfalse
@@ -19,9 +19,32 @@ Node = asyncio.Future[Any] | asyncio.TaskGroup
 
 IDS: Final = "bucketlog_write_ids"  # an attribute of exceptions
 _NESTED: Final = "bucketlog_nested"  # an attribute of gatherings and groups
-_MOST_IDS: Final = 10_000  # a group may last as long as its process
+_MOST_LOOSE_IDS: Final = 2000
 
-_ids_under: WeakKeyDictionary[Node, deque[str]] = WeakKeyDictionary()
+
+class _Ids:
+    """A group may last as long as its process, so older ids are compressed, to a few bytes each."""
+
+    def __init__(self) -> None:
+        self._packed: list[bytes] = []
+        self._loose: list[str] = []
+
+    def extend(self, ids: Iterable[str]) -> None:
+        self._loose += ids
+        if len(self._loose) > _MOST_LOOSE_IDS:
+            self._packed.append(zlib.compress(" ".join(self._loose).encode()))
+            self._loose = []
+
+    def __iter__(self) -> Iterator[str]:
+        for packed in self._packed:
+            yield from zlib.decompress(packed).decode().split()
+        yield from self._loose
+
+    def __bool__(self) -> bool:
+        return bool(self._loose or self._packed)
+
+
+_ids_under: WeakKeyDictionary[Node, _Ids] = WeakKeyDictionary()
 _gatherings: dict[asyncio.Future[Any], None] = {}  # those with ids, until their exceptions have them
 _dropped_results: WeakSet[Node] = WeakSet()
 
@@ -78,7 +101,8 @@ def tell_gatherers(ids: Sequence[str]) -> None:
                 _note(awaiter, ids)
             if isinstance(awaiter, asyncio.Future) and (_is_gathering(awaiter) or _is_wait_for(awaiter)):
                 nodes += [awaiter] * (awaiter not in nodes)
-        if isinstance(node, asyncio.Task):
+        nodes += _shields_of(node)
+        if not _is_gathering(node):
             _name_if_result_is_dropped(node, ids)
 
 
@@ -141,7 +165,7 @@ def _all_above(first: Node) -> list[Node]:
 
 def _note(node: Node, ids: Sequence[str]) -> None:
     is_new = node not in _ids_under
-    _ids_under.setdefault(node, deque(maxlen=None if _is_gathering(node) else _MOST_IDS)).extend(ids)
+    _ids_under.setdefault(node, _Ids()).extend(ids)
     if is_new and not isinstance(node, asyncio.Task):
         for outer in _all_above(node):
             if not isinstance(outer, asyncio.Task):
@@ -154,7 +178,7 @@ def _note(node: Node, ids: Sequence[str]) -> None:
         _name_if_result_is_dropped(node, _ids_under[node])
 
 
-def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Sequence[str]) -> None:
+def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Iterable[str]) -> None:
     """A task that is cancelled between the future's end and its own waking gets a new exception in place of the result.
 
     Only its message can be chosen, and only at the last moment, so this goes just ahead of each waking.
@@ -219,8 +243,19 @@ def _awaiters(node: Node) -> Iterator[Node]:
 
 def _woken_by(callback: Any) -> list[Node]:
     """A task or a group by its own method, a gathering by a closure, and `wait_for` by a partial."""
-    held = [getattr(callback, "__self__", None), *getattr(callback, "args", ())]
-    if getattr(callback, "__qualname__", "").startswith("gather."):
-        with suppress(ValueError):
-            held.append(callback.__closure__[callback.__code__.co_freevars.index("outer")].cell_contents)
+    held = [getattr(callback, "__self__", None), *getattr(callback, "args", ()), _outer_of("gather.", callback)]
     return [it for it in held if isinstance(it, asyncio.Future | asyncio.TaskGroup)]
+
+
+def _shields_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
+    """Only a result is followed through one, since nothing beyond it may withdraw the write."""
+    outers = (_outer_of("shield.", callback) for callback, _ in getattr(future, "_callbacks", None) or ())
+    return [outer for outer in outers if outer is not None]
+
+
+def _outer_of(function: str, callback: Any) -> Any:
+    if getattr(callback, "__qualname__", "").startswith(function):
+        with suppress(ValueError):
+            at = callback.__code__.co_freevars.index("outer")
+            return callback.__closure__[at].cell_contents
+    return None

@@ -276,6 +276,7 @@ class Committer:
                 else:
                     packed = None
                 claim.attach(write := self._write(request, packed, fences))
+                write.has_prefixes = bool(request.prefixes)  # a packed request has them only in its findings
                 try:
                     decision = await self._decide(write, timeout_s)
                 except OutcomeUnknown as doubt:

@@ -160,7 +160,7 @@ class PendingWrites:
         """Before any verdict is taken from it, or from the rounds before it."""
         if not self._log.confirmer.must_wait_for(frame):
             return
-        if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id)), None):
+        if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id, False)), None):
             await self._log.confirmer.confirm(frame, seen.lineage if frame.is_reset else frame.lineage)
 
     async def read_decisions(self, through: Position) -> list[Write]:
