@@ -15,6 +15,9 @@ Cost: One walk up the awaiting tasks for each gathering or group that writes.
 
 Test: `test_saved_writes_that_a_nested_gathering_has_not_returned_are_named` in `tests/writer/test_write_ids.py`.
 
-Still open: A write under `asyncio.shield` is not named. Following a shield as a `gather` is followed would also
-withdraw the write that it protects, so that was not built. The test of this is in
+Second fix: A saved write's result is followed through `asyncio.shield`. The test is
+`test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named`.
+
+Still open: A shielded write that is still under way is not named. It may yet draw another id, so naming it truly means
+withdrawing it, which is what the shield forbids. The test of this is in
 `tests/known_issues/test_open_unheard_writes.py`.

@@ -1,6 +1,6 @@
 # streams-05: a feed opened in an outage skipped its own process's write
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester of the fixes, a model.
 
@@ -17,6 +17,10 @@ hears of the failure once, since others' writes in the gap are missed.
 
 **Test.** `test_a_feed_opened_in_an_outage_skips_no_write_of_its_own_process_and_fails_none`.
 
-Still open: After its one error, the feed goes on without what others wrote in the gap. Nothing more was tried. It could
-end for good, or find its start by the commits' times. The test of this is in
-`tests/known_issues/test_open_partial_answers.py`.
+**Second fix.** After its one error, the feed still went on without what others had written in the gap. Now a feed that
+gets its place over a second late goes back to the newest commit that is surely older than the call, and that error is
+gone.
+
+**Cost.** Such a feed may give commits of the 3 s before the call, if its checkout had not seen them.
+
+**Test.** `test_a_feed_opened_in_an_outage_skips_no_write_of_another_checkout` in `tests/api/test_feed_starts.py`.

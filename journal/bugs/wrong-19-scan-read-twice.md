@@ -1,6 +1,6 @@
 # wrong-19: a scan that was read twice gave part for the whole
 
-State: partly fixed
+State: fixed
 
 **Found by** the `leads` tester, a model.
 
@@ -15,5 +15,6 @@ last one ended, as with any iterator: that cannot be told from paging with `isli
 
 **Test.** `test_a_scan_that_has_been_read_refuses_to_give_a_part_for_the_whole`.
 
-Still open: A second loop over a scan gives only the rest, with no error. Nothing more was tried. Refusing it would
-break paging with `islice`. The test of this is in `tests/known_issues/test_open_partial_answers.py`.
+**Second fix.** A second loop raises too. To page, keep `iter(scan)`, and give that to `islice`.
+
+**Test.** `test_only_a_kept_iterator_goes_on_after_a_loop_has_left_a_scan`.

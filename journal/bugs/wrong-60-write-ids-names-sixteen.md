@@ -1,6 +1,6 @@
 # wrong-60: `write_ids` names only 16 of a call's saved writes
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -14,6 +14,7 @@ Cost: A call of many steps holds their requests until it ends, as its `Call` alr
 
 Test: `test_every_step_of_a_long_call_is_named` in `tests/writer/test_write_ids.py`.
 
-Still open: A `TaskGroup` keeps only its newest 10,000 ids, since it may last as long as its process. Nothing more was
-tried. It could keep all of them in a compact form, or say that the list is cut. The test of this is in
-`tests/known_issues/test_open_write_order.py`.
+Second fix: A `TaskGroup` kept only its newest 10,000 ids. It now keeps them all, compressed, at a few bytes each for as
+long as it lasts.
+
+Test: `test_every_write_of_a_long_task_group_is_named`, in the same file.
