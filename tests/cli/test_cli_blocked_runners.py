@@ -101,6 +101,28 @@ async def main():
 
 asyncio.run(main())
 """
+# Its commands end once `hog` has begun to read a named pipe, on the loop.
+HUNG_AFTER_ITS_COMMANDS = """
+import asyncio, ctypes, glob, os, sys
+import bucketlog
+
+async def hog(job):
+    while len(glob.glob("started-*")) < 3:
+        await asyncio.sleep(0.05)
+    pipe, libc = os.open("gate", os.O_RDWR), getattr(ctypes, sys.argv[1])(None)
+    libc.creat(b"hogging", 0o600)
+    libc.read(pipe, ctypes.create_string_buffer(1), 1)
+
+async def main():
+    script = 'touch started-$$; until [ -e hogging ]; do sleep 0.05; done; '
+    script += 'echo "$BUCKETLOG_JOB_ARGS" > "$BUCKETLOG_RESULT"'
+    small = bucketlog.JobDefinition(command=["sh", "-c", script])
+    async with bucketlog.aio.open() as db:
+        print(await db.work({"hog": hog, "small": small}, ttl=4, concurrency=4, max_jobs=4))
+
+os.environ["MY_TOKEN"] = "swordfish"
+asyncio.run(main())
+"""
 # Its job `victim` needs only one more turn of the loop when `culprit` blocks that.
 CROWDED_LOOP = """
 import asyncio, sys
@@ -378,6 +400,50 @@ def test_the_commands_of_a_runner_that_hangs_are_taken_over_and_never_woken(cli,
     unblock(cli)
     assert runner.wait(PATIENCE_S) == 0 and outcomes(teammate.jobs.show("hog")) == ["done"]
     assert (cli.folder / "steps").read_text() == (cli.folder / "steps-before").read_text()
+
+
+@pytest.mark.parametrize("library", ["PyDLL", "CDLL"], ids=["with the GIL", "in its loop"])
+def test_commands_that_have_ended_in_a_runner_that_hangs_are_saved_and_start_no_more(cli, teammate, library):
+    os.mkfifo(cli.folder / "gate")
+    results = {
+        "sound": {"add": {"total": 1}, "submit": [{"name": "next", "id": "next"}]},
+        "failing": {"fail": "swordfish is wrong"},
+        "refused": {"add": {"text": 1}},
+    }
+    small = [{"name": "small", "id": id, "args": result} for id, result in results.items()]
+    teammate.commit(put={"text": "a"}, submit=[{"name": "hog"}, *small])
+    runner = cli.start(command=[sys.executable, "-c", HUNG_AFTER_ITS_COMMANDS, library])
+    until((cli.folder / "hogging").exists)
+    define(cli, small=script("touch again"), next=script("true"))
+    cli.start("work")
+    assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in results] == [["done"], ["failed"], ["failed"]]
+    assert teammate.jobs.show("failing").attempts[0].error == "*** is wrong"
+    assert teammate.jobs.wait("next", PATIENCE_S).state == "done"
+    unblock(cli)
+    assert b"done=2, failed=2, lost=0" in runner.communicate(timeout=PATIENCE_S)[0]
+    assert teammate.get("total").value == 1 and not (cli.folder / "again").exists()
+
+
+def start_timed_out_under_a_limit(cli, teammate):
+    runner = start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1, limit=1)
+    teammate.jobs.submit("task", "two")
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    return runner
+
+
+def test_a_job_that_was_timed_out_from_outside_keeps_its_turn_though_the_renewer_dies(cli, teammate):
+    start_timed_out_under_a_limit(cli, teammate)
+    [renewer] = renewers(cli)
+    os.kill(int(renewer.name), signal.SIGKILL)
+    assert teammate.jobs.wait("two", 15).state == "pending" and starts(cli) == ["blocking"]
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+
+
+@pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_job_that_was_timed_out_from_outside_keeps_no_turn_for_a_paused_or_dead_runner(cli, teammate, number):
+    start_timed_out_under_a_limit(cli, teammate).send_signal(number)
+    assert teammate.jobs.wait("two", PATIENCE_S).state == "done"
 
 
 def test_a_call_that_keeps_the_gil_for_over_ten_ttls_starts_no_callable_again(cli, teammate):

@@ -54,6 +54,7 @@ async def run_child(
     stop: asyncio.Event | None = None,
     pass_on: asyncio.Future[int] | None = None,
     foreground: bool = False,
+    exit_file: Path | None = None,
     on_lingering: Callable[[], None] = lambda: None,
     on_terminal_back: Callable[[], None] = lambda: None,
     on_thawed: Callable[[float, float], None] = lambda now, until: None,
@@ -68,12 +69,13 @@ async def run_child(
     gives is just sent. In the `foreground` the command also gets this process's terminal and inherited files.
     `on_lingering` is called if it exits and leaves processes that have a grace to pass its output on, and
     `on_terminal_back` if it had the terminal at its end. `on_thawed` is told, from any thread, the uptime and until
-    when the command may now run. It is frozen from then on, unless that is put off.
+    when the command may now run. It is frozen from then on, unless that is put off. If it ends by itself, the
+    keeper leaves its `Exit` in the `exit_file` too.
     """
     supervisor = _Supervisor(checkout, holding, argv, on_lingering, on_thawed, foreground)
     try:
         try:
-            await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr))
+            await supervisor.launch(env or {}, cwd, (stdin, stdout, stderr), exit_file)
         except OSError as error:
             raise CannotStart(f"Could not start {argv[0]!r}: {error}.") from error
         return await supervisor.wait(stop or asyncio.Event(), pass_on)
@@ -109,7 +111,11 @@ class _Supervisor:
         self._relay = DeadlineRelay(checkout.env, holding, parents, self._command, self._path, on_thawed, is_job)
 
     async def launch(
-        self, env: Mapping[str, str], cwd: str | os.PathLike[str] | None, streams: Sequence[Stream]
+        self,
+        env: Mapping[str, str],
+        cwd: str | os.PathLike[str] | None,
+        streams: Sequence[Stream],
+        exit_file: Path | None,
     ) -> None:
         command, foreground = self._command, self._foreground
         _remove_expired(self._path.parent)
@@ -125,7 +131,7 @@ class _Supervisor:
             except OSError as error:
                 cause = DiskError(f"Cannot write the lease's deadline to {self._path}: {error}.")
                 raise CannotStart(str(cause)) from cause
-            await command.launch(environ, cwd, streams, marker, self._path, self._relay.table, foreground)
+            await command.launch(environ, cwd, streams, marker, self._path, self._relay.table, exit_file, foreground)
         while foreground and command.group is None and not command.is_over:
             await self._reported.wait()
         if foreground and command.group is not None:

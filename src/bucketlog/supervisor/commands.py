@@ -129,6 +129,7 @@ class SupervisedCommand:
         marker: int,
         deadline_file: Path,
         table: Path | None,
+        exit_file: Path | None,
         is_foreground: bool,
     ) -> None:
         try:
@@ -148,7 +149,8 @@ class SupervisedCommand:
                 files |= {number: number for number in (inherited_files() if is_foreground else [])}
                 watchdog.find_keeper([theirs.fileno(), marker, *files.values()], is_foreground)
             notes = [os.fsencode(deadline_file), os.fsencode(marker_of(deadline_file))]
-            launch = Launch(words, variables, folder, list(files), mark, notes, os.fsencode(table or ""))
+            paths = os.fsencode(table or ""), os.fsencode(exit_file or "")
+            launch = Launch(words, variables, folder, list(files), mark, notes, *paths)
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
         except (OSError, ValueError) as error:
             raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error

@@ -11,6 +11,7 @@ from typing import Final
 from urllib.parse import quote, quote_plus, unquote
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 MASK: Final = b"***"
 _SECRET_NAME: Final = re.compile(
@@ -141,6 +142,11 @@ class Secrets:
 
     def __init__(self, variables: Mapping[str, str], names: Collection[str]) -> None:
         self._spellings = _all_spellings(tuple(variables.items()), tuple(names))
+
+    @property
+    def fingerprint(self) -> int:
+        """Shows another process whether it knows the same secrets. It is too short to give one away."""
+        return xxh3_64_intdigest(b"\0".join(sorted(self._spellings))) & 0xFFFF
 
     def masker(self) -> "Masker":
         return Masker(self._spellings)

@@ -31,7 +31,8 @@ class ResultFile:
         self._checkout = checkout
         self.folder = _folder(checkout) / str(generation)
         self.path = self.folder / "result" / "result.json"
-        self._untouched_ns = 0
+        self.exit = self.folder / "exit"  # from its keeper. While that is there, nothing else has been removed.
+        self.unstarted = self.folder / "unstarted"  # there until a function has been loaded
 
     def prepare(self, id: str) -> None:
         self.remove()  # a recovery may give a generation again
@@ -40,10 +41,12 @@ class ResultFile:
         (self.folder / _ID).write_bytes(id.encode())
         (holder := self.path.parent).mkdir()
         made_at = holder.stat().st_mtime
-        os.utime(holder, (made_at, made_at - _BACKDATING_S))
-        self._untouched_ns = holder.stat().st_mtime_ns
+        for path in holder, self.folder / _ID:
+            os.utime(path, (made_at, made_at - _BACKDATING_S))
 
     def remove(self) -> None:
+        with suppress(OSError):
+            self.exit.unlink()
         shutil.rmtree(self.folder, ignore_errors=True)
 
     async def read(self, stop: asyncio.Event) -> Any:
@@ -61,8 +64,9 @@ class ResultFile:
 
     def _read(self) -> Any:
         if self.path not in entries(holder := self.path.parent):
-            if holder.exists() and holder.stat().st_mtime_ns == self._untouched_ns:
-                return None
+            with suppress(FileNotFoundError, NotADirectoryError):
+                if holder.stat().st_mtime_ns == (self.folder / _ID).stat().st_mtime_ns:
+                    return None
             raise InvalidInput(
                 "The folder of BUCKETLOG_RESULT was emptied or changed, so it may have had one. "
                 "Keep clean-ups out of .bucketlog, and write {} to take a result back."

@@ -5,7 +5,7 @@ import codecs
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from copy import copy
 from typing import Final
@@ -16,7 +16,6 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.history.outputs import CHUNK_BYTES, unwrap_chunk, wrap_chunk
-from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Job, Outcome, Output
 from bucketlog.jobs.output import output
 from bucketlog.jobs.output.masking import Secrets
@@ -31,10 +30,10 @@ _CUT_SHORT: Final = "\n[any further output did not reach the bucket]\n"
 class Transcript:
     """Masks, bounds and uploads what one attempt prints. A slow bucket never holds the job up."""
 
-    def __init__(self, checkout: Checkout, definition: JobDefinition, id: str) -> None:
+    def __init__(self, checkout: Checkout, id: str, secret_names: Collection[str], is_shared: bool) -> None:
         self._checkout, self._id = checkout, id
-        self._is_shared = definition.share_output
-        self.secrets = Secrets(os.environ, definition.secrets)
+        self._is_shared = is_shared
+        self.secrets = Secrets(os.environ, secret_names)
         self._masker = self.secrets.masker()
         self._lock = threading.Lock()
         self._size = 0

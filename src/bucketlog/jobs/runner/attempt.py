@@ -12,7 +12,7 @@ import math
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
-from typing import Any, Final, NamedTuple, TypeVar
+from typing import Any, Final, TypeVar
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -31,17 +31,16 @@ from bucketlog.errors import (
 )
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, routes, submit
-from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention, released_by
+from bucketlog.jobs.ledger.holds import is_contention, released_by
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
-from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.ledger.stragglers import StragglerMark, may_be_overlapped
-from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome, RunningJob, WorkControl, WorkEvent
+from bucketlog.jobs.model import Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.output import output
-from bucketlog.jobs.output.result_file import split_result
 from bucketlog.jobs.output.transcript import Transcript
-from bucketlog.jobs.runner.block_watch import Call
+from bucketlog.jobs.runner.block_watch import Call, Child
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.cancel_watch import CancelWatch
+from bucketlog.jobs.runner.completion import Result, Verdict, consequences, record_after, short, verdict_on
 from bucketlog.jobs.runner.custody import Custody, OwnJob, RunnerFenced
 from bucketlog.jobs.runner.execution import Ending, Executor
 from bucketlog.jobs.runner.matching import Offer
@@ -50,7 +49,7 @@ from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.tenure import Tenure
-from bucketlog.protocol.documents import build_request, decode_value, require_commit_size
+from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.resets.noted_home import require_listed
 from bucketlog.tasks import race, start_lazily, stop
@@ -74,12 +73,6 @@ class Phase(enum.Enum):
     SAVING = enum.auto()  # its code has ended or been given up, and the ledger is being told
     STRAGGLING = enum.auto()  # the ledger is done with it, but its code could not be stopped and keeps the slot
     ENDED = enum.auto()
-
-
-class _Verdict(NamedTuple):
-    outcome: Outcome
-    error: str = ""
-    result: tuple[Request, submit.NewJobs] | None = None
 
 
 class RunnerParts(Struct, frozen=True):
@@ -124,7 +117,7 @@ class LiveAttempt:
         claim = replace(claim, queue=queue, priority=priority)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
-        self._transcript = Transcript(runner.checkout, job, entry.id)
+        self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output)
         self._ending = Ending(self._transcript, self._time_out_if_overrun)
         self._times_out_at = math.inf  # by its run clock
         self._stop = asyncio.Event()
@@ -209,6 +202,8 @@ class LiveAttempt:
 
     def _leave_slot(self) -> None:
         self._end_fences()
+        if self._ending.result_file:
+            self._ending.result_file.remove()
         if straggler := self._marking or self._ending.straggler:
             self.phase = Phase.STRAGGLING
             straggler.add_done_callback(self._end)
@@ -367,7 +362,9 @@ class LiveAttempt:
             call = Call(self.id, generation, job.timeout or 0, self._retry_delay_s())
             self._runner.executor.block_watch.note(call, lease.grant.heartbeat, left_s)
         elif not callable(job.function):
-            self._runner.executor.block_watch.note_command(self.id, lease.grant)
+            secrets = list(job.secrets), self._transcript.secrets.fingerprint
+            child = Child(self.id, generation, self._retry_delay_s(), *secrets, self._custody.enclosing_grants())
+            self._runner.executor.block_watch.note_child(child, lease.grant)
 
     def _retry_delay_s(self) -> float | None:
         """Should this attempt fail. None if the job has no retry left."""
@@ -404,7 +401,7 @@ class LiveAttempt:
         return True
 
     def _tail(self) -> output.Tail:
-        return output.Tail(self.id, self._transcript.tail.decode(errors="replace"), _short(self._ending.exception))
+        return output.Tail(self.id, self._transcript.tail.decode(errors="replace"), short(self._ending.exception))
 
     async def _keep_output(self) -> None:
         if self._transcript.tail:
@@ -434,7 +431,7 @@ class LiveAttempt:
         """The completion waits for it through an outage, but not while the bucket takes other writes."""
         for is_last in False, True:
             try:
-                await self._transcript.finish(self._custody.claim.first_generation, _short(self._ending.exception))
+                await self._transcript.finish(self._custody.claim.first_generation, short(self._ending.exception))
                 self._is_output_shared = True
                 break
             except Unavailable as error:
@@ -444,34 +441,29 @@ class LiveAttempt:
         self._is_output_due = False
 
     @cached_property
-    def _verdict(self) -> _Verdict:
+    def _verdict(self) -> Verdict:
         """Code that was told to stop has no result, even if it exits with 0."""
         ending, stopped_as = self._ending, None if self._ending.is_own else self._stopped_as
         if stopped_as == "timeout":
-            return _Verdict("timeout", f"It ran past its timeout of {self._definition.timeout:g} s.")
+            return Verdict("timeout", f"It ran past its timeout of {self._definition.timeout:g} s.")
         if stopped_as:
-            return _Verdict(stopped_as, ending.error if stopped_as == "lost" else "")
+            return Verdict(stopped_as, ending.error if stopped_as == "lost" else "")
         if ending.succeeded or ending.result is not None:
             try:
-                fields, failure = split_result(ending.result)
-                jobs = submit.prepare(self._checkout, fields.pop("submit", None) or [])
-                result = build_request(**fields), jobs
+                return verdict_on(self._checkout, ending.result, self._transcript.secrets)
             except InvalidInput as refusal:
-                return _Verdict("failed", ending.refusal(refusal))
+                return Verdict("failed", ending.refusal(refusal))
             except (Exception, SystemExit) as error:  # a result may run the job's own code, as a generator does
                 ending.note_raised(error)
-                return _Verdict("failed", f"Its result was not saved. {ending.error}")
-            if failure is None:
-                return _Verdict("done", "", result)
-            return _Verdict("failed", self._transcript.secrets.masked(failure), result)
+                return Verdict("failed", f"Its result was not saved. {ending.error}")
         if ending.was_signalled:
-            return _Verdict("stopped", "It was told to stop along with its runner.")
+            return Verdict("stopped", "It was told to stop along with its runner.")
         if self._is_left_to_others():
-            return _Verdict("stopped", "Its runner could not load its function.")
+            return Verdict("stopped", "Its runner could not load its function.")
         # As a result, the failure counts only if the leases around its runner hold. If not, the job is sound.
-        return _Verdict("failed", ending.error, (Request(), {}) if ending.was_fenced else None)
+        return Verdict("failed", ending.error, (Request(), {}) if ending.was_fenced else None)
 
-    async def _finish(self, verdict: _Verdict) -> Attempt:
+    async def _finish(self, verdict: Verdict) -> Attempt:
         try:
             return await self._close(*verdict)
         except (Conflict, InvalidInput) as refusal:
@@ -479,9 +471,7 @@ class LiveAttempt:
         except RunnerFenced:
             return await self._close("stopped", "The job or lease that its runner ran under has ended.")
 
-    async def _close(
-        self, outcome: Outcome, error: str, result: tuple[Request, submit.NewJobs] | None = None
-    ) -> Attempt:
+    async def _close(self, outcome: Outcome, error: str, result: Result | None = None) -> Attempt:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
         custody, board, plans = self._custody, self._runner.board, itertools.count()
 
@@ -492,21 +482,17 @@ class LiveAttempt:
                 "cancelled" if is_cancelled else outcome,
                 now,
                 exit_status=self._ending.exit_status,
-                error="" if is_cancelled else _short(error),
+                error="" if is_cancelled else short(error),
                 is_output_shared=self._is_output_shared,
             )
             self._planned_outcome = attempt.outcome
-            stored, (saved, jobs) = (
-                self._after(job.stored, attempt),
-                result if result and not is_cancelled else (Request(), {}),
-            )
+            terms = self._retry_delay_s(), self._ending.was_signalled
+            stored = record_after(self._checkout, job.stored, custody.claim, attempt, *terms)
+            saved, jobs = result if result and not is_cancelled else (Request(), {})
             view = await submit.view_for(self._checkout, jobs, None) if jobs else job.view
-            edit = HoldsEdit(view, self._checkout.clock.latest())
-            edit.assume(self.id, ledger.transition(job.entry, stored, ""), board.may_have_ties(self.id, view))
-            submit.add_to(edit, view, submit.dated_by_runner(self._checkout, jobs))
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
-            holds = edit.request(admits=next(plans) == 0)
-            require_commit_size(len(holds.writes.keys), holds.writes.size())
+            may_have_ties, admits = board.may_have_ties(self.id, view), next(plans) == 0
+            holds = consequences(self._checkout, view, job.entry, stored, jobs, may_have_ties, admits)
             return stored, ledger.joined(saved, holds, self._freeing_slot(attempt.outcome))
 
         stored = await custody.close(completion, has_result=result is not None)
@@ -514,21 +500,6 @@ class LiveAttempt:
         attempt = next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
         self._ending.settle(was_held=attempt.outcome not in _LOSSES)
         return attempt
-
-    def _after(self, stored: JobRecord, attempt: Attempt) -> JobRecord:
-        definition, kept_from = self._definition, self._checkout.clock.latest()
-        if attempt.outcome in ("lost", "stopped", "cancelled"):
-            is_spared = self._ending.was_signalled and definition.attempts > 1  # one means that it never starts twice
-            stored = replace(stored, spared=stored.spared + (is_spared and attempt.outcome == "stopped"))
-            return stored.abandoned(attempt, self._custody.claim, kept_from, Move.GIVE_UP)
-        stored = stored.with_attempt(attempt)
-        if attempt.outcome == "done":
-            move = Move.SUCCEED
-        elif (delay_s := self._retry_delay_s()) is None:
-            move = Move.FAIL
-        else:
-            move, stored = Move.HAND_BACK, submit.delayed_by_runner(self._checkout, stored, delay_s)
-        return stored.moved(move, kept_from, definition.keep_days, is_claimed=True)
 
     async def _hand_back(self) -> None:
         """It has not started, so it leaves no trace."""
@@ -596,7 +567,3 @@ class LiveAttempt:
     def _tell(self, kind: Any, exit_status: int | None = None, error: str = "") -> None:
         generation = self._custody.claim.first_generation
         self._runner.reporter.tell(WorkEvent(kind, self.id, self._stored.name, generation, exit_status, error))
-
-
-def _short(text: str) -> str:
-    return text.encode(errors="replace")[:OUTPUT_BYTES].decode(errors="ignore")

@@ -1,7 +1,7 @@
 """Tells the renewer of callables' timeouts, since a runner whose loop is blocked or whose GIL is kept can enforce none.
 
-If one passes, the renewer starts a program that does what `overdue.py` says. It is told of commands too, and gives
-up their leases if the runner hangs.
+If one passes, the renewer starts a program that does what `overdue.py` says. It is told of commands too. If the
+runner hangs, it gives up their leases, or has that program save the ends of those that have ended.
 """
 
 import asyncio
@@ -18,17 +18,18 @@ import msgspec
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
+from bucketlog.jobs.output.result_file import ResultFile
 from bucketlog.leases.grants import Grant
 from bucketlog.supervisor.renewer.handle import Renewer
-from bucketlog.supervisor.renewer.shared_file import Alarm, Command
+from bucketlog.supervisor.renewer.shared_file import Alarm, Command, StandIn
 from bucketlog.tasks import call_on
 
 _PULSE_S: Final = 0.5
-_PROGRAM: Final = "bucketlog.api.time_out"
+_PROGRAM: Final = "bucketlog.api.stand_in"
 calling_job: Final = ContextVar[str]("bucketlog_calling_job")  # its id, in its callable's task and those that it starts
 
 
-class Call(Struct, frozen=True):
+class Call(Struct, frozen=True, tag=True):
     """A job's callable that has not yet returned."""
 
     id: str
@@ -37,12 +38,24 @@ class Call(Struct, frozen=True):
     retry_delay_s: float | None  # None if a timeout is the job's end
 
 
+class Child(Struct, frozen=True, tag=True):
+    """A job that runs in a child process."""
+
+    id: str
+    generation: int
+    retry_delay_s: float | None
+    secret_names: list[str]
+    secrets_fingerprint: int
+    fences: list[tuple[bytes, int]]  # that the runner itself is under
+
+
 class Overdue(Struct, frozen=True):
     """What that program is told."""
 
     workspace: bytes
     ttl_s: float
-    call: Call
+    descriptor: int  # the runner's own, of the file that it shares with the renewer
+    job: Call | Child
 
 
 class BlockWatch:
@@ -61,28 +74,32 @@ class BlockWatch:
     def note(self, call: Call, heartbeat: str, left_s: float) -> None:
         """Call it before the callable starts, which may keep the GIL from its first line, and whenever it resumes."""
         with self._lock, suppress(OSError, RuntimeError):  # no memory or thread is to be had just now
-            self.note_end(call.id)
             self._calls[call.id] = call
             if self._renewer and left_s < math.inf:
-                overdue = Overdue(os.fsencode(self._checkout.folder.parent), self._ttl_s, call)
-                place, due_at = self._renewer.place_of(self._checkout), self._checkout.env.now() + left_s
-                argument = msgspec.json.encode(overdue).decode()
-                alarm = Alarm(call.generation, place, heartbeat, due_at, _PROGRAM, argument)
-                self._post(self._renewer, call.id, alarm)
+                due_at, stand_in = self._checkout.env.now() + left_s, self._stand_in(self._renewer, call)
+                self._post(self._renewer, call.id, Alarm(call.generation, heartbeat, due_at, stand_in))
 
-    def note_command(self, id: str, grant: Grant) -> None:
-        """Call it with each lease of a job that runs in a child process."""
+    def note_child(self, child: Child, grant: Grant) -> None:
+        """Call it with each of the job's leases."""
         with self._lock, suppress(OSError, RuntimeError):
-            self.note_end(id)
             if self._renewer:
-                self._post(self._renewer, id, Command(grant.heartbeat, grant.token))
+                exit_file = os.fsencode(ResultFile(self._checkout, child.generation).exit)
+                command = Command(grant.heartbeat, grant.token, exit_file, self._stand_in(self._renewer, child))
+                self._post(self._renewer, child.id, command)
+
+    def _stand_in(self, renewer: Renewer, job: Call | Child) -> StandIn:
+        overdue = Overdue(os.fsencode(self._checkout.folder.parent), self._ttl_s, renewer.file.descriptor, job)
+        return StandIn(_PROGRAM, renewer.place_of(self._checkout), msgspec.json.encode(overdue).decode())
 
     def _post(self, renewer: Renewer, id: str, record: Alarm | Command) -> None:
         if not self._is_pulsing:
             self._note_loop()
             self._checkout.env.start_thread("bucketlog pulse", self._pulse)
             self._is_pulsing = True
-        self._slots[id] = renewer.post(record)
+        if id in self._slots:  # in place, since a stand-in takes an alarm that is gone for code that has ended
+            renewer.file.orders.write(record, self._slots[id])
+        else:
+            self._slots[id] = renewer.post(record)
 
     def note_end(self, id: str) -> None:
         """Safe from any thread."""

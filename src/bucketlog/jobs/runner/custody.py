@@ -22,6 +22,7 @@ from bucketlog.jobs.ledger import holds, keys, ledger
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Attempt
+from bucketlog.jobs.runner.completion import is_refusal
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.deadline import Timing
@@ -161,11 +162,10 @@ class Custody:
             try:
                 await self._commit_end(job, request, stored, has_result)
             except Conflict as conflict:
-                may_pass = conflict.ends_call or holds.is_contention(conflict, request)
-                if refused and refused.expect == request.expect and not may_pass:
+                if is_refusal(conflict, request, refused):
                     raise
                 refused = None if conflict.ends_call else request  # a rewind is no fault of the result
-                raise _TryAgain from conflict  # a `cancel`, or another's submission, may have come in between
+                raise _TryAgain from conflict
             return stored
 
         with self._letting_go_if_disk_fails():
@@ -202,6 +202,10 @@ class Custody:
                 "in `db.unfenced()`."
             )
         raise RunnerFenced
+
+    def enclosing_grants(self) -> list[tuple[bytes, int]]:
+        """For another process to fence the result by."""
+        return [(fence.key, fence.generation) for fence in self._enclosing]
 
     def is_mine(self, attempt: Attempt) -> bool:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import traceback
 from collections.abc import Callable
-from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct
@@ -34,6 +33,7 @@ from bucketlog.protocol.documents import encode_value
 if TYPE_CHECKING:
     from bucketlog.supervisor.watchdog.messages import Exit
 
+_FUNCTION_CHILD: Final = "bucketlog.jobs.runner.function_child"
 _CANCEL_GRACE_S: Final = 5.0
 _STOPPING_SIGNALS: Final = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _OWN_SIGNAL_WAIT_S: Final = 1.0  # a signal to a whole service may reach the job first
@@ -43,7 +43,7 @@ class Ending(Struct):
     """How a job's code ended. It is filled in as that runs, so an attempt that is cut short keeps its output."""
 
     transcript: Transcript
-    after_step: Callable[[float], None]  # of an async callable, with the time at which that began
+    after_step: Callable[[float], None] = lambda _: None  # of an async callable, with the time at which that began
     is_own: bool = False  # the code ended before it was told to, however late the runner saw that
     is_lingering: bool = False  # the command has exited, and its output or its result is still being taken
     succeeded: bool = False
@@ -59,6 +59,7 @@ class Ending(Struct):
     straggler: asyncio.Task[None] | None = None  # a callable that could not be stopped
     thread_ended: asyncio.Event | None = None  # if it has a thread, which may outlive that task
     block: Block | None = None  # of a callable
+    result_file: ResultFile | None = None  # of a child. It stays until the end is saved, in case the runner hangs.
 
     def settle(self, was_held: bool) -> None:
         """Work that a callable left running is let go only once the log has taken the attempt's end."""
@@ -106,38 +107,29 @@ class Executor:
         if callable(definition.function):
             await self._call(definition.function, job, tenure, stop, ending)
             return
-        result_file = ResultFile(self._checkout, job.generation)
-        unstarted = result_file.folder / "unstarted"
-        with ExitStack() as cleanup:
-            cleanup.callback(result_file.remove)
-            try:
-                python = require_python()
-                result_file.prepare(job.id)
-                if definition.function:
-                    unstarted.touch()
-                bystander = self._living_bystander()
-                relay = Relay(ending.transcript, self.echo)
-            except OSError as error:
-                raise CannotStart(f"Could not prepare its process: {error}.") from error
-            child = [
-                python,
-                "-Pum",
-                "bucketlog.jobs.runner.function_child",
-                definition.function,
-                str(unstarted),
-            ]
-            exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file, ending)
-            ending.exit_status = exit.status
-            if exit.was_told_to_end:
-                return
-            await _take_result(result_file, ending, stop)
-            ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
-            if definition.function and unstarted.exists() and not ending.was_signalled:
-                last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
-                ending.load_failure = f"Could not load {definition.function}: {last_line or 'its process exited'}"
-                if not unstarted.stat().st_size:  # no code has run
-                    raise CannotStart(ending.load_failure)
-            ending.is_own, ending.is_lingering = True, False
+        result_file = ending.result_file = ResultFile(self._checkout, job.generation)
+        try:
+            python = require_python()
+            result_file.prepare(job.id)
+            if definition.function:
+                result_file.unstarted.touch()
+            bystander = self._living_bystander()
+            relay = Relay(ending.transcript, self.echo)
+        except OSError as error:
+            raise CannotStart(f"Could not prepare its process: {error}.") from error
+        child = [python, "-Pum", _FUNCTION_CHILD, definition.function, str(result_file.unstarted)]
+        exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file, ending)
+        ending.exit_status = exit.status
+        if exit.was_told_to_end:
+            return
+        await take_result(result_file, ending, stop)
+        ending.was_signalled = exit.status != 0 and await self._was_signalled_too(exit, bystander)
+        if definition.function and result_file.unstarted.exists() and not ending.was_signalled:
+            last_line = ending.transcript.tail.decode(errors="replace").strip().rpartition("\n")[2]
+            ending.load_failure = f"Could not load {definition.function}: {last_line or 'its process exited'}"
+            if not result_file.unstarted.stat().st_size:  # it has done none of the job's work
+                raise CannotStart(ending.load_failure)
+        ending.is_own, ending.is_lingering = True, False
         if ending.transcript.tail:
             await self.echo.catch_up(stop)
 
@@ -291,6 +283,7 @@ class Executor:
                 stdout=relay.writing,
                 stderr=relay.writing,
                 stop=stop,
+                exit_file=result_file.exit,
                 on_lingering=on_lingering,
                 on_thawed=ending.note_thawed,
             )
@@ -300,7 +293,7 @@ class Executor:
             await relay.finish()
 
 
-async def _take_result(result_file: ResultFile, ending: Ending, stop: asyncio.Event) -> None:
+async def take_result(result_file: ResultFile, ending: Ending, stop: asyncio.Event) -> None:
     ending.error = f"It exited with status {ending.exit_status}." if ending.exit_status else ""
     try:
         result = await result_file.read(stop)

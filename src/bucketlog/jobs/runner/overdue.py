@@ -1,18 +1,26 @@
-"""Timing out a callable that blocks its runner, from another process."""
+"""What another process does for a blocked runner: it times out a callable, or saves the end of a command."""
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from typing import Final
 
+from msgspec.structs import replace
+
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Error
-from bucketlog.jobs.ledger import ledger, submit
-from bucketlog.jobs.ledger.states import Move
+from bucketlog.errors import Conflict, Error, InvalidInput
+from bucketlog.jobs.ledger import ledger
+from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry
 from bucketlog.jobs.ledger.stragglers import StragglerMark
-from bucketlog.jobs.runner.block_watch import Call
-from bucketlog.leases.grants import closing, job_lease, read_grant
+from bucketlog.jobs.output.result_file import ResultFile
+from bucketlog.jobs.output.transcript import Transcript
+from bucketlog.jobs.runner.block_watch import Call, Child
+from bucketlog.jobs.runner.completion import Verdict, consequences, is_refusal, record_after, short, verdict_on
+from bucketlog.jobs.runner.execution import Ending, take_result
+from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
+from bucketlog.supervisor.watchdog.messages import read_exit
 
 _RETRY_S: Final = 0.25
 
@@ -22,21 +30,15 @@ async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyn
     id, clock = call.id, checkout.clock
 
     def ending(view: LocalView) -> Request | None:
-        entry, grant = ledger.load(view, id), read_grant(view, job_lease(id))
-        if not (entry and entry.claim and grant and entry.is_held) or has_ended.is_set():
+        if has_ended.is_set() or not (held := _held(view, call)):
             return None
-        claim = entry.claim
-        if claim.first_generation != call.generation:
-            return None
+        entry, claim, grant = held
         if entry.stored.state == "cancelled":
-            attempt, move = claim.attempt("cancelled", clock.present()), Move.HAND_BACK
+            attempt = claim.attempt("cancelled", clock.present())
         else:
             error = f"It ran past its timeout of {call.timeout_s:g} s, and its runner is blocked."
-            attempt, move = claim.attempt("timeout", clock.present(), error=error), Move.FAIL
-        stored = entry.stored.with_attempt(attempt)
-        if move is Move.FAIL and call.retry_delay_s is not None:
-            move, stored = Move.HAND_BACK, submit.delayed_by_runner(checkout, stored, call.retry_delay_s)
-        stored = stored.moved(move, clock.latest(), claim.keep_days, is_claimed=True)
+            attempt = claim.attempt("timeout", clock.present(), error=error)
+        stored = record_after(checkout, entry.stored, claim, attempt, call.retry_delay_s)
         return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
 
     async def end_and_outlast() -> None:
@@ -53,3 +55,60 @@ async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyn
                 await mark.keep_until(end_and_outlast)
         with suppress(TimeoutError):
             await asyncio.wait_for(has_ended.wait(), ttl_s / 3)
+
+
+async def save_end(checkout: Checkout, child: Child) -> None:
+    """Completes the attempt as its runner would have. If that wakes meanwhile, only one of the two commits lands."""
+    result_file = ResultFile(checkout, child.generation)
+    if not (exit := read_exit(result_file.exit)):
+        return
+    ending = Ending(Transcript(checkout, child.id, child.secret_names, is_shared=False), exit_status=exit.status)
+    verdict = await _verdict(checkout, result_file, ending)
+    if not read_exit(result_file.exit):  # the runner has begun to clear the folder
+        return
+    try:
+        await _complete(checkout, child, ending, verdict)
+    except (Conflict, InvalidInput) as refusal:
+        await _complete(checkout, child, ending, Verdict("failed", ending.refusal(refusal)))
+    result_file.exit.unlink(missing_ok=True)  # or the renewer would start this again
+
+
+async def _verdict(checkout: Checkout, result_file: ResultFile, ending: Ending) -> Verdict:
+    if result_file.unstarted.exists():
+        return Verdict("stopped", "Its runner could not load its function.")
+    await take_result(result_file, ending, asyncio.Event())
+    if not ending.succeeded and ending.result is None:
+        return Verdict("failed", ending.error)
+    try:
+        return verdict_on(checkout, ending.result, ending.transcript.secrets)
+    except InvalidInput as refusal:
+        return Verdict("failed", ending.refusal(refusal))
+
+
+async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: Verdict) -> None:
+    """Raises `LeaseLost` if a lease around the runner has changed: only the runner can tell whether that was a loss."""
+    if verdict.error and ending.transcript.secrets.fingerprint != child.secrets_fingerprint:
+        verdict = verdict._replace(error="Its runner was blocked, so the reason could not be masked, and is left out.")
+    refused: Request | None = None
+    while held := await checkout.read(lambda view: _held(view, child), 0):
+        entry, claim, grant = held
+        outcome, error, result = Verdict("cancelled") if entry.stored.state == "cancelled" else verdict
+        attempt = claim.attempt(outcome, checkout.clock.present(), exit_status=ending.exit_status, error=short(error))
+        stored = record_after(checkout, entry.stored, claim, attempt, child.retry_delay_s)
+        saved, jobs = result or (Request(), {})
+        holds = await checkout.read(partial(consequences, checkout, entry=entry, stored=stored, jobs=jobs), None)
+        request = ledger.joined(saved, holds, ledger.transition(entry, stored, f"job {child.id}: {outcome}"))
+        try:
+            await checkout.commit(closing(grant, replace(request, fences=child.fences if result else [])))
+        except Conflict as conflict:
+            if is_refusal(conflict, request, refused):
+                raise
+            refused = None if conflict.ends_call else request
+
+
+def _held(view: LocalView, job: Call | Child) -> tuple[JobEntry, JobClaim, Grant] | None:
+    """None once the ledger is done with the attempt."""
+    entry, grant = ledger.load(view, job.id), read_grant(view, job_lease(job.id))
+    if entry and entry.claim and grant and entry.is_held and entry.claim.first_generation == job.generation:
+        return entry, entry.claim, grant
+    return None

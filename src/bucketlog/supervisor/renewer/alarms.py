@@ -5,7 +5,8 @@ from contextlib import suppress
 from typing import Final
 
 from bucketlog.environment import uptime_s
-from bucketlog.supervisor.renewer.shared_file import Alarm, Pulse, command_for
+from bucketlog.supervisor.renewer.runner_process import RunnerProcess
+from bucketlog.supervisor.renewer.shared_file import Alarm, Pulse, SharedFile, StandIn, command_for
 
 _PATIENCE_TTLS: Final = 10  # with a kept GIL: any thread may have it, and the job may need only one more turn
 
@@ -28,29 +29,40 @@ class Stall:
 class Countdown:
     """One alarm's. It counts only while the job's heartbeat is being renewed, so neither outages nor pauses."""
 
-    def __init__(self, alarm: Alarm, descriptor: int) -> None:
-        self._descriptor = descriptor
-        self._program: subprocess.Popen[bytes] | None = None
+    def __init__(self, alarm: Alarm) -> None:
         self._pulse: Pulse | None = None
         self._silent_s = self._overdue_s = 0.0
         self._set(alarm)
 
-    def count(self, alarm: Alarm, seconds: float, ttl_s: float, pulse: Pulse | None) -> None:
+    def count(self, alarm: Alarm, seconds: float, ttl_s: float, pulse: Pulse | None) -> bool:
+        """Whether its stand-in is due."""
         if alarm != self._alarm:
             self._set(alarm)
         self._overdue_s += seconds
         self._silent_s, self._pulse = self._silent_s + seconds if pulse == self._pulse else 0.0, pulse
         is_blamed = (pulse and pulse.blamed == alarm.id) or self._silent_s > _PATIENCE_TTLS * ttl_s
-        if is_blamed and self._overdue_s > ttl_s and (self._program is None or self._program.poll() is not None):
-            self._overdue_s = 0.0  # for the next try, should this one fail
-            command = command_for(alarm.module, self._descriptor, alarm.place, alarm.argument)
-            with suppress(OSError):
-                self._program = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=[self._descriptor])
-
-    def end(self) -> None:
-        """The end of its input tells the program that the job's code has ended."""
-        if self._program and self._program.stdin:
-            self._program.stdin.close()
+        return is_blamed and self._overdue_s > ttl_s
 
     def _set(self, alarm: Alarm) -> None:
         self._alarm, self._overdue_s = alarm, min(0.0, uptime_s() - alarm.due_at)
+
+
+class StandIns:
+    """The processes of those that have been started. Each ends by itself, and so may outlive the renewer."""
+
+    def __init__(self, file: SharedFile, runner: RunnerProcess) -> None:
+        self._file, self._runner = file, runner
+        self._started: dict[StandIn, tuple[subprocess.Popen[bytes], float]] = {}  # with the time for another try
+
+    def ensure(self, stand_in: StandIn, pause_s: float) -> None:
+        if stand_in not in self._started:
+            arguments = self._file.descriptor, stand_in.place, self._runner.pid, self._runner.started_at
+            command = command_for(stand_in.module, *arguments, stand_in.argument)
+            with suppress(OSError):
+                process = subprocess.Popen(command, pass_fds=[self._file.descriptor])
+                self._started[stand_in] = process, uptime_s() + pause_s
+
+    def forget_ended(self) -> None:
+        for stand_in, (process, again_at) in list(self._started.items()):
+            if process.poll() is not None and uptime_s() > again_at:
+                del self._started[stand_in]

@@ -100,11 +100,14 @@ class _Command:
             self._report(Report.FORKED, self._gate.pid, os.getpid())
             while self._step():
                 pass
+            has_ended_by_itself = self._exit is not None and not self._exit.was_told_to_end
         finally:
             self._kill()
         if not self.has_survivors():
             self._family.remove_tripwires()
         failure = self._gate.failure()
+        if self._exit and self._launch.exit_file and has_ended_by_itself and not failure:
+            self._exit.leave_in(self._launch.exit_file)
         return encode(Report.NOT_STARTED, *failure) if failure else encode(Report.EXITED, *self._exit or ())
 
     def has_survivors(self) -> bool:

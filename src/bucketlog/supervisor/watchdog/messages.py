@@ -38,6 +38,7 @@ class Launch(NamedTuple):
     mark: bytes
     notes: list[bytes]  # files to remove at the end, of which the deadline file is the first
     table: bytes  # a file in which its times are extended, if any
+    exit_file: bytes  # where to leave its `Exit`, if anywhere, should it end by itself
 
 
 class Exit(NamedTuple):
@@ -46,6 +47,18 @@ class Exit(NamedTuple):
     status: int  # as a shell would give it
     signal: int  # that killed it, or 0
     was_told_to_end: bool  # by its keeper, while it was still there
+
+    def leave_in(self, file: bytes) -> None:
+        """As a link, which appears whole and needs no block of a full disk."""
+        with suppress(OSError):
+            os.symlink(b" ".join(b"%d" % value for value in self), file)
+
+
+def read_exit(file: os.PathLike[str] | bytes) -> Exit | None:
+    with suppress(OSError):
+        status, signal, *flags = map(int, os.readlink(os.fsencode(file)).split())
+        return Exit(status, signal, *map(bool, flags))
+    return None
 
 
 class Times(NamedTuple):

@@ -1,0 +1,86 @@
+"""What an attempt's end makes of its job, and the commit that says so."""
+
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from bucketlog.checkout import Checkout
+from bucketlog.errors import Conflict
+from bucketlog.jobs.ledger import ledger, submit
+from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention
+from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
+from bucketlog.jobs.ledger.states import Move
+from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome
+from bucketlog.jobs.output.masking import Secrets
+from bucketlog.jobs.output.result_file import split_result
+from bucketlog.local.view import LocalView
+from bucketlog.protocol.documents import build_request, require_commit_size
+from bucketlog.protocol.proposals import Request
+
+Result = tuple[Request, submit.NewJobs]
+
+
+class Verdict(NamedTuple):
+    outcome: Outcome
+    error: str = ""
+    result: Result | None = None
+
+
+def verdict_on(checkout: Checkout, document: Any, secrets: Secrets) -> Verdict:
+    """Of code that has left that result. Raises `InvalidInput` if it is malformed."""
+    fields, failure = split_result(document)
+    jobs = submit.prepare(checkout, fields.pop("submit", None) or [])
+    result = build_request(**fields), jobs
+    return Verdict("done", "", result) if failure is None else Verdict("failed", secrets.masked(failure), result)
+
+
+def record_after(
+    checkout: Checkout,
+    stored: JobRecord,
+    claim: JobClaim,
+    attempt: Attempt,
+    retry_delay_s: float | None,
+    was_signalled: bool = False,
+) -> JobRecord:
+    """`retry_delay_s` is None if a failure is the job's end."""
+    kept_from = checkout.clock.latest()
+    if attempt.outcome in ("lost", "stopped", "cancelled"):
+        is_spared = was_signalled and claim.attempts > 1  # one means that it never starts twice
+        stored = replace(stored, spared=stored.spared + (is_spared and attempt.outcome == "stopped"))
+        return stored.abandoned(attempt, claim, kept_from, Move.GIVE_UP)
+    stored = stored.with_attempt(attempt)
+    if attempt.outcome == "done":
+        move = Move.SUCCEED
+    elif retry_delay_s is None:
+        move = Move.FAIL
+    else:
+        move, stored = Move.HAND_BACK, submit.delayed_by_runner(checkout, stored, retry_delay_s)
+    return stored.moved(move, kept_from, claim.keep_days, is_claimed=True)
+
+
+def consequences(
+    checkout: Checkout,
+    view: LocalView,
+    entry: JobEntry,
+    stored: JobRecord,
+    jobs: submit.NewJobs,
+    may_have_ties: bool = True,
+    admits: bool = True,
+) -> Request:
+    """The writes that submit a result's jobs, and tell the jobs which wait for this one that it is now `stored`."""
+    edit = HoldsEdit(view, checkout.clock.latest())
+    edit.assume(entry.id, ledger.transition(entry, stored, ""), may_have_ties)
+    submit.add_to(edit, view, submit.dated_by_runner(checkout, jobs))
+    request = edit.request(admits=admits)
+    require_commit_size(len(request.writes.keys), request.writes.size())
+    return request
+
+
+def is_refusal(conflict: Conflict, completion: Request, last_refused: Request | None) -> bool:
+    """Whether the result is at fault, and not a `cancel` or another's submission that came in between."""
+    may_pass = conflict.ends_call or is_contention(conflict, completion)
+    return last_refused is not None and last_refused.expect == completion.expect and not may_pass
+
+
+def short(text: str) -> str:
+    return text.encode(errors="replace")[:OUTPUT_BYTES].decode(errors="ignore")
