@@ -302,3 +302,24 @@ def test_a_signal_that_lock_passes_to_a_runner_is_not_taken_for_one_to_its_job(c
     (cli.folder / "open").touch()
     assert lock.wait(PATIENCE_S) == 0
     assert outcomes(teammate.jobs.show("one")) == ["failed"]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only a busy filter is seen")
+def test_the_loss_of_what_a_slow_filter_still_holds_is_marked(cli, teammate):
+    text = "echo first; exec > >(sleep 600; cat); echo last"
+    define(cli, task={"command": ["bash", "-c", text], "share_output": True})
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert "".join(part.text for part in teammate.jobs.logs("one")).startswith("first\n\n[processes that the job left")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere a full pipe cannot be given room")
+def test_a_runner_that_is_stopped_marks_what_a_stalled_reader_misses(cli, teammate):
+    define(cli, task=script("seq 300000"))
+    teammate.jobs.submit("task", "one")
+    runner = cli.start("work", "--quiet")
+    assert teammate.jobs.wait("one", PATIENCE_S).state == "done"
+    runner.send_signal(signal.SIGINT)
+    runner.terminate()
+    assert runner.wait(PATIENCE_S) == 0
+    assert b"left out here" in runner.stderr.read()

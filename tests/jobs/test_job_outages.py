@@ -328,3 +328,13 @@ async def test_a_claim_that_is_heard_of_too_late_uses_no_attempt(world, steps):
     world.bucket.heal(unrenewed)
     assert outcomes(await db.jobs.wait("one", timeout=60)) == ["done"]
     assert len(steps) == 3
+
+
+@virtual
+async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync(world, starts):
+    runner = await start_runner(world, "runner", starts.definition())
+    await world.bucket.inject("outage", skip=3).reached()
+    await asyncio.sleep(1)
+    runner.control.drain()
+    ended, _ = await asyncio.wait([runner.working], timeout=20)
+    assert ended

@@ -1,6 +1,5 @@
 """Open bugs in which a process or a job does not end when it should."""
 
-import asyncio
 import errno
 import os
 import signal
@@ -10,7 +9,6 @@ import threading
 import time
 
 from cli.shell import PATIENCE_S
-from jobs.job_world import Starts, start_runner
 from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
@@ -19,7 +17,6 @@ from bucketlog import JobDefinition
 from bucketlog.local.disk import try_lock
 from bucketlog.supervisor import deadline_relay
 from bucketlog.supervisor.watchdog import family
-from bucketlog_lab.simulation import virtual
 
 IMPORTS_GZIP = """
 import gzip, os, bucketlog
@@ -130,14 +127,3 @@ def test_a_keepers_look_at_a_leftovers_input_does_not_wait_for_a_hung_mount(monk
     has_ended = comes_true(3, lambda: not looking.is_alive())
     is_mended.set()
     expect(has_ended, "the keeper waits for the mount")
-
-
-@open_bug("lead-29")
-@virtual
-async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync(world):
-    runner = await start_runner(world, "runner", Starts().definition())
-    await world.bucket.inject("outage", skip=3).reached()
-    await asyncio.sleep(1)
-    runner.control.drain()
-    ended, _ = await asyncio.wait([runner.working], timeout=20)
-    expect(ended, "it had no job, and had not ended after 20 s")

@@ -46,14 +46,14 @@ async def read_output(client: BucketClient, key: str) -> bytes:
     """The object's bytes. One that has no checksum is read until two reads agree."""
     unchecked = set[bytes]()
     for _ in range(_MOST_UNCHECKED_READS):
-        data, is_checked = await client.read(key, partial(_checked, key))
+        data, is_checked = await client.read(key, partial(checked_output, key))
         if is_checked or data in unchecked:
             return data
         unchecked.add(data)
     raise client.unavailable(f"read {key} the same way twice")
 
 
-def _checked(key: str, data: bytes) -> tuple[bytes, bool]:
+def checked_output(key: str, data: bytes) -> tuple[bytes, bool]:
     if key.endswith(END):
         return data, check_end(data)
     unwrap_chunk(data)

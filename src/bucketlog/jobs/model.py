@@ -40,6 +40,7 @@ class Attempt(Struct, frozen=True):
     is_output_shared: bool = False  # otherwise only its runner's checkout has it
     queue: str | None = None  # that it was taken from. An attempt from before 0.3.0 has neither this nor a priority
     priority: int | None = None
+    is_output_late: bool = False  # it is to be shared, but the attempt ended before it was all in the bucket
 
 
 class Job(Struct, frozen=True):

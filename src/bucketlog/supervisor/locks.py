@@ -105,7 +105,7 @@ async def _run(checkout: Checkout, lease: HeldLease, argv: Sequence[str], interr
     if holding is lease:  # in a job the command is frozen, and only at the deadline
         lease.heartbeat.renew_for_command()
     try:
-        status, killed_by, _ = await run_child(
+        status, killed_by, *_ = await run_child(
             checkout,
             holding,
             argv,

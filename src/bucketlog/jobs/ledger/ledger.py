@@ -127,10 +127,12 @@ class JobClaim(Struct, frozen=True, array_like=True, gc=False):
     first_generation: int = 0  # the one that the job was given; 0 if that is still the claim's version
     queue: str | None = None
     priority: int | None = None
+    shares_output: bool = False
 
     def attempt(self, outcome: Outcome, ended_at: float | None, **details: Any) -> Attempt:
         ended_at = ended_at and round(max(ended_at, self.started_at), 3)
         details |= {"queue": self.queue, "priority": self.priority}
+        details.setdefault("is_output_late", self.shares_output and outcome != "running")
         return Attempt(self.runner, self.first_generation, self.started_at, ended_at, outcome, **details)
 
 

@@ -38,13 +38,13 @@ class Tail(Struct, frozen=True):
 async def keep_locally(checkout: Checkout, generation: int, tail: Tail) -> None:
     def write() -> None:
         _folder(checkout).mkdir(exist_ok=True)
-        replace_file(_folder(checkout) / str(generation), _encode(tail), "draft")
+        replace_file(_folder(checkout) / str(generation), encode_end(tail), "draft")
 
     await checkout.env.offload(write)
 
 
 async def share(checkout: Checkout, generation: int, tail: Tail) -> None:
-    await upload(checkout, prefix_of(tail.id, generation) + END, _encode(tail))
+    await upload(checkout, prefix_of(tail.id, generation) + END, encode_end(tail))
 
 
 async def upload(checkout: Checkout, key: str, body: bytes) -> None:
@@ -123,6 +123,9 @@ def _delete_local_of_pruned(checkout: Checkout) -> None:
         tail = _read_local(path)
         if path.name.isdecimal() and _is_pruned(view, tail.id if tail else None, int(path.name)):
             path.unlink(missing_ok=True)
+    for path in entries(unsent_folder(checkout)):
+        if not (_folder(checkout) / path.stem).exists():
+            path.unlink(missing_ok=True)
     for id, generation in result_files(checkout):
         if _is_pruned(view, id, generation):
             ResultFile(checkout, generation).remove()
@@ -156,7 +159,7 @@ def _read_local(path: Path) -> Tail | None:
         return None
 
 
-def _encode(tail: Tail) -> bytes:
+def encode_end(tail: Tail) -> bytes:
     return with_checksum(msgspec.json.encode(tail))
 
 
@@ -166,6 +169,11 @@ def _decode(data: bytes) -> Tail:
         return msgspec.json.decode(data, type=Tail)
     except ValueError as error:
         raise Corrupt(f"it is not a job's output: {error}") from None
+
+
+def unsent_folder(checkout: Checkout) -> Path:
+    """Each of its files is named as its attempt's kept tail is, and goes with that."""
+    return _folder(checkout) / "unsent"
 
 
 def _folder(checkout: Checkout) -> Path:

@@ -1,6 +1,7 @@
 """Carries what jobs print to their transcripts, and then to the runner's standard error."""
 
 import asyncio
+import fcntl
 import os
 import select
 import threading
@@ -25,6 +26,7 @@ _STALLED_S: Final = 10.0
 _LAST_OUTPUT_WAIT_S: Final = 1.0
 _LOOK_S: Final = 0.05
 _LEFT_OUT: Final = b"\n[some output of jobs is left out here, since nobody was reading it]\n"
+_KILLED: Final = b"\n[processes that the job left running were killed here, with any output that they still held]\n"
 
 
 class Echo:
@@ -71,6 +73,24 @@ class Echo:
                 if not self._start_writing():
                     self._write_all()  # no job is left to be held up
             await asyncio.sleep(_LOOK_S)
+        if not await self._is_written_soon():
+            self._cut_short()
+            await self._is_written_soon()
+
+    async def _is_written_soon(self) -> bool:
+        give_up_at = time.monotonic() + _LAST_OUTPUT_WAIT_S
+        while self._unwritten and time.monotonic() < give_up_at:
+            await asyncio.sleep(_LOOK_S)
+        return not self._unwritten
+
+    def _cut_short(self) -> None:
+        """A mark takes the place of the rest. A full pipe is given room for that, and for the write under way."""
+        with self._changed:
+            if len(self._unwritten) > 1:
+                self._unwritten = deque([self._unwritten[0], _LEFT_OUT])
+                self._taken = self._written + sum(map(len, self._unwritten))
+        with suppress(OSError, AttributeError):  # only Linux can
+            fcntl.fcntl(2, fcntl.F_SETPIPE_SZ, fcntl.fcntl(2, fcntl.F_GETPIPE_SZ) + 2 * _CHUNK_BYTES)
 
     def _start_writing(self) -> bool:
         """False if that needs a thread, and none is to be had just now."""
@@ -113,6 +133,7 @@ class Relay:
         self._loop = asyncio.get_running_loop()
         self._ended = self._loop.create_future()
         self._has_exited = False
+        self.is_cut_short = False  # set before `finish`
         self._loop.add_reader(self._reading, self._on_readable)
 
     def note_exit(self) -> None:
@@ -146,7 +167,10 @@ class Relay:
 
     def _read(self) -> bytes:
         _wait_for(self._reading, select.POLLIN)
-        return os.read(self._reading, _CHUNK_BYTES)
+        if (data := os.read(self._reading, _CHUNK_BYTES)) or not self.is_cut_short:
+            return data
+        self.is_cut_short = False
+        return _KILLED
 
     def _carry(self, first: bytes) -> None:
         for chunk in chain([first], iter(self._read, b""), [b""]):

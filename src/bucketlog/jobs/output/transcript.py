@@ -15,7 +15,7 @@ from msgspec import Struct, field
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput, Unavailable
-from bucketlog.history.outputs import CHUNK_BYTES, unwrap_chunk, wrap_chunk
+from bucketlog.history.outputs import CHUNK_BYTES, END, chunk_name, unwrap_chunk, wrap_chunk
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Job, Outcome, Output
 from bucketlog.jobs.output import output
 from bucketlog.jobs.output.masking import Secrets
@@ -25,6 +25,7 @@ _PAUSES_S: Final = 2.0, 30.0  # between uploads: each costs a PUT, so they slow 
 _PAUSE_SHARE: Final = 0.2  # of the time that it has run
 _FOLLOW_S: Final = 1.0
 _CUT_SHORT: Final = "\n[any further output did not reach the bucket]\n"
+_NO_START: Final = "[any earlier output did not reach the bucket]\n"
 
 
 class Transcript:
@@ -77,10 +78,24 @@ class Transcript:
     async def finish(self, generation: int, exception: str) -> None:
         """Upload the rest, and then the end, which says how many chunks there are. It may be called again."""
         self.write(b"", is_last=True)
-        if self._chunks or self._sending or self._size > OUTPUT_BYTES:  # otherwise the end holds all of it
+        if self._needs_chunks():
             await self._upload(generation)
-        tail = output.Tail(self._id, self._tail.decode(errors="replace"), exception, self._chunks)
-        await output.share(self._checkout, generation, tail)
+        await output.share(self._checkout, generation, self._end(exception, self._chunks))
+
+    def rest(self, exception: str) -> dict[str, bytes]:
+        """The objects that `finish` has yet to upload, by the last parts of their keys."""
+        self.write(b"", is_last=True)
+        unsent = (bytes(self._unsent[at : at + CHUNK_BYTES]) for at in range(0, len(self._unsent), CHUNK_BYTES))
+        parts = filter(None, [self._sending, *unsent]) if self._needs_chunks() else ()
+        chunks = {chunk_name(number): wrap_chunk(part) for number, part in enumerate(parts, self._chunks)}
+        return chunks | {END: output.encode_end(self._end(exception, self._chunks + len(chunks)))}
+
+    def _needs_chunks(self) -> bool:
+        """Otherwise the end holds all of it."""
+        return bool(self._chunks or self._sending or self._size > OUTPUT_BYTES)
+
+    def _end(self, exception: str, chunks: int) -> output.Tail:
+        return output.Tail(self._id, self._tail.decode(errors="replace"), exception, chunks)
 
     async def _upload(self, generation: int) -> None:
         while self._sending or self._unsent:
@@ -156,15 +171,19 @@ class OutputReader:
     async def _extent(self, id: str, attempt: Attempt, count: int) -> tuple[int, str]:
         """How many chunks there are, and what follows them. Only an attempt's end proves that none is missing."""
         checkout, generation = self._checkout, attempt.generation
-        if attempt.is_output_shared:
+        prefix, listed = output.prefix_of(id, generation), set[str]()
+        if not attempt.is_output_shared:
+            listing = checkout.client.listing if attempt.outcome == "running" else checkout.client.whole_listing
+            listed = {entry.key for entry in await listing(prefix)}
+        if attempt.is_output_shared or (attempt.outcome != "running" and prefix + END in listed):
             tail = await output.read_shared(checkout.client, id, generation)
             return tail.chunks, "" if tail.chunks else tail.output
-        listing = checkout.client.listing if attempt.outcome == "running" else checkout.client.whole_listing
-        listed = {entry.key for entry in await listing(output.prefix_of(id, generation))}
         while output.chunk_key(id, generation, count) in listed:
             count += 1
-        kept = output.read_kept(checkout, id, generation)
-        return count, _CUT_SHORT if count else kept.output if kept else ""
+        if not count and (kept := output.read_kept(checkout, id, generation)):
+            is_partial = attempt.is_output_late and len(kept.output.encode()) >= OUTPUT_BYTES
+            return 0, _NO_START * is_partial + kept.output
+        return count, _CUT_SHORT if count or attempt.is_output_late else ""
 
 
 class _Place(Struct):

@@ -36,6 +36,7 @@ from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.stragglers import StragglerMark, may_be_overlapped
 from bucketlog.jobs.model import Attempt, Outcome, RunningJob, WorkControl, WorkEvent
 from bucketlog.jobs.output import output
+from bucketlog.jobs.output.outbox import Outbox, Unsent
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import Call, Child
 from bucketlog.jobs.runner.board import Board
@@ -88,6 +89,7 @@ class RunnerParts(Struct, frozen=True):
     readiness: Readiness
     board: Board
     cancellations: CancelWatch
+    outbox: Outbox
     stopping: asyncio.Event = field(default_factory=asyncio.Event)  # follows `control`, on the loop
     brief_names: set[str] = set()  # whose last attempts here were brief
 
@@ -114,7 +116,7 @@ class LiveAttempt:
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
         queue = entry.stored.queue or routes.decode(runner.board.marks.get(routes.route_key(entry.stored.name)))
         priority = job.priority if entry.stored.priority is None else entry.stored.priority
-        claim = replace(claim, queue=queue, priority=priority)
+        claim = replace(claim, queue=queue, priority=priority, shares_output=job.share_output)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._seen_version = entry.version  # of the job's record
         self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output)
@@ -161,6 +163,7 @@ class LiveAttempt:
             await self._run_and_save()
         except BaseException:
             await self._give_up()
+            await self._send_output_later()
             raise
         finally:
             self._leave_slot()
@@ -242,6 +245,7 @@ class LiveAttempt:
         except Unavailable as error:
             attempt = self._custody.claim.attempt("lost", None, error=str(error))
         self._end_fences()
+        await self._send_output_later()
         exception = self._ending.exception if attempt.outcome == "failed" else ""
         self._tell(attempt.outcome, attempt.exit_status, exception or attempt.error)
 
@@ -410,6 +414,19 @@ class LiveAttempt:
             except OSError as error:
                 self._runner.reporter.warn(f"Could not keep the output of the job {self.id!r}: {error}.")
 
+    def _is_output_late(self) -> bool:
+        return self._definition.share_output and bool(self._transcript.tail) and not self._is_output_shared
+
+    async def _send_output_later(self) -> None:
+        if not self._is_output_late():
+            return
+        generation, rest = self._custody.claim.first_generation, self._transcript.rest(short(self._ending.exception))
+        await self._keep_output()
+        try:
+            await self._runner.outbox.add(Unsent(self.id, generation, self._runner.name, rest))
+        except OSError as error:
+            self._runner.reporter.warn(f"Could not keep the output of the job {self.id!r} to share it later: {error}.")
+
     def _limit_upload(self) -> None:
         asyncio.get_running_loop().call_later(_LAST_UPLOAD_S, self._is_too_late_to_upload.set)
 
@@ -437,7 +454,7 @@ class LiveAttempt:
             except Unavailable as error:
                 await self._leave_line()  # in an outage this fails too, and the completion starts over
                 if is_last:
-                    self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared. {error}")
+                    self._runner.reporter.warn(f"The output of the job {self.id!r} is not shared yet. {error}")
         self._is_output_due = False
 
     @cached_property
@@ -484,6 +501,7 @@ class LiveAttempt:
                 exit_status=self._ending.exit_status,
                 error="" if is_cancelled else short(error),
                 is_output_shared=self._is_output_shared,
+                is_output_late=self._is_output_late(),
             )
             self._planned_outcome = attempt.outcome
             terms = self._retry_delay_s(), self._ending.was_signalled

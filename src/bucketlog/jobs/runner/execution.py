@@ -288,6 +288,7 @@ class Executor:
                 on_thawed=ending.note_thawed,
             )
             on_lingering()
+            relay.is_cut_short = exit.has_cut_output
             return exit
         finally:
             await relay.finish()

@@ -32,6 +32,7 @@ from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.output import output
+from bucketlog.jobs.output.outbox import Outbox
 from bucketlog.jobs.runner import installation, roll_call
 from bucketlog.jobs.runner.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.runner.block_watch import BlockWatch
@@ -52,7 +53,7 @@ from bucketlog.maintenance.overdue import keep_up_in_full
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Entry, version_of
 from bucketlog.supervisor.renewer.handle import use_renewer
-from bucketlog.tasks import call_on, start_lazily, stop
+from bucketlog.tasks import call_on, race, start_lazily, stop
 from bucketlog.threads import waits_for_threads
 
 Ts = TypeVarTuple("Ts")
@@ -112,18 +113,23 @@ async def work(
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
     renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
     executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
-    parts = RunnerParts(checkout, name, definitions, ttl_s, control, executor, reporter, readiness, board, cancels)
+    outbox = Outbox(checkout)
+    shared = executor, reporter, readiness, board, cancels, outbox
+    parts = RunnerParts(checkout, name, definitions, ttl_s, control, *shared)
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
         return ledger.taking_back(entry, checkout.clock.latest())
 
+    async def introduce() -> None:
+        await checkout.sync()
+        await checkout.require_home()
+        for warning in await check_date(checkout) + await steering.introduce(checkout, definitions, served):
+            reporter.warn(warning)
+
     checkout.expect_a_write()
-    if not await _sync_unless_drained(checkout, control):
+    if not await _unless_drained(introduce(), control):
         return await reporter.finish()
-    await checkout.require_home()
-    for warning in await check_date(checkout) + await steering.introduce(checkout, definitions, served):
-        reporter.warn(warning)
     checkout.follow()
     if concurrency > (most := _most_children()) and has_children:
         reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
@@ -134,32 +140,35 @@ async def work(
     sweeping = checkout.in_background(runner.keep_sweeping())
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
     watching = checkout.in_background(cancels.run())
+    sending = checkout.in_background(outbox.keep_sending())
     running = checkout.in_background(runner.run(until_idle))
     try:
         await asyncio.wait([running])
         if running.cancelled():
             raise Error(CLOSED)
         running.result()
+        if not control.is_draining:
+            await _unless_drained(race(outbox.wait_until_tried(), sending), control)
     finally:
-        await stop(running, sweeping, deleting, watching)
+        await stop(running, sweeping, deleting, watching, sending)
         executor.close()
     await sweeper.election.resign()
     await executor.echo.flush(control)
     return await reporter.finish()
 
 
-async def _sync_unless_drained(checkout: Checkout, control: WorkControl) -> bool:
+async def _unless_drained(work: Coroutine[Any, Any, None], control: WorkControl) -> bool:
     """False if it was cut short: an outage, or a long restore, must not hold up a runner that has nothing to finish."""
-    loop, syncing = asyncio.get_running_loop(), start_lazily(checkout.sync())
-    control.listeners.append(give_up := partial(call_on, loop, syncing.cancel))
+    loop, working = asyncio.get_running_loop(), start_lazily(work)
+    control.listeners.append(give_up := partial(call_on, loop, working.cancel))
     try:
-        await asyncio.wait([syncing])
+        await asyncio.wait([working])
     finally:
         control.listeners.remove(give_up)
-        await stop(syncing)
-    if syncing.cancelled() and control.is_draining:
+        await stop(working)
+    if working.cancelled() and control.is_draining:
         return False
-    syncing.result()
+    working.result()
     return True
 
 

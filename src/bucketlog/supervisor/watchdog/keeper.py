@@ -101,6 +101,8 @@ class _Command:
             while self._step():
                 pass
             has_ended_by_itself = self._exit is not None and not self._exit.was_told_to_end
+            if self._exit and has_ended_by_itself and self.has_survivors() and self._family.may_hold_output():
+                self._exit = self._exit._replace(has_cut_output=True)
         finally:
             self._kill()
         if not self.has_survivors():

@@ -47,6 +47,7 @@ class Exit(NamedTuple):
     status: int  # as a shell would give it
     signal: int  # that killed it, or 0
     was_told_to_end: bool  # by its keeper, while it was still there
+    has_cut_output: bool = False  # perhaps: it left a process that had to be killed, and that may have been a filter
 
     def leave_in(self, file: bytes) -> None:
         """As a link, which appears whole and needs no block of a full disk."""
