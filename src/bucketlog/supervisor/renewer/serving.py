@@ -16,9 +16,10 @@ from bucketlog.leases.renewal import Renewal
 from bucketlog.leases.renewals import TICK_S, Renewals
 from bucketlog.leases.side_loop import SideLoop
 from bucketlog.protocol import names
-from bucketlog.supervisor.renewer.alarms import Countdown, Stall
+from bucketlog.supervisor.renewer.alarms import Countdown, Stall, StandIns
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess
 from bucketlog.supervisor.renewer.shared_file import Alarm, Command, Order, Place, Report, SharedFile
+from bucketlog.supervisor.watchdog.messages import read_exit
 from bucketlog.tasks import Flag
 
 _IDLE_LOOK_S: Final = 10.0  # at a runner whose socket a fork may be keeping open
@@ -126,7 +127,7 @@ class Server:
         self._stores: dict[int, _Store] = {}
         self._heartbeats: dict[str, _Heartbeat] = {}  # by key
         self._countdowns: dict[int, Countdown] = {}
-        self._stall = Stall()
+        self._stall, self._stand_ins = Stall(), StandIns(file, runner)
         self._stepped_at = self._env.now()
         self._rung = Flag()
 
@@ -182,19 +183,24 @@ class Server:
         now, pulse = self._env.now(), self._file.pulse.read()
         seconds, self._stepped_at = min(now - self._stepped_at, _LONGEST_STEP_S), now
         for id in self._countdowns.keys() - alarms.keys():
-            self._countdowns.pop(id).end()
+            del self._countdowns[id]
+        self._stand_ins.forget_ended()
         is_running = bool(alarms or commands) and self._runner.is_running
         self._stall.count(seconds if is_running else 0.0, pulse)
         for command in commands:
             if (its := self._heartbeats.get(command.heartbeat)) and self._stall.is_hang(its.deadline.timing.ttl_s):
-                its.give_up(command.token)
+                if read_exit(command.exit_file):
+                    self._stand_ins.ensure(command.stand_in, its.deadline.timing.ttl_s)
+                else:
+                    its.give_up(command.token)
         for id, alarm in alarms.items():
             if id not in self._countdowns:
-                self._countdowns[id] = Countdown(alarm, self._file.descriptor)
+                self._countdowns[id] = Countdown(alarm)
             elif is_running and (heartbeat := self._heartbeats.get(alarm.heartbeat)):
                 ttl_s = heartbeat.deadline.timing.ttl_s
-                if self._env.age_s(heartbeat.deadline.renewed_at) < ttl_s:
-                    self._countdowns[id].count(alarm, seconds, ttl_s, pulse)
+                is_renewed = self._env.age_s(heartbeat.deadline.renewed_at) < ttl_s
+                if is_renewed and self._countdowns[id].count(alarm, seconds, ttl_s, pulse):
+                    self._stand_ins.ensure(alarm.stand_in, ttl_s)
 
 
 def main(file: str, channel: str, pid: str, started_at: str) -> None:

@@ -83,22 +83,33 @@ class Order(Struct, frozen=True, tag=True, array_like=True):
     closed: list[str]  # those of the report's exclusions whose grants are closed
 
 
-class Alarm(Struct, frozen=True, tag=True, array_like=True):
-    """A program to start if the runner is blocked when a job's timeout has passed."""
+class StandIn(Struct, frozen=True, array_like=True):
+    """A program that does for one job what its blocked runner cannot."""
 
-    id: int
+    module: str  # whose `main` is given the file's descriptor, the place, the runner's process and the argument
     place: int
-    heartbeat: str  # of the job's lease
-    due_at: float  # an uptime
-    module: str  # whose `main` is given the file's descriptor, the place and the argument
     argument: str
 
 
+class Alarm(Struct, frozen=True, tag=True, array_like=True):
+    """A stand-in to start if the runner is blocked when a job's timeout has passed."""
+
+    id: int
+    heartbeat: str  # of the job's lease
+    due_at: float  # an uptime
+    stand_in: StandIn
+
+
 class Command(Struct, frozen=True, tag=True, array_like=True):
-    """The lease of a job that has a keeper. It is given up if the runner hangs, since the job cannot outlast it."""
+    """The lease of a job that has a keeper. If the runner hangs, it is given up, since the job cannot outlast it.
+
+    But if the job has ended by then, the stand-in saves that.
+    """
 
     heartbeat: str
     token: str
+    exit_file: bytes
+    stand_in: StandIn
 
 
 Posted = Order | Alarm | Command
