@@ -134,3 +134,65 @@ async def test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished(wor
     world.bucket.heal()
     await asyncio.sleep(120)
     assert (await db.jobs.show("job@v1.2")).state == "done"
+
+
+@pytest.mark.parametrize("groups", [(1, 1.0), ({"a": [0, 10**23]}, {"a": [-0.0, 1e23]})])
+@virtual
+async def test_a_limit_takes_equal_numbers_for_one_group(world, starts, groups):
+    db = (await apply_and_start(world, "a", starts.definition(limit=1, limit_by="shard"), concurrency=4)).db
+    for id, shard in enumerate([*groups, 1.5, True]):
+        await db.jobs.submit("job", str(id), {"shard": shard, "seconds": 100})
+    await asyncio.sleep(50)
+    assert starts.ids == ["0", "2", "3"]
+
+
+@virtual
+async def test_a_new_limit_counts_code_that_runs_on(world, starts):
+    db, stubborn = (await world.start("user", max_staleness=0)).db, Stubborn()
+    await db.jobs.submit("job", "first")
+    await start_runner(world, "a", {"job": JobDefinition(function=stubborn.run, timeout=5)})
+    assert (await db.jobs.wait("first")).state == "failed"
+    await apply_and_start(world, "b", starts.definition(limit=1))
+    await asyncio.sleep(5)
+    await db.jobs.submit("job", "second")
+    await asyncio.sleep(60)
+    assert not starts
+    stubborn.may_end = True
+    assert (await db.jobs.wait("second", 30)).state == "done"
+
+
+@pytest.mark.parametrize("how", ["stopped", "interrupted"])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@virtual
+async def test_nothing_starts_beside_code_that_outlives_a_runner_which_had_to_end(world, starts, how, is_cancelled):
+    db, deploy = (await world.start("user")).db, Stubborn()
+    await db.commit(submit=[{"name": "deploy", "id": "deploy"}, {"name": "job", "after": ["deploy"], "when": "ended"}])
+    holder = await apply_and_start(world, "a", {"deploy": JobDefinition(function=deploy.run, limit=1)})
+    await until(lambda: deploy.ids)
+    await start_runner(world, "b", starts.definition() | {"deploy": JobDefinition(function=starts.run, limit=1)})
+    if is_cancelled:
+        await db.jobs.cancel("deploy")
+        await asyncio.sleep(20)
+    holder.control.stop() if how == "stopped" else holder.working.cancel()
+    assert (await asyncio.wait([holder.working], timeout=20))[0]
+    await asyncio.sleep(100)
+    assert not starts
+    deploy.may_end = True
+    await until(lambda: len(starts) == 2 - is_cancelled)
+
+
+@pytest.mark.parametrize("outage_s", [0, 20, 31, 35])
+@virtual
+async def test_a_dependent_waits_for_code_that_was_cancelled_while_its_runner_was_cut_off(world, starts, outage_s):
+    db, deploy = (await world.start("user")).db, Stubborn()
+    await db.commit(submit=[{"name": "deploy", "id": "deploy"}, {"name": "job", "after": ["deploy"], "when": "ended"}])
+    await start_runner(world, "holder", starts.definition() | {"deploy": deploy.run}, concurrency=2)
+    await until(lambda: deploy.ids)
+    outage = world.bucket.inject("outage", client="holder")
+    await asyncio.sleep(outage_s)
+    await db.jobs.cancel("deploy")
+    world.bucket.heal(outage)
+    await asyncio.sleep(100)
+    assert not starts
+    deploy.may_end = True
+    await until(lambda: starts)

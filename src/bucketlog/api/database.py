@@ -43,7 +43,14 @@ from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
-from bucketlog.leases.fences import ambient_fences, forget_lost_leases, own_fences, running_jobs, unfenced
+from bucketlog.leases.fences import (
+    ambient_fences,
+    borrowed_clock,
+    forget_lost_leases,
+    own_fences,
+    running_jobs,
+    unfenced,
+)
 from bucketlog.leases.grants import DEFAULT_TTL_S, lease_of_kind, user_lease
 from bucketlog.local.folder import kept_copies
 from bucketlog.local.view import LocalView
@@ -90,6 +97,7 @@ class AsyncDatabase(AsyncAdministration):
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
         self._keeper: Callable[[], object] = weakref.ref(self)  # it closes once nothing refers to that
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
+        checkout.fetching.borrow_clock = borrowed_clock
         if follow:
             checkout.follow()
         else:

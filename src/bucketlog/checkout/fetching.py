@@ -11,6 +11,7 @@ from typing import Final, Protocol, TypeVar
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.forks import FORKED
 from bucketlog.errors import Error, NotFetched
+from bucketlog.job_clock import JobClock, on_clock
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.holding import Miss
 from bucketlog.replica.fetcher import fetching
@@ -38,6 +39,7 @@ class Fetching:
         self._while_progressing = while_progressing
         self._loop, self._thread, self._pid = asyncio.get_running_loop(), threading.get_ident(), os.getpid()
         self.is_offline = False  # then a miss is an error at once
+        self.borrow_clock: Callable[[], JobClock | None] = lambda: None  # for a thread that may be a job's
         local.files.waiting = self
 
     async def run(self, work: Callable[[], Awaitable[T]]) -> T:
@@ -69,7 +71,8 @@ class Fetching:
         OFFLOADED.leave()
         began, left_s = threading.Event(), self._local.env.patience(self._patience_s)
         call_on(self._loop, began.set)
-        fetched = asyncio.run_coroutine_threadsafe(self.fetch(miss), self._loop)
+        with on_clock(self.borrow_clock()):
+            fetched = asyncio.run_coroutine_threadsafe(self.fetch(miss), self._loop)
         try:
             while not fetched.done() and self._loop.is_running():
                 if not (began.is_set() or left_s()):

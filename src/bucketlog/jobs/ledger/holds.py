@@ -14,6 +14,7 @@ that must not overlap it starts until `rely_on_stop` has ruled that out.
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from decimal import Decimal
 from heapq import merge
 from itertools import chain, islice
 from typing import Final
@@ -51,7 +52,7 @@ class Limit(Struct, frozen=True, omit_defaults=True):
             return f"{job.name}\x01"
         args = decode_value(job.args)
         group = args.get(self.by) if isinstance(args, dict) else None
-        spelled = msgspec.json.encode(group, order="sorted", enc_hook=float)  # for an `ExactFloat`
+        spelled = msgspec.json.encode(_with_whole_numbers(group), order="sorted", enc_hook=float)  # for an `ExactFloat`
         return f"{job.name}\x01{xxh3_128_hexdigest(spelled)}"
 
 
@@ -189,7 +190,7 @@ class HoldsEdit:
             self._release(id, job)
 
     def count_running(self, name: str) -> bool:
-        """If the name's limit is new, give its running jobs permits, room or not. False if it is not new.
+        """If the name's limit is new, give permits to its jobs whose code is running, room or not. Otherwise false.
 
         The commit that set the limit could not, since a claim may have crossed it. No later claim can.
         """
@@ -203,6 +204,13 @@ class HoldsEdit:
             if entry.stored.name == name and self._get(keys.running_key(entry.id)):
                 self._return_permit(entry.id)
                 self._give_permit(entry.id, limit.gate(entry.stored))
+        marks = self._view.scan(keys.STRAGGLERS, prefix_end(keys.STRAGGLERS))
+        for id in (key.removeprefix(keys.STRAGGLERS).decode() for key, _, _ in marks):
+            if (job := self.find(id)) and job.name == name and not self._held_job(id):
+                self._return_permit(id)
+                self._give_permit(id, limit.gate(job))
+                if self._has_ended(id, job) and keys.job_key(id) not in self._assumed:
+                    self._store(id, job)  # runners look at an ended job's ties when its record changes
         return True
 
     def leave_to(self, move: Move, id: str, job: JobRecord) -> list[Expectation] | None:
@@ -423,6 +431,15 @@ class HoldsEdit:
             if key in written:
                 return None if (value := written[key]) is None else (value, 0)
         return self._view.get(key)
+
+
+def _with_whole_numbers(value: object) -> object:
+    """So that 1.0 is spelled as 1 is."""
+    if isinstance(value, dict):
+        return {name: _with_whole_numbers(item) for name, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_with_whole_numbers, value))
+    return int(Decimal(repr(value))) if isinstance(value, float) and value.is_integer() else value
 
 
 def _objection(id: str, job: JobRecord | None, when: str) -> str | None:

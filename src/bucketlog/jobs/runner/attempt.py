@@ -225,6 +225,7 @@ class LiveAttempt:
                     elif self._ending.is_own:
                         await self._finish(self._verdict)
                     else:
+                        await self._mark_in_parting()
                         await self._close("stopped", "Its runner ended.")
             finally:
                 if successor:
@@ -379,17 +380,26 @@ class LiveAttempt:
         """Keep the job while code that could not be stopped runs on, until a mark will do instead."""
         straggler, custody, runner = self._ending.straggler, self._custody, self._runner
         while straggler and not (straggler.done() or runner.control.is_stopping or self._stopped_as == "lost"):
-            mark = StragglerMark(self._checkout, self.id, runner.ttl_s)
-            if not await self._may_be_overlapped() and await race(mark.take(), until=runner.stopping):
-                self._marking = self._checkout.in_background(mark.keep_until(partial(self._wait_for_code, straggler)))
+            if not await self._may_be_overlapped() and await race(self._mark(straggler), until=runner.stopping):
                 break
             await asyncio.wait([straggler], timeout=_STRAGGLER_LOOK_S)
             if custody.lease.is_lost and not await race(
                 custody.regain(even_if_cancelled=True), straggler, until=runner.stopping
             ):
                 break
+        await self._mark_in_parting()
         if straggler and straggler.done() and not self._marking:
             self._ending.straggler = None
+
+    async def _mark_in_parting(self) -> None:
+        """The job cannot be kept, but the program that its code runs in may well go on."""
+        if (straggler := self._ending.straggler) and not (straggler.done() or self._marking):
+            await race(self._mark(straggler), timeout_s=_LAST_UPLOAD_S)
+
+    async def _mark(self, straggler: asyncio.Task[None]) -> bool:
+        if is_taken := await (mark := StragglerMark(self._checkout, self.id, self._runner.ttl_s)).take():
+            self._marking = self._checkout.in_background(mark.keep_until(partial(self._wait_for_code, straggler)))
+        return is_taken
 
     async def _wait_for_code(self, straggler: asyncio.Task[None]) -> None:
         await asyncio.wait([straggler])
