@@ -119,6 +119,21 @@ def test_output_reaches_standard_error_after_a_lack_of_threads(db, monkeypatch, 
     assert "".join(f"{number}\n" for number in range(1, 50_001)) in capfd.readouterr().err
 
 
+FULL_FOR_A_MINUTE = """
+import errno, pathlib, time
+
+def main(job):
+    waited_s, now, write = [0], time.monotonic, pathlib.Path.write_bytes
+
+    def write_bytes(path, data):
+        if waited_s[0] < 60:
+            waited_s[0] += 20
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, data)
+
+    pathlib.Path.write_bytes, time.monotonic = write_bytes, lambda: now() + waited_s[0]
+    return {"put": {"paid": True}}
+"""
 FILLS_THE_DISK = """
 import errno, pathlib
 
@@ -158,6 +173,32 @@ def test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout(db, tmp_pat
     script = "touch started; until [ -e mended ]; do sleep 0.1; done"
     db.work({"job": JobDefinition(command=["sh", "-c", script], timeout=20)}, ttl=5, until_idle=True)
     assert db.jobs.show("one").state == "done"
+
+
+def test_a_function_waits_for_as_long_as_the_disk_is_quite_full(db, tmp_path):
+    (tmp_path / "filler.py").write_text(FULL_FOR_A_MINUTE)
+    db.jobs.submit("job", "one")
+    db.work({"job": JobDefinition(function="filler:main")}, until_idle=True)
+    assert (db.jobs.show("one").state, db.get("paid").exists) == ("done", True)
+
+
+def test_a_job_that_stays_frozen_for_a_full_disk_is_given_up_until_there_is_room(db, tmp_path, monkeypatch):
+    def write_unless_full(path, content, write=deadline_relay.write_note):
+        if (tmp_path / "started").exists() and not (tmp_path / "mended").exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(path, content)
+
+    monkeypatch.setattr(deadline_relay, "write_note", write_unless_full)
+    monkeypatch.setattr("bucketlog.jobs.runner.custody._DISK_PATIENCE_S", 2)
+    db.jobs.submit("job", "one")
+    job = JobDefinition(command=["sh", "-c", "echo >> started; until [ -e mended ]; do sleep 0.1; done"])
+    with ThreadPoolExecutor() as pool:
+        pool.submit(db.work, {"job": job}, ttl=5, max_jobs=1)
+        try:
+            until(lambda: (tmp_path / "started").exists() and db.jobs.show("one").state == "pending")
+        finally:
+            (tmp_path / "mended").touch()
+    assert (db.jobs.show("one").state, (tmp_path / "started").read_text()) == ("done", "\n")
 
 
 @pytest.mark.parametrize("lacking", ["threads", "descriptors"])

@@ -338,3 +338,32 @@ async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync
     runner.control.drain()
     ended, _ = await asyncio.wait([runner.working], timeout=20)
     assert ended
+
+
+@virtual
+async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(world, starts):
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await start_runner(world, "holder", starts.definition())
+    await until(lambda: starts)
+    await start_runner(world, "other", starts.definition())
+    world.bucket.inject("internal", None, "lineages/", client="holder")
+    await db.put("k", 1)
+    assert outcomes(await db.jobs.wait("one", 400)) == ["lost", "done"]
+
+
+@pytest.mark.parametrize("outage_s", [141, 173, 305])
+@virtual
+async def test_no_job_starts_again_though_nobody_could_commit_while_leases_were_renewed(world, starts, outage_s):
+    db = (await start_runner(world, "other", {"x": starts.run})).db
+    await db.jobs.submit("x", "x", {"seconds": 1000})  # so that it is the one that watches leases
+    await asyncio.sleep(60)
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await start_runner(world, "holder", starts.definition())
+    await until(lambda: len(starts) == 2)
+    await start_runner(world, "third", starts.definition())
+    await asyncio.sleep(5)
+    world.bucket.inject("internal", "PUT", "head")
+    await asyncio.sleep(outage_s)
+    world.bucket.heal()
+    assert (outcomes(await db.jobs.wait("one", 100)), starts.ids) == (["done"], ["x", "one"])

@@ -1,21 +1,17 @@
 """Open bugs in which a process or a job does not end when it should."""
 
-import errno
 import os
 import signal
 import subprocess
 import sys
 import threading
-import time
 
 from cli.shell import PATIENCE_S
 from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
-from bucketlog import JobDefinition
 from bucketlog.local.disk import try_lock
-from bucketlog.supervisor import deadline_relay
 from bucketlog.supervisor.watchdog import family
 
 IMPORTS_GZIP = """
@@ -91,27 +87,6 @@ def test_a_runner_whose_standard_error_nobody_reads_ends_at_its_first_signal(cli
         assert db.jobs.wait("one", PATIENCE_S).state == "done"
     runner.terminate()
     expect(comes_true(15, lambda: runner.poll() is not None), "it waits for a reader")
-
-
-@open_bug("plain-04")
-def test_a_job_that_is_frozen_for_a_full_disk_gives_way_to_another_runner(cli, url, tmp_path, monkeypatch):
-    def write_unless_full(path, content, write=deadline_relay.write_note):
-        if (cli.folder / "started").exists() and not (cli.folder / "relieved").exists():
-            if not refusals:
-                cli.start("work")
-            refusals.append(time.monotonic())
-            if refusals[-1] < refusals[0] + 40:
-                raise OSError(errno.ENOSPC, "No space left on device")
-            (cli.folder / "mended").touch()
-        write(path, content)
-
-    refusals, script = [], "touch started; until [ -e mended ]; do sleep 0.1; done"
-    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["touch", "relieved"]\n')
-    monkeypatch.setattr(deadline_relay, "write_note", write_unless_full)
-    with bucketlog.open(cli.folder) as db:
-        db.jobs.submit("task", "one")
-        db.work({"task": JobDefinition(command=["sh", "-c", script], timeout=20)}, ttl=5, until_idle=True)
-    expect((cli.folder / "relieved").exists(), "it stayed frozen, with its lease, for twice its timeout")
 
 
 @open_bug("runners-05")

@@ -13,25 +13,10 @@ from jobs.job_world import Starts, outcomes, start_runner, until
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
-from bucketlog import DiskError, JobDefinition
+from bucketlog import DiskError
 from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import true_time, virtual
 
-FULL_FOR_A_MINUTE = """
-import errno, pathlib, time
-
-def main(job):
-    waited_s, now, write = [0], time.monotonic, pathlib.Path.write_bytes
-
-    def write_bytes(path, data):
-        if waited_s[0] < 60:
-            waited_s[0] += 20
-            raise OSError(errno.ENOSPC, "No space left on device")
-        write(path, data)
-
-    pathlib.Path.write_bytes, time.monotonic = write_bytes, lambda: now() + waited_s[0]
-    return {"put": {"paid": True}}
-"""
 BESIDE_A_HOG = """
 import ctypes, threading
 import bucketlog
@@ -129,17 +114,6 @@ async def test_a_job_that_has_ended_on_a_full_disk_is_not_started_again(world, m
         await asyncio.sleep(120)
     assert (await db.jobs.wait("one", timeout=60)).state == "done"
     expect(len(starts) == 1, "it ran twice")
-
-
-@open_bug("plain-03")
-def test_a_function_that_returns_while_the_disk_is_full_for_a_minute_does_not_fail(cli):
-    (cli.folder / "filler.py").write_text(FULL_FOR_A_MINUTE)
-    with bucketlog.open(cli.folder) as db:
-        db.jobs.submit("job", "one")
-        db.work({"job": JobDefinition(function="filler:main", share_output=True)}, until_idle=True)
-        job = db.jobs.show("one")
-    expect("No space left" not in repr(job), "the job failed with the disk's error")
-    assert job.state == "done"
 
 
 @open_bug("wraps-02")

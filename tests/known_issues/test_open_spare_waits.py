@@ -1,15 +1,13 @@
 """Open bugs of the wait for spares."""
 
-import asyncio
 from contextlib import suppress
 
 from copies.places import NEW, recover_to
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_rival_rounds import in_step
-from jobs.job_world import start_runner
 from open_bugs import expect, expect_no, open_bug
 
-from bucketlog import Diverged, JobDefinition, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -79,27 +77,6 @@ async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off():
         world.bucket.write("head", head)
         with suppress(Unavailable):
             expect(not await behind.db.verify(bucket=True), "it passed")
-
-
-@open_bug("buoy-08")
-@virtual
-async def test_a_job_ends_though_its_runner_can_store_no_spare(world):
-    started = asyncio.Event()
-
-    async def job(_):
-        started.set()
-        await asyncio.sleep(20)
-
-    db, jobs = (await world.start("director", max_staleness=0)).db, {"job": JobDefinition(function=job)}
-    await db.jobs.submit("job", "one")
-    await start_runner(world, "holder", jobs)
-    await started.wait()
-    await start_runner(world, "healthy", jobs)
-    outage = world.bucket.inject("internal", None, "lineages/", client="holder")
-    await db.put("k", 1)
-    await asyncio.sleep(400)
-    assert outage.fired
-    expect((await db.jobs.show("one")).state != "running", "it neither ended nor was handed on")
 
 
 @open_bug("buoy-09")

@@ -16,6 +16,7 @@ from bucketlog.jobs.runner.board import Board
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
+from bucketlog_lab.store import Fault
 
 LARGE_LEDGER = replace(TUNING, layer_log_bytes=10_000, job_prune_interval_s=600)
 
@@ -217,7 +218,7 @@ async def test_a_result_that_needs_a_lost_file_waits_and_says_so(caplog, way_out
     with World(tuning=TUNING) as world:
         await bulk_import((full := await world.start("full")).db, rows("k/", range(4000)))
         await full.db.jobs.submit("adds", "one")
-        (runner := await on_demand(world)).spawn(runner.db.work({"adds": adds}))
+        (runner := await on_demand(world)).spawn(runner.db.work({"adds": adds}, ttl=6))
         await asyncio.sleep(600)
         assert (await full.db.jobs.show("one")).state == "running" and "is not saved yet" in caplog.text
         await (full.db.snapshot(full=True) if way_out == "mended" else full.db.jobs.cancel("one"))

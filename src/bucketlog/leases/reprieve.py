@@ -84,7 +84,8 @@ class Reprieve:
             self._testing_since = now
             try:
                 with self.timing():
-                    await self._use_bucket(any(self._outage_left_s(grant) > 0 for grant in overdue))
+                    is_news = any(grant.name not in before for grant in overdue)  # its holder may be unable to commit
+                    await self._use_bucket(is_news or any(self._outage_left_s(grant) > 0 for grant in overdue))
             finally:
                 self._testing_since = math.inf
         self._overdue = {
@@ -109,7 +110,7 @@ class Reprieve:
             return math.inf
         return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
 
-    async def _use_bucket(self, after_an_outage: bool) -> None:
+    async def _use_bucket(self, with_a_round: bool) -> None:
         checkout = self._checkout
 
         async def write() -> None:
@@ -117,7 +118,7 @@ class Reprieve:
             await self._until_reliable(self._election.can_write)
 
         await run_all([write(), self._until_reliable(checkout.poller.poll)])
-        if after_an_outage:
+        if with_a_round:
             # Holders come back by a commit. Cancelling an unused id takes one round, anyone's, and changes nothing.
             await checkout.outcome(new_id((await checkout.sync()).round, 1, self._env.random))
 

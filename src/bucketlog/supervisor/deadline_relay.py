@@ -45,6 +45,16 @@ def latest_lease(holding: HeldLease | Tenure) -> HeldLease:
     return holding.lease if isinstance(holding, Tenure) else holding
 
 
+def has_room(folder: Path) -> bool:
+    """For a deadline, without which a command stays frozen."""
+    try:
+        write_note(trial := folder / f"{TABLES}trial", b"room")
+    except OSError:
+        return False
+    remove_note(trial)
+    return True
+
+
 class DeadlineTable:
     """Of this process's commands in one checkout.
 

@@ -10,7 +10,7 @@ import enum
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import cached_property, partial
 from typing import Any, Final, TypeVar
 
@@ -49,6 +49,7 @@ from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import closing
 from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
@@ -118,6 +119,7 @@ class LiveAttempt:
         priority = job.priority if entry.stored.priority is None else entry.stored.priority
         claim = replace(claim, queue=queue, priority=priority, shares_output=job.share_output)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
+        self._custody.lacks_room = self._lacks_room
         self._seen_version = entry.version  # of the job's record
         self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output)
         self._ending = Ending(self._transcript, self._time_out_if_overrun)
@@ -271,7 +273,8 @@ class LiveAttempt:
         running = start_lazily(runner.executor.run(self._definition, job, tenure, self._stop, self._ending))
         brevity = asyncio.get_running_loop().call_later(_BRIEF_S, self._note_not_brief)
         try:
-            await self._keep_leased(tenure, running)
+            with nullcontext() if callable(self._definition.function) else custody.letting_go_if_frozen():
+                await self._keep_leased(tenure, running)
             await running
         except (LeaseLost, DiskError) as error:
             self._ending.error = str(error)
@@ -342,6 +345,14 @@ class LiveAttempt:
                     tenure.end("the job is no longer this runner's")
                 return
             warn(f"The job {self.id!r} goes on, under generation {tenure.generation}.")
+
+    def _lacks_room(self) -> bool:
+        is_frozen = self._ending.exit_status is None and self._checkout.env.now() > self._ending.run_clock.runs_until
+        if not (is_frozen and self._ending.result_file and self.phase in (Phase.RUNNING, Phase.SUSPENDED)):
+            return False
+        from bucketlog.supervisor.deadline_relay import has_room
+
+        return not has_room(leases_folder(self._checkout))
 
     def _time_out_if_overrun(self, began_at: float) -> None:
         """A job that has itself blocked the loop as its timeout passed would otherwise end ahead of its timer."""

@@ -8,14 +8,14 @@ lands.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from typing import Final, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Retry
+from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.jobs.ledger import holds, keys, ledger
@@ -33,7 +33,7 @@ from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.view import LocalView
-from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.proposals import Expectation, Request, new_id
 from bucketlog.protocol.records import version_of
 
 T = TypeVar("T")
@@ -46,6 +46,8 @@ _WITHDRAWING_S: Final = 2.0
 _MOST_LATE_CLAIMS: Final = 2  # then another runner may do better
 _DISK_PATIENCE_S: Final = 30.0
 _DISK_LOOK_S: Final = 1.0
+_SAVING_PATIENCE_S: Final = 30.0
+_MOST_FAILED_ROUNDS: Final = 2
 
 
 class _TryAgain(Exception):
@@ -72,6 +74,7 @@ class Custody:
     lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started
     was_regained = False
+    lacks_room: Callable[[], bool] = bool  # whether its command is frozen because the disk is full
 
     def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
         """`entry` is the job as it waited. `release` ends a live lease, as `HeldLease.release` does."""
@@ -168,23 +171,37 @@ class Custody:
                 raise _TryAgain from conflict
             return stored
 
-        with self._letting_go_if_disk_fails():
+        with self._letting_go_if_disk_fails(), _beside(self._let_go_if_commits_fail()):
             return await self._persist(try_to_close)
 
-    @contextmanager
-    def _letting_go_if_disk_fails(self) -> Iterator[None]:
-        watching = asyncio.create_task(self._let_go_if_disk_fails())
-        try:
-            yield
-        finally:
-            watching.cancel()
+    def letting_go_if_frozen(self) -> AbstractContextManager[None]:
+        return _beside(self._let_go_if(lambda: not self.lease.is_lost and self.lacks_room()))
 
-    async def _let_go_if_disk_fails(self) -> None:
+    def _letting_go_if_disk_fails(self) -> AbstractContextManager[None]:
+        return _beside(self._let_go_if(lambda: isinstance(self._checkout.health.error, DiskError)))
+
+    async def _let_go_if_commits_fail(self) -> None:
+        """Renewals need no commit either. An empty round tells that from a result that is only slow to save."""
+        checkout, failures = self._checkout, 0
+        await asyncio.sleep(_SAVING_PATIENCE_S)
+        logger.warning("The end of the job %r is not saved yet. %s", self.id, checkout.client.unavailable("commit to"))
+        while True:
+            lease = self.lease
+            try:
+                await checkout.outcome(new_id((await checkout.sync()).round, 1, checkout.env.random))
+                failures = 0
+            except Error:
+                failures = 0 if lease.is_lost else failures + 1
+            if failures >= _MOST_FAILED_ROUNDS:
+                lease.stop("its runner cannot commit")
+            await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
+
+    async def _let_go_if(self, is_disk_failing: Callable[[], bool]) -> None:
         """Renewals need no disk, and would keep a job that this runner cannot resume or end. It may yet get it back."""
         failing_s = 0.0
         while True:
             await asyncio.sleep(_DISK_LOOK_S)
-            failing_s = failing_s + _DISK_LOOK_S if isinstance(self._checkout.health.error, DiskError) else 0.0
+            failing_s = failing_s + _DISK_LOOK_S if is_disk_failing() else 0.0
             if failing_s >= _DISK_PATIENCE_S:
                 self.lease.stop("its runner cannot write to its disk")
 
@@ -229,6 +246,8 @@ class Custody:
         job = await self._read()
         if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
             return False
+        if self.lacks_room():
+            raise DiskError("The job's command would stay frozen.")
         entry, changes = job.entry, dict[bytes, bytes | None]()
         if entry.claim is None:
             changes[keys.job_key(self.id)] = ledger.encode(job.stored)
@@ -292,3 +311,12 @@ class Custody:
             with suppress(*_PASSING_TROUBLES, also), checkout.bucket.needing_keys_within(pause_s):
                 return await checkout.fetching.run(step)
             await retry.pause(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)
+
+
+@contextmanager
+def _beside(watch: Coroutine[Any, Any, None]) -> Iterator[None]:
+    watching = asyncio.create_task(watch)
+    try:
+        yield
+    finally:
+        watching.cancel()

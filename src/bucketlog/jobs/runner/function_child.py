@@ -15,7 +15,7 @@ from bucketlog.jobs.model import RunningJob
 from bucketlog.jobs.runner.loading import Imports
 from bucketlog.protocol.json_text import decode_value, encode_input
 
-_DISK_PATIENCE_S: Final = 30.0  # after that, waiting would keep the job from a runner that has room
+_DISK_PATIENCE_S: Final = 30.0  # for a result that is larger than the room that there is
 _DISK_LOOK_S: Final = 0.25
 
 
@@ -42,15 +42,25 @@ def main() -> None:
 
 
 def _leave(result_file: Path, document: bytes) -> None:
+    """It waits while the disk is quite full, since its runner then gives the job up to any that has room."""
     give_up_at = time.monotonic() + _DISK_PATIENCE_S
-    while True:
-        try:
-            result_file.write_bytes(document)
-            return
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or time.monotonic() > give_up_at:
-                raise
+    while shortage := _write(result_file, document):
+        if _write(result_file, b"\n"):
+            give_up_at = time.monotonic() + _DISK_PATIENCE_S
+        elif time.monotonic() > give_up_at and _write(result_file, document):
+            raise shortage
         time.sleep(_DISK_LOOK_S)
+
+
+def _write(file: Path, content: bytes) -> OSError | None:
+    """Gives the error if there is no room."""
+    try:
+        file.write_bytes(content)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        return error
+    return None
 
 
 def _load(reference: str, unstarted: Path) -> Any:
