@@ -15,5 +15,6 @@ Cost: A reader that stalls for long misses output.
 
 Test: `test_output_is_whole_although_nobody_reads_the_runners` in `tests/cli/test_cli_verdicts.py`.
 
-Still open: A reader that stalls misses what is past 16 MiB. Nothing more was tried. The rest could wait in a file. The
-test of this is in `tests/known_issues/test_open_job_output.py`.
+Still open: A reader that stalls gets the mark in place of what is past 16 MiB. No fix exists: a job can print more than
+any store holds, so either it waits for the reader or some output is dropped. A file would only move the limit, and a
+full disk freezes every job. The test of this is in `tests/known_issues/test_open_job_output.py`.

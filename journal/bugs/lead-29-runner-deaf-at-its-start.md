@@ -1,6 +1,6 @@
 # lead-29: a runner that starts in an outage ignores SIGTERM
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, a model, with no script. A developer, a model, then showed it on real processes.
 
@@ -12,5 +12,5 @@ State: partly fixed
 
 **Test.** `test_a_runner_that_starts_in_an_outage_ends_at_its_first_signal`.
 
-Still open: The requests between that `sync` and the runner's loop do not listen for a drain. Running the whole start as
-that `sync` is run was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.
+Second fix: A drain ends the whole start. The test is
+`test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync` in `tests/jobs/test_job_outages.py`.

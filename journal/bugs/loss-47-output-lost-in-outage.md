@@ -1,6 +1,6 @@
 # loss-47: a job that fails in an outage never uploads its output
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `record`, a model.
 
@@ -15,6 +15,5 @@ Cost: Where the bucket takes commits and refuses `output/`, a job's end waits fo
 
 Test: `test_output_is_shared_once_an_outage_is_over` and the one after it, in `tests/jobs/test_job_failures.py`.
 
-Still open: Output is given up for good if the bucket takes commits, and refuses `output/`, through two uploads. Nothing
-more was tried. The runner could go on trying after the job's end. The test of this is in
-`tests/known_issues/test_open_job_output.py`.
+Second fix: The runner goes on trying after the job's end, as for runners-03. One that ends by itself first tries once
+more. The tests are in `tests/jobs/test_job_late_output.py`.

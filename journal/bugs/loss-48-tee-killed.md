@@ -1,6 +1,6 @@
 # loss-48: a job that logs through `tee` lacks the end of its output
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `field`, a model.
 
@@ -20,6 +20,6 @@ Cost: A command that leaves such a process behind ends up to 5 s later.
 Test: `test_a_filter_passes_on_what_the_job_printed` and `test_a_filter_outlasts_a_pause_of_the_runner` in
 `tests/cli/test_cli_verdicts.py`.
 
-Still open: A filter is killed after those 5 s, or when the job's lease ends. What it held is lost with no mark. The
-test shows the first. Nothing more was tried. The keeper could report the kill, so that the output is marked as cut. The
-test of this is in `tests/known_issues/test_open_job_output.py`.
+Second fix: The keeper reports that it has killed such a process, and the output ends with a mark. It cannot wait for
+ever, since a daemon that reads a pipe looks just like a filter, and so a daemon gets the mark too. The test is
+`test_the_loss_of_what_a_slow_filter_still_holds_is_marked`, in the same file.

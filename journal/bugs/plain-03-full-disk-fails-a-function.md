@@ -1,6 +1,6 @@
 # plain-03: a function that has returned fails if the disk is full just then
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -15,5 +15,6 @@ would keep the job from runners that have room (hang-15).
 
 Test: `test_a_function_that_returns_while_the_disk_is_full_keeps_its_result` in `tests/jobs/test_job_children.py`.
 
-Still open: After 30 s of a full disk, a function that has done its work still fails. Nothing more was tried. Its result
-could go through a pipe. The test of this is in `tests/known_issues/test_open_sound_jobs.py`.
+Second fix: It waits without limit while not even a byte can be written, since its runner then offers the job to others
+(plain-04). Only a result that is too large for the room that there is still fails, as a command's would. The test is
+`test_a_function_waits_for_as_long_as_the_disk_is_quite_full`, in the same file.

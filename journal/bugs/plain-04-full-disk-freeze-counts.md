@@ -1,6 +1,6 @@
 # plain-04: a freeze for a full disk counts towards a job's timeout
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -16,5 +16,6 @@ would need no room, but a command could then read a torn deadline.
 
 Test: `test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout` in `tests/jobs/test_job_children.py`.
 
-Still open: The frozen job keeps its lease for as long as the disk is full, so no other runner takes it. Letting the
-lease go after 30 s was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.
+Second fix: After 30 s of such a freeze the runner lets the lease end, and takes no other until there is room. So
+another runner can start the job again, which uses an attempt. The test is
+`test_a_job_that_stays_frozen_for_a_full_disk_is_given_up_until_there_is_room`, in the same file.

@@ -1,6 +1,6 @@
 # runners-01: a runner that ends drops the output that a stalled reader has yet to take
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `runners`, a model.
 
@@ -14,5 +14,8 @@ Cost: A runner whose standard error nobody reads ends only at a second signal. I
 
 Test: `test_a_runner_that_ends_waits_for_a_stalled_reader` in `tests/cli/test_cli_verdicts.py`.
 
-Still open: Such a runner never ends by itself, or at its first signal. Giving up after a bounded wait, with a mark for
-what was dropped, was not tried. The test of this is in `tests/known_issues/test_open_endless_waits.py`.
+Second fix: A runner that is stopped puts a mark in place of what it drops. On Linux it enlarges a full pipe for that. A
+full socket gets none. The test is `test_a_runner_that_is_stopped_marks_what_a_stalled_reader_misses`, in the same file.
+
+Rejected: Giving up at the first signal. The wait is no bug: the manual promises it, it holds no job, and a second
+signal ends it.

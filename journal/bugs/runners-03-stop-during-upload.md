@@ -1,6 +1,6 @@
 # runners-03: a stop while a finished job's output is uploading makes the job run again
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `runners`, a model.
 
@@ -14,5 +14,7 @@ Cost: Output that needs more than those 5 s is cut short in the bucket.
 
 Test: `test_a_runner_that_must_end_saves_the_verdict_before_the_output` in `tests/jobs/test_job_failures.py`.
 
-Still open: A runner that is stopped gives up output that needs over 5 s. Nothing more was tried. The checkout's next
-runner could upload what is left. The test of this is in `tests/known_issues/test_open_job_output.py`.
+Second fix: What is left waits in the checkout, and any runner there uploads it (`jobs/output/outbox.py`). The attempt
+is stored with `is_output_late`, so readers get a mark until the output's end is in the bucket. The claim says whether
+output is shared, so a dead runner's attempt is marked too. A throw-away checkout still loses the rest, and `job show`
+elsewhere gives no late output. The tests are in `tests/jobs/test_job_late_output.py`.

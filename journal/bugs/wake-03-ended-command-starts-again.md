@@ -1,6 +1,6 @@
 # wake-03: a command that has ended in a hung runner starts again
 
-State: open
+State: fixed
 
 Found by: the tester `wake`, a model.
 
@@ -9,6 +9,14 @@ Showed: A command exited with 0 while an async job blocked the loop for 14 TTLs.
 Cause: Since the fix of job-51, the renewer gives up every command after ten TTLs, even one that has ended. That fix
 stays, since a job that hangs for ever past its timeout is worse. With `attempts = 1` it ran once.
 
-Fix: None was tried. The renewer's program could save the end of such a command.
+Fix: A keeper leaves its command's exit beside the result, and both stay until the end is saved. If the renewer finds
+one after those ten TTLs, its stand-in completes the attempt, by the same code as a runner does.
 
-Test: none. A first draft did not show it as the tester's script does, and has not been traced.
+Rejected: Only keeping the lease. The job would be `running` for as long as the runner hangs.
+
+Cost: One more file for each command. Its output is shared only once the runner wakes. If the runner's secrets have
+changed since its renewer started, a failure's reason is left out. If a lease around the runner has changed, the result
+waits for the runner.
+
+Test: `test_commands_that_have_ended_in_a_runner_that_hangs_are_saved_and_start_no_more` in
+`tests/cli/test_cli_blocked_runners.py`.

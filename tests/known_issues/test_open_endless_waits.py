@@ -10,7 +10,6 @@ from cli.shell import PATIENCE_S
 from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
-import bucketlog
 from bucketlog.local.disk import try_lock
 from bucketlog.supervisor.watchdog import family
 
@@ -76,17 +75,6 @@ def test_a_job_in_process_1_has_no_child_that_it_did_not_start(cli):
     said, errors = cli.start(command=command).communicate(timeout=PATIENCE_S)
     assert said, errors
     expect(b"childless" in said, "`os.wait` would wait for the renewer")
-
-
-@open_bug("runners-01")
-def test_a_runner_whose_standard_error_nobody_reads_ends_at_its_first_signal(cli):
-    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\ncommand = ["seq", "300000"]\n')
-    with bucketlog.open(cli.folder) as db:
-        db.jobs.submit("task", "one")
-        runner = cli.start("work", "--quiet")
-        assert db.jobs.wait("one", PATIENCE_S).state == "done"
-    runner.terminate()
-    expect(comes_true(15, lambda: runner.poll() is not None), "it waits for a reader")
 
 
 @open_bug("runners-05")
