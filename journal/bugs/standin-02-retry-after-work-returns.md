@@ -10,8 +10,7 @@ Cause: The runner released the lock `code of job ID` as it ended, though the thr
 
 Fix: The runner's lock lasts until the thread ends or the database is closed.
 
-Cost: A thread that outlives its database is not waited for, nor is code that only the stand-in timed out once `db.work`
-has returned.
+Cost: A thread that outlives its database is not waited for.
 
 Test: `test_a_retried_job_waits_for_code_that_outlives_its_call_of_work` in `tests/jobs/test_job_failures.py`.
 

@@ -177,6 +177,21 @@ def task(job):
 with bucketlog.open() as db:
     db.work({"task": bucketlog.JobDefinition(function=task, timeout=10)}, ttl=4)
 """
+# Its job keeps the GIL until it reads from a named pipe, and then outlives the call of `work`.
+RETURNING_RUNNER = """
+import ctypes, os, time
+import bucketlog
+
+def task(job):
+    ctypes.PyDLL(None).read(os.open("gate", os.O_RDWR), ctypes.create_string_buffer(1), 1)
+    while not os.path.exists("end"):
+        time.sleep(0.05)
+
+with bucketlog.open() as db:
+    db.work({"task": bucketlog.JobDefinition(function=task, timeout=1, limit=1)}, ttl=4, max_jobs=1)
+    open("returned", "w").close()
+    time.sleep(600)
+"""
 # It adopts orphans, as a container's first process does.
 BRIEF_RUNNER = """
 import ctypes, os, time
@@ -443,6 +458,21 @@ def test_a_job_that_was_timed_out_from_outside_keeps_its_turn_though_the_renewer
 @pytest.mark.parametrize("number", [signal.SIGSTOP, signal.SIGKILL])
 def test_a_job_that_was_timed_out_from_outside_keeps_no_turn_for_a_paused_or_dead_runner(cli, teammate, number):
     start_timed_out_under_a_limit(cli, teammate).send_signal(number)
+    assert teammate.jobs.wait("two", PATIENCE_S).state == "done"
+
+
+def test_a_thread_that_was_timed_out_from_outside_keeps_its_turn_once_work_has_returned(cli, teammate):
+    os.mkfifo(cli.folder / "gate")
+    teammate.jobs.submit("task", "one")
+    cli.start(command=[sys.executable, "-c", RETURNING_RUNNER])
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    teammate.jobs.submit("task", "two")
+    define(cli, task=script("true"))
+    cli.start("work")
+    unblock(cli)
+    until((cli.folder / "returned").exists)
+    assert teammate.jobs.wait("two", 10).state == "pending"
+    (cli.folder / "end").touch()
     assert teammate.jobs.wait("two", PATIENCE_S).state == "done"
 
 

@@ -189,10 +189,13 @@ class LiveAttempt:
         """A thread that is still running stays fenced, and is not waited for. Its mark outlasts the runner."""
         if straggler := self._ending.straggler:
             straggler.cancel()  # which closes its block, or the whole process would borrow its fence
+        if self._marking:  # so it needs no stand-in
+            self._runner.executor.block_watch.note_end(self.id)
 
     def _end(self, _: object = None) -> None:
         self.phase = Phase.ENDED
-        self._runner.executor.block_watch.note_end(self.id)
+        if not self._ending.is_thread_running:
+            self._runner.executor.block_watch.note_end(self.id)
         self._checkout.changed.notify()
 
     def _interrupt(self, outcome: Outcome) -> None:

@@ -69,7 +69,7 @@ class BlockWatch:
         self._lock = threading.RLock()
         self._pid = os.getpid()
         self._loop_ran_at = 0.0
-        self._is_pulsing = False
+        self._is_pulsing = self._is_closed = False
 
     def note(self, call: Call, heartbeat: str, left_s: float) -> None:
         """Call it before the callable starts, which may keep the GIL from its first line, and whenever it resumes."""
@@ -111,8 +111,8 @@ class BlockWatch:
                 self._renewer.free(self._slots.pop(id))
 
     def close(self) -> None:
-        for id in list(self._calls):
-            self.note_end(id)
+        """The alarms of code that runs on stay, since a stand-in keeps its mark for just as long."""
+        self._is_closed = True
 
     def _note_loop(self) -> None:
         self._loop_ran_at = time.monotonic()
@@ -120,7 +120,7 @@ class BlockWatch:
     def _pulse(self) -> None:
         while True:
             with self._lock:
-                if not (self._renewer and self._slots):
+                if self._is_closed or not (self._renewer and self._slots):
                     self._is_pulsing = False
                     return
                 suspect = self._suspect() if time.monotonic() - self._loop_ran_at > self._ttl_s else None

@@ -210,7 +210,8 @@ class Executor:
                 else:
                     unstarted = CannotStart(str(error))
             finally:
-                self.block_watch.note_end(job.id)  # another job may block the loop before this one's end is seen
+                if not ending.is_thread_running:
+                    self.block_watch.note_end(job.id)  # another job may block the loop before this one's end is seen
 
         async def until_ended() -> None:
             while not tenure.has_ended:
@@ -243,7 +244,7 @@ class Executor:
             return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
         finally:
             ending.is_thread_running = False
-            if self._async_in_threads or not inspect.isawaitable(result):
+            if ending.straggler or self._async_in_threads or not inspect.isawaitable(result):
                 self.block_watch.note_end(job.id)
 
     async def _spawn(
