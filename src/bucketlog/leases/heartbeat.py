@@ -35,6 +35,7 @@ class Exclusion(Struct, frozen=True, array_like=True):
 
     made_at: float  # by the bucket's clock, so only ever a hint
     nonce: int = 0  # a move erases a break's, and a watcher must not count a second break from its sight of the first
+    is_unused: bool = False  # its holder says that no work has begun under the grant, and none will
 
 
 Exclusions = dict[str, Exclusion]  # by the grant's token

@@ -84,8 +84,7 @@ class Reprieve:
             self._testing_since = now
             try:
                 with self.timing():
-                    is_news = any(grant.name not in before for grant in overdue)  # its holder may be unable to commit
-                    await self._use_bucket(is_news or any(self._outage_left_s(grant) > 0 for grant in overdue))
+                    await self._use_bucket(any(map(self._may_need_commits, overdue)))
             finally:
                 self._testing_since = math.inf
         self._overdue = {
@@ -109,6 +108,11 @@ class Reprieve:
         if tested is None or tested.token != grant.token:
             return math.inf
         return max(left_s, since + _TESTED_SHARE * grant.ttl_s - now)
+
+    def _may_need_commits(self, grant: Grant) -> bool:
+        """A holder that has given a job up may have done so because nobody can commit."""
+        is_given_up = self._observations.of(grant).exclusion is not None and not grant.broken_by
+        return is_given_up or self._outage_left_s(grant) > 0
 
     async def _use_bucket(self, with_a_round: bool) -> None:
         checkout = self._checkout

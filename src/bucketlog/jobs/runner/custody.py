@@ -23,6 +23,7 @@ from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.runner.completion import is_refusal
+from bucketlog.jobs.runner.giving_up import give_up_openly
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.deadline import Timing
@@ -193,7 +194,7 @@ class Custody:
             except Error:
                 failures = 0 if lease.is_lost else failures + 1
             if failures >= _MOST_FAILED_ROUNDS:
-                lease.stop("its runner cannot commit")
+                await give_up_openly(checkout, lease)
             await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
 
     async def _let_go_if(self, is_disk_failing: Callable[[], bool]) -> None:
