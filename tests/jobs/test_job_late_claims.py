@@ -15,6 +15,22 @@ def slow_head(world, seconds, client=None):
     return world.bucket.inject("latency", "GET,PUT", "head", client=client, seconds=seconds)
 
 
+async def claim_slowly(world, db):
+    """With the wait for spares, a runner that is slow from the start seldom gets as far as sending a claim."""
+    if world.waits_for_spares:
+        await db.jobs.submit("job", "one", {"seconds": 0}, delay=20)
+        await asyncio.sleep(19)
+        await (claim := world.bucket.inject("latency", "PUT", "head", client="slow", seconds=4)).reached()
+        world.bucket.heal(claim)
+        fault = slow_head(world, 4, "slow")
+    else:
+        fault = slow_head(world, 4, "slow")
+        await db.jobs.submit("job", "one", {"seconds": 0})
+    while (await db.jobs.show("one")).state != "running":
+        await asyncio.sleep(0.1)
+    return fault
+
+
 @with_and_without_the_wait
 @pytest.mark.parametrize("seconds", [1.8, 2, 2.5, 3, 4])
 @virtual
@@ -39,10 +55,7 @@ async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, 
     world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(attempts=1), ttl=TTL)
-    slow_head(world, 4, "slow")
-    await db.jobs.submit("job", "one", {"seconds": 0})
-    while (await db.jobs.show("one")).state != "running":
-        await asyncio.sleep(0.1)
+    await claim_slowly(world, db)
     await start_runner(world, "quick", starts.definition(attempts=1), ttl=TTL)
     assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
     assert len(starts) == 1
@@ -54,10 +67,7 @@ async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(
     world.waits_for_spares = waits
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(), ttl=TTL)
-    fault = slow_head(world, 4, "slow")
-    await db.jobs.submit("job", "one", {"seconds": 0})
-    while (await db.jobs.show("one")).state != "running":
-        await asyncio.sleep(0.1)
+    fault = await claim_slowly(world, db)
     world.bucket.heal(fault)  # or it would strike in place of the next
     for prefix in "head", "inbox/":
         world.bucket.inject("outage", "PUT", prefix, client="slow")
