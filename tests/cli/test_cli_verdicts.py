@@ -323,3 +323,18 @@ def test_a_runner_that_is_stopped_marks_what_a_stalled_reader_misses(cli, teamma
     runner.terminate()
     assert runner.wait(PATIENCE_S) == 0
     assert b"left out here" in runner.stderr.read()
+
+
+@pytest.mark.parametrize(
+    "tidying",
+    [
+        f"find .bucketlog/results -type d -empty -delete; {RESULT}",
+        "find .bucketlog/results -exec touch -t 202001010000 {} +",
+        "find .bucketlog/results -exec touch {} ';' -exec sleep 0.02 ';'",
+    ],
+)
+def test_a_job_may_prune_empty_folders_and_set_dates(cli, teammate, tidying):
+    define(cli, task=script(tidying))
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert teammate.jobs.show("one").state == "done"

@@ -117,23 +117,24 @@ async def test_a_lost_slot_is_not_woken_beside_the_next(world, is_retried):
     assert len(set(steps[-20:])) == 1
 
 
+@pytest.mark.parametrize("id", ["job@v1.2", "job@2027-01-09T11:50:38Z"])
 @virtual
-async def test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished(world):
+async def test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished(world, id):
     async def job(running):
         await asyncio.sleep(0 if running.id == "first" else 20)
 
     db, jobs = (await world.start("user", max_staleness=0)).db, {"job": JobDefinition(function=job, attempts=1)}
-    await db.commit(submit=[{"name": "job", "id": "first"}, {"name": "job", "id": "job@v1.2", "after": ["first"]}])
+    await db.commit(submit=[{"name": "job", "id": "first"}, {"name": "job", "id": id, "after": ["first"]}])
     runner = await start_runner(world, "a", jobs)
-    while (await db.jobs.show("job@v1.2")).state != "running":
+    while (await db.jobs.show(id)).state != "running":
         await asyncio.sleep(1)
     await start_runner(world, "b", jobs)
     world.bucket.inject("outage", client=runner.name)
-    assert (await db.jobs.wait("job@v1.2", 300)).state == "lost"
+    assert (await db.jobs.wait(id, 300)).state == "lost"
     await asyncio.sleep(30)
     world.bucket.heal()
     await asyncio.sleep(120)
-    assert (await db.jobs.show("job@v1.2")).state == "done"
+    assert (await db.jobs.show(id)).state == "done"
 
 
 @virtual
@@ -186,3 +187,17 @@ async def test_a_dependent_waits_for_code_that_was_cancelled_while_its_runner_wa
     assert not starts
     deploy.may_end = True
     await until(lambda: starts)
+
+
+@virtual
+async def test_no_slot_starts_beside_the_code_of_one_that_was_deleted(world):
+    stubborn = Stubborn()
+    jobs = {"job": JobDefinition(function=stubborn.run, timeout=5, **SKIP)}
+    db = (await apply_and_start(world, "a", jobs, concurrency=2)).db
+    await until(lambda: stubborn.ids)
+    user = (await world.start("user")).db
+    await user.jobs.delete((await db.jobs.wait(stubborn.ids[0])).id)
+    await asyncio.sleep(200)
+    assert len(stubborn.ids) == 1
+    stubborn.may_end = True
+    await until(lambda: len(stubborn.ids) > 1)

@@ -48,6 +48,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     after_submitted_at: list[float] = []  # of each dependency, since its id may be another job's once it is pruned
     is_written_off: bool = False
     delayed_at: float | None = None  # what `due_at` was counted from, unless that is `submitted_at`
+    was_retried: bool = False  # by a person, after it had ended
 
     @property
     def lane(self) -> keys.Lane:
@@ -87,7 +88,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         if state != "pending":
             return job.ended(state, now, keep_days)
         job = replace(job, state=state, keep_until=None)
-        return replace(job, excused=len(job.attempts), spared=0) if move is Move.RETRY else job
+        return replace(job, excused=len(job.attempts), spared=0, was_retried=True) if move is Move.RETRY else job
 
     def depends_on(self, index: int, other: "JobRecord") -> bool:
         """Whether the job that now has the id `after[index]` is the one that was meant."""
@@ -160,7 +161,8 @@ class JobEntry(Struct, frozen=True):
             from bucketlog.jobs.cron import slot_of  # it loads libraries that most commands do without
 
             # A schedule writes off only its newest slot, and could not find an older one that was retried and lost.
-            is_retried_slot = self.stored.ready_at is not None and slot_of(self.stored.name, self.id) is not None
+            was_retried = self.stored.was_retried or self.stored.excused > 0  # 0.3.0 stores only the latter
+            is_retried_slot = was_retried and slot_of(self.stored.name, self.id) is not None
             return self.stored.abandoned(attempt, self.claim, now, Move.GIVE_UP if is_retried_slot else Move.LOSE)
         return self.stored
 

@@ -24,13 +24,15 @@ _BACKDATING_S: Final = 10  # more than a tick of any file system's dates
 class ResultFile:
     """In a folder of one attempt's own, which also has a file with the job's id.
 
-    The result is alone in a backdated subfolder, whose date tells one that was deleted from one that was never written.
+    The result is in a backdated subfolder, whose date tells one that was deleted from one that was never written. A
+    hidden file there keeps that from being pruned as empty, and shows if all dates have been set, as `touch` can do.
     """
 
     def __init__(self, checkout: Checkout, generation: int) -> None:
         self._checkout = checkout
         self.folder = _folder(checkout) / str(generation)
         self.path = self.folder / "result" / "result.json"
+        self._witness = self.path.with_name(".date")
         self.exit = self.folder / "exit"  # from its keeper. While that is there, nothing else has been removed.
         self.unstarted = self.folder / "unstarted"  # there until a function has been loaded
 
@@ -40,9 +42,10 @@ class ResultFile:
         self.folder.mkdir()
         (self.folder / _ID).write_bytes(id.encode())
         (holder := self.path.parent).mkdir()
-        made_at = holder.stat().st_mtime
-        for path in holder, self.folder / _ID:
-            os.utime(path, (made_at, made_at - _BACKDATING_S))
+        date = int(holder.stat().st_mtime - _BACKDATING_S) & ~1  # some file systems keep only even seconds
+        self._witness.write_text(str(date))
+        for path in holder, self._witness:
+            os.utime(path, (date, date))
 
     def remove(self) -> None:
         with suppress(OSError):
@@ -62,11 +65,16 @@ class ResultFile:
     def _is_large(self) -> bool:
         return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
 
+    def _seems_unused(self) -> bool:
+        with suppress(FileNotFoundError, NotADirectoryError, ValueError):
+            date = int(self._witness.read_text())
+            return self.path.parent.stat().st_mtime == date or self._witness.stat().st_mtime != date
+        return False
+
     def _read(self) -> Any:
-        if self.path not in entries(holder := self.path.parent):
-            with suppress(FileNotFoundError, NotADirectoryError):
-                if holder.stat().st_mtime_ns == (self.folder / _ID).stat().st_mtime_ns:
-                    return None
+        if self.path not in entries(self.path.parent):
+            if self._seems_unused():
+                return None
             raise InvalidInput(
                 "The folder of BUCKETLOG_RESULT was emptied or changed, so it may have had one. "
                 "Keep clean-ups out of .bucketlog, and write {} to take a result back."

@@ -182,8 +182,10 @@ def making_way(view: LocalView, name: str, slot: int, now: float) -> Request | N
     """What keeps the earlier slots' code from running beside that one's. None if one is pending, or may be running."""
     edit, newest = HoldsEdit(view, now), _newest_slot(view, name, slot)
     for earlier in chain([newest], _live_slots(view, name)):
-        job = None if earlier is None or earlier > slot else edit.find(id := cron.slot_id(name, earlier))
-        if job and not edit.rely_on_stop(id, job):
+        if earlier is None or earlier > slot:
+            continue
+        job = edit.find(id := cron.slot_id(name, earlier))
+        if view.get(keys.straggler_key(id)) or (job and not edit.rely_on_stop(id, job)):  # a mark can outlive its job
             return None
     return edit.request()
 
