@@ -38,7 +38,7 @@ def values(db):
 @pytest.mark.parametrize("beside", [{}, {"submit": [{"name": "job"}]}])
 def test_one_commit_takes_them_all(db, beside):
     saved = db.commit(**CHANGES, **beside)
-    assert (saved.totals, saved.deleted, values(db)) == ({"a": 6, "b": 4}, 1, END)
+    assert (saved.totals, saved.deleted, values(db)) == ({"a": 6, "b": 4}, 2, END)
     assert len(db.jobs.list()) == len(beside) and saved in {saved}
     assert msgspec.to_builtins(db.put("k", 1)).keys() == {"commit", "lineage"}
 

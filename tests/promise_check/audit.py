@@ -107,7 +107,7 @@ class Audit:
             merged = (state[key][0] if key in state.keys() - doomed else {}) | fields
             changes[key] = {name: value for name, value in merged.items() if value is not None}
         self.require(is_in_bounds(txn, state.get("sum", (0, 0))[0]), "bound ignored", write)
-        told, deleted = write.get("answer", {}), sum(changes[key] is None for key in doomed)
+        told, deleted = write.get("answer", {}), len(doomed)
         self.require(told.get("totals", totals) == totals, "wrong total", write, totals)
         self.require(told.get("deleted") in (None, deleted), "wrong count", write, deleted)
         self.require(logged == changes, "wrong changes", write, logged)

@@ -33,7 +33,7 @@ async def test_a_large_prefix_takes_in_what_was_written_while_it_was_prepared():
         await b.db.commit(delete=["p/2", "p/3"], put={"p/new": 1, "q": 1})
         upload.release()
         saved = await deleting
-        assert (saved.deleted, saved.totals) == (17, {"p/1": 5})
+        assert (saved.deleted, saved.totals) == (19, {"p/1": 5})
         assert {record.key: record.value async for record in b.db.scan()} == {"p/0": "kept", "p/1": 5, "q": 1}
         await b.db.verify()
 

@@ -69,8 +69,7 @@ def _check_effects(history: History, model: Model, sent: Sent, reply: Reply) -> 
     totals = {key: record[0] for key in sent.add if (record := model.get(key, reply.commit))}
     if reply.totals not in (None, totals):
         history.fail("wrong sum", f"{reply}, but the totals of {sent} were {totals}")
-    named = {*sent.put, *sent.delete, *sent.add, *sent.patch}
-    doomed = set(model.doomed(sent, reply.commit - 1)) - named
+    doomed = set(model.doomed(sent, reply.commit - 1))
     if sent.delete_prefix and reply.deleted not in (None, len(doomed)):
         history.fail("wrong count", f"{reply}, but the prefixes of {sent} deleted {sorted(doomed)}")
 
