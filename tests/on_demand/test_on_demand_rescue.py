@@ -46,3 +46,20 @@ async def test_an_export_gives_the_kept_prefixes_and_the_newest_commits(loss, ha
         assert await exported(laptop.db, "notes/1", held=True) == {"notes/1": 1}
         with pytest.raises(InvalidInput):
             await exported(laptop.db, held=True, at=1)
+
+
+@virtual
+async def test_an_export_gives_no_record_that_an_unfetched_commit_may_have_changed(caplog):
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        laptop = await on_demand(world, "laptop", follow=False)
+        before = (await laptop.db.commit(put=(mine := {"price": "old", "user/ann": 1, "safe": 1}))).commit
+        await full.db.commit(put=rows("k/", range(900), 9) | {"price": "new"}, delete=["user/ann"])
+        await laptop.db.put("later", 1)
+        world.bucket.objects = {}
+
+        held = await exported(laptop.db, held=True)
+        assert held.keys() & {*mine, "later"} == {"safe", "later"}
+        assert f"--held --at {before}" in caplog.text
+        earlier = await exported(laptop.db, held=True, at=before)
+        assert earlier.items() >= mine.items() and "later" not in earlier

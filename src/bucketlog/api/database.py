@@ -628,10 +628,8 @@ class AsyncDatabase(AsyncAdministration):
 
         format = export_format(file, format)
         checkout = self._checkout
-        if held and at is not None:
-            raise InvalidInput("A checkout holds no earlier commit. Leave out either `held` or `at`.")
         if held or (at is None and self._max_staleness is None):
-            view = await view_to_rescue(checkout, key_range(prefix), only_held=held)
+            view = await view_to_rescue(checkout, key_range(prefix), only_held=held, at=at)
             scan = self._view_of(view).scan(prefix, where=where, fields=fields)
         else:
             if at is None and self._max_staleness:

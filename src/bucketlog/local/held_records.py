@@ -3,19 +3,37 @@
 from collections.abc import Iterator
 from itertools import chain
 
-from bucketlog.local.holding import Holding, kept_ranges
-from bucketlog.local.merge import Stream
+from msgspec.structs import replace
+
+from bucketlog.local.holding import Holding, Miss, kept_ranges
+from bucketlog.local.merge import Stream, select
 from bucketlog.local.remote_attachments import OutlinedLayer
 from bucketlog.local.table import Table
 from bucketlog.local.view import LocalView, Tables
 
 
-def held_records(view: LocalView) -> LocalView:
-    """Its kept prefixes, and the changes in its tail. Every other record looks absent."""
-    if (holding := view.tables.holding) is None:
-        return view
-    layers = (it.without_attachments() if isinstance(it, OutlinedLayer) else [it] for it in view.layers)
-    return LocalView(view.status, _KeptRanges(view.tables, holding), list(chain.from_iterable(layers)))
+class HeldRecords(LocalView):
+    """Those of its kept prefixes and its tail that are known to have stood at the commit. It is only for scanning."""
+
+    def __init__(self, view: LocalView, holding: Holding, commit: int) -> None:
+        outlined = [layer for layer in view.layers if isinstance(layer, OutlinedLayer)]
+        layers = (it.without_attachments() if isinstance(it, OutlinedLayer) else [it] for it in view.layers)
+        status = replace(view.status, position=replace(view.position, commit=commit))
+        super().__init__(status, _KeptRanges(view.tables, holding), list(chain.from_iterable(layers)))
+        self._keep = holding.keep
+        self.unfetched = [each for layer in outlined for each in layer.attachments if each.commit <= commit]
+
+    def _stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
+        for batch in super()._stream(start, end, reverse):
+            if any(known := list(map(self._is_known, batch.keys, batch.versions))):
+                yield select(batch, known)
+
+    def _is_known(self, key: bytes, version: int) -> bool:
+        later = () if key.startswith(self._keep) else (each for each in self.unfetched if each.commit > version)
+        try:
+            return version <= self.position.commit and not any(each.find(key) for each in later)
+        except Miss:
+            return False
 
 
 class _KeptRanges(Tables):
