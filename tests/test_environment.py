@@ -1,6 +1,7 @@
 """What is particular to a machine."""
 
 import asyncio
+import os
 import subprocess
 import sys
 import threading
@@ -52,3 +53,12 @@ def test_only_a_patient_task_waits_long_for_a_thread(monkeypatch, is_patient):
     monkeypatch.setattr(threading.Thread, "start", start)
     with nullcontext() if is_patient else pytest.raises(RuntimeError, match="new thread"):
         assert asyncio.run(offload()) == "done"
+
+
+def test_a_file_system_that_reports_no_sizes_is_not_full(url, tmp_path, monkeypatch):
+    """As ramfs and many FUSE mounts do."""
+    monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((4096, 4096, 0, 0, 0, 0, 0, 0, 0, 255)))
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        db.put("k", 1)
+        assert db.get("k").value == 1

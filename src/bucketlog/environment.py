@@ -162,7 +162,7 @@ class Environment:
     def free_disk_bytes(self, folder: Path) -> int:
         """Asked before every write of the local copy."""
         disk = os.statvfs(folder)
-        return disk.f_bavail * disk.f_frsize
+        return disk.f_bavail * disk.f_frsize if disk.f_blocks else sys.maxsize  # some file systems report no sizes
 
     async def offload(self, work: Callable[[], T]) -> T:
         """Run slow local work without holding up polls and writes. It waits a while for a thread if need be."""

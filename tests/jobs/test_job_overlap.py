@@ -7,6 +7,7 @@ import pytest
 from job_world import apply_and_start, holds_left, start_runner, until
 
 from bucketlog import JobDefinition
+from bucketlog.jobs.cron import slot_id, slot_of
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
 
@@ -201,3 +202,8 @@ async def test_no_slot_starts_beside_the_code_of_one_that_was_deleted(world):
     assert len(stubborn.ids) == 1
     stubborn.may_end = True
     await until(lambda: len(stubborn.ids) > 1)
+
+
+def test_only_an_id_with_its_jobs_name_is_a_slots():
+    assert slot_of("a@b", slot_id("a@b", 60)) == 60
+    assert slot_of("job", "2027-01-09T11:50:38+00:00") is None

@@ -93,8 +93,9 @@ def slot_id(name: str, slot: int) -> str:
 
 
 def slot_of(name: str, id: str) -> int | None:
+    its_name, _, time = id.rpartition("@")
     try:
-        return int(datetime.strptime(id.removeprefix(f"{name}@"), "%Y-%m-%dT%H:%M:%S%z").timestamp())
+        return int(datetime.strptime(time, "%Y-%m-%dT%H:%M:%S%z").timestamp()) if its_name == name else None
     except ValueError:
         return None
 
