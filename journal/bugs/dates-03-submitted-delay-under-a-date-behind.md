@@ -21,3 +21,7 @@ Limit: A log that has been silent for longer than the date is wrong by cannot co
 Still open: After such a silence, the delay is cut short by the date's error. Nothing more was tried. A delay could
 always count from the later of the two dates, which would make it late when the machine's is ahead. The test of this is
 in `tests/known_issues/test_open_wrong_dates.py`.
+
+No fix keeps both promises. A submitter whose own date is ten minutes ahead sees just the same, and with no runner
+watching it stores the same bytes. One job is due ten minutes after the other, so either a wrong machine makes delays
+late, or a wrong bucket makes them early. The first is the commoner fault.

@@ -24,3 +24,7 @@ Cost: A sound call that blocks the runner for over ten TTLs can cost the command
 
 Test: `test_the_commands_of_a_runner_that_hangs_are_taken_over_and_never_woken`, in
 `tests/cli/test_cli_blocked_runners.py`. What is open is in `tests/known_issues/test_open_hung_runners.py`.
+
+No fix keeps the other promises. Nothing tells a hang from a long call, so any bound ends some sound runner's jobs,
+which must start only once while it lives. Timing out the async jobs that are held up would fail sound jobs, and their
+retries would still wait for the code.

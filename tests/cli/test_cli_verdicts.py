@@ -338,3 +338,15 @@ def test_a_job_may_prune_empty_folders_and_set_dates(cli, teammate, tidying):
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     assert teammate.jobs.show("one").state == "done"
+
+
+@needs_proc
+def test_a_stop_that_ends_a_filter_after_its_job_is_marked(cli, teammate):
+    text = f"exec > >(sleep 600; cat); {GATED}; echo last"
+    runner, pid = start_one(cli, teammate, {"command": ["bash", "-c", text], "share_output": True}, "--ttl", "120")
+    signal_once(cli, teammate, runner)
+    (cli.folder / "open").touch()
+    until(lambda: not Path(f"/proc/{pid}").exists())
+    runner.terminate()
+    assert runner.wait(PATIENCE_S) == 0
+    assert "[processes that the job left" in "".join(part.text for part in teammate.jobs.logs("one"))

@@ -87,3 +87,13 @@ async def test_that_of_a_dead_runner_is_marked_as_missing(world, share_output):
     holder.crash()
     await start_runner(world, "other", jobs)
     assert (await db.jobs.wait("one", 200)).state == "lost" and (MARK in await logs(db)) == share_output
+
+
+@virtual
+async def test_a_backlog_that_the_bucket_refuses_does_not_hold_up_a_runners_end(world):
+    db, holder = await start_refused(world)
+    await db.commit(submit=[{"name": "job", "id": str(id)} for id in range(4)])
+    await db.jobs.wait("3", 600)
+    holder.control.drain()
+    await holder.working
+    await asyncio.wait_for(holder.run(holder.db.work(failing(0), until_idle=True)), 45)

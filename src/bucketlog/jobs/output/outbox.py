@@ -3,6 +3,7 @@
 import asyncio
 import math
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -51,9 +52,7 @@ class Outbox:
     async def keep_sending(self) -> None:
         while True:
             self._added.clear()
-            is_empty = False
-            with suppress(OSError):
-                is_empty = all([await self._try_to_send(path) for path in entries(self._folder) if not path.suffix])
+            is_empty = await self._send_all()
             if not await self._added.wait(0):
                 self._has_tried.set()
                 await self._added.wait(math.inf if is_empty else _RETRY_S)
@@ -62,11 +61,14 @@ class Outbox:
         """A throw-away checkout has no next runner."""
         await self._has_tried.wait()
 
-    async def _try_to_send(self, path: Path) -> bool:
+    async def _send_all(self) -> bool:
+        """False at the first failure. The order varies, so that one file cannot keep the rest back."""
         with suppress(Error, OSError):
-            if unsent := await self._checkout.env.offload(lambda: _read(path)):
-                await self._send(unsent)
-            path.unlink(missing_ok=True)
+            paths = [path for path in entries(self._folder) if not path.suffix]
+            for path in self._checkout.env.random.sample(paths, len(paths)):
+                if unsent := await self._checkout.env.offload(partial(_read, path)):
+                    await self._send(unsent)
+                path.unlink(missing_ok=True)
             return True
         return False
 
@@ -83,8 +85,8 @@ class Outbox:
 
 
 def _read(path: Path) -> Unsent | None:
-    """None if it is damaged. Readers are then told that the output is cut short."""
-    with suppress(ValueError, Corrupt):
+    """None if another runner has sent it, or if it is damaged, in which case readers keep their mark."""
+    with suppress(FileNotFoundError, ValueError, Corrupt):
         unsent = msgspec.msgpack.decode(path.read_bytes(), type=Unsent)
         for name, body in unsent.objects.items():
             checked_output(name, body)

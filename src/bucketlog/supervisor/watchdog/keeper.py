@@ -101,8 +101,7 @@ class _Command:
             while self._step():
                 pass
             has_ended_by_itself = self._exit is not None and not self._exit.was_told_to_end
-            if self._exit and has_ended_by_itself and self.has_survivors() and self._family.may_hold_output():
-                self._exit = self._exit._replace(has_cut_output=True)
+            self._note_cut()
         finally:
             self._kill()
         if not self.has_survivors():
@@ -195,11 +194,17 @@ class _Command:
     def _end(self, grace_s: float) -> None:
         """Only a running command has a grace: a frozen one is never woken to be told."""
         self._reap()  # one that has exited already was told nothing
+        self._note_cut()
         grace_s = grace_s if self._state is _CommandState.RUNNING else 0
         if grace_s and not self._is_ending:
             self._pass_on(signal.SIGTERM)
         self._is_ending = True
         self._end_at = min(self._end_at, self._now() + grace_s if grace_s else -_NEVER)
+
+    def _note_cut(self) -> None:
+        """Call it before ending whatever the command has left."""
+        if self._exit and not self._exit.was_told_to_end and self.has_survivors() and self._family.may_hold_output():
+            self._exit = self._exit._replace(has_cut_output=True)
 
     def _pass_on(self, number: int) -> None:
         self._was_signalled = True
