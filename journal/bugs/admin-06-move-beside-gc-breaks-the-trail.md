@@ -1,6 +1,6 @@
 # admin-06: a `gc` that overlaps a `move` leaves a hole in the trail
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,12 +9,10 @@ Showed: Both exited 0. Every later `backup` to the usual place exited 10.
 Cause: The collector extended the trail at the old place after the move had copied it, and committed its floor at the
 new one.
 
-Fix: A collector that has followed a move extends the trail again.
+Fix: The floor's commit has the precondition that the store has recorded no departure since the collection was planned.
+If it has, the collector starts again at the new place. The first fix extended the trail again after the floor, which a
+kill could prevent. That stays for the moves of older releases, which record none.
 
-Cost: If it is killed between its floor and that, the hole stays.
+Cost: Such a collection reads the history twice.
 
-Test: `test_a_collection_that_follows_a_move_leaves_no_hole_in_the_trail`, in
-`tests/maintenance/test_erasure_beside_others.py`.
-
-Still open: After such a kill, later backups to the usual place exit 10. Extending the trail at the new place before the
-floor is committed there was not tried. The test of this is in `tests/known_issues/test_open_stopped_upkeep.py`.
+Test: `tests/maintenance/test_trail_beside_others.py` and `tests/maintenance/test_erasure_beside_others.py`.

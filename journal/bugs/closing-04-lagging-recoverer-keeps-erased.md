@@ -20,6 +20,8 @@ Limit: If the trail is lost too, nothing shows that there was an erasure.
 Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased`, in
 `tests/copies/test_erasure_after_recovery.py`.
 
-Still open: If neither the bucket nor the checkout shows the erasure, the backup's old objects stay in the live prefix,
-with the value (rescue-03). Nothing more was tried. Nothing is left to tell by, so a recovery could only say so whenever
-old objects stay. The test of this is in `tests/known_issues/test_open_erasures.py`.
+Later: A recovery at a backup or a former place now always says so if the older objects stay, and to erase again.
+
+Still open: If neither the bucket nor the checkout shows the erasure, those objects keep the value until then
+(rescue-03). No fix exists. Every byte that is left is the same as if there had been no erasure, and in that case the
+old objects are promised to stay. The test of this is in `tests/known_issues/test_open_erasures.py`.

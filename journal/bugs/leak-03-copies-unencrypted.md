@@ -1,6 +1,6 @@
 # leak-03: `backup` and `move` stored objects unencrypted
 
-State: partly fixed
+State: fixed
 
 Found by: the `connector` tester, a model.
 
@@ -10,13 +10,13 @@ encryption. So did `recover --to`, and a later backup to a place that was first 
 Cause: The new place took its encryption from the checkout's note, which is only renewed when a write is denied.
 
 Fix: `backup` and `move` read the store's `traits` first, and fail if they cannot. Every backup stores them if the place
-has none. `recover --to` tries once and then goes by the note, since the old place may be gone. Objects that a backup
-already holds are not sent again.
+has none. `recover --to` tries once and then goes by the note, since the old place may be gone.
 
 Cost: A few more small requests for each backup or move. `recover --to` waits up to 5 s for a silent old place.
 
 Test: In `tests/bucket/test_traits.py`, `test_a_copy_takes_an_encryption_that_the_checkout_has_not_met` and
 `test_an_earlier_backup_takes_the_encryption_that_its_store_gains`.
 
-Still open: The objects that a backup already holds stay unencrypted. Nothing more was tried. It could send them again
-when its encryption changes. The test of this is in `tests/known_issues/test_open_exposed_values.py`.
+Later: The objects that a backup already held stayed unencrypted. Each run reads them all, so it now sends again any
+whose reply names another kind of encryption than the place asks for. It sends none for a change of KMS key alone, nor
+on a server whose replies name no encryption. `test_a_backup_encrypts_its_old_objects_once_its_store_is_encrypted` shows it.

@@ -17,6 +17,9 @@ does it. The address left by an earlier release is emptied only by a `move` in a
 
 **Test.** In `tests/copies/test_move.py`, `test_a_finished_move_leaves_no_commit_in_the_forwarding_address`.
 
-Still open: An address that an earlier release or a killed mover left keeps its last `head` through later erasures.
-Nothing more was tried. An erasure could empty the address at each place that the store has left. The test of this is in
-`tests/known_issues/test_open_erasures.py`.
+**Later.** An erasure does the same at each place on its server that the store or the checkout knows to have been left,
+and says what to delete there. It warns if one does not answer in 5 s. `tests/maintenance/test_second_passes.py` shows it.
+
+Still open: Releases up to 0.3.0 recorded no departure. If one left a last `head` in its address, only an erasure in a
+checkout that saw the move finds it. The move's message in the log was not tried, since it goes with the history. The
+test of this is in `tests/known_issues/test_open_erasures.py`.

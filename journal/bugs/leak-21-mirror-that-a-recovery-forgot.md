@@ -10,7 +10,7 @@ kept the value.
 Cause: Only a system record names the mirror, and that was among the lost writes.
 
 Fix: It is only narrowed. Every recovery's report says that a missing write may have set a mirror, which must be emptied
-by hand. It cannot do more: neither the bucket nor that checkout holds the mirror's name, so the value stays there until
+by hand. No fix exists: neither the bucket nor that checkout holds the mirror's name, so the value stays there until
 the user acts.
 
 Cost: One more sentence in the report.

@@ -1,6 +1,6 @@
 # other-45: after a spell of 403s, `follow` does no expiry for minutes
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,8 @@ Showed: 80 s after 35 s of denials had ended, a record with a `keep` of 20 s was
 
 Cause: `rest_after` in `maintenance/waiting.py` takes one denial for keys that only read, and rests 64 times as long.
 
-Tried: No fix.
+Fix: It rests so long only if the process has never written, its polls are not failing, and one more succeeds.
 
-Left to try: Rest so long only if the process has never written, or end the rest once a denied read works again.
+Cost: One poll after each denial, for keys that only read.
 
-Test: In `tests/known_issues/test_open_stopped_upkeep.py`.
+Test: `tests/maintenance/test_rest_after_denials.py`.

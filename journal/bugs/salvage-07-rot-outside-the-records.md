@@ -1,6 +1,6 @@
 # salvage-07: a rotted output, trail or anchor blocks `backup` or `recover`
 
-State: partly fixed
+State: fixed
 
 Found by: the tester of the fixes to salvage, a model.
 
@@ -17,5 +17,7 @@ Cost: A failed read proves no loss, so `move` and `gc` still stop until a rotted
 
 Test: `tests/copies/test_unreadable_objects.py`.
 
-Still open: `gc` and `move` stop at such an object. A waiver like `recover --without` was not tried for them. The test
-of this is in `tests/known_issues/test_open_stopped_upkeep.py`.
+Later: `gc` and `move` advised only trying again. They now name the object, and say to delete it if it is lost, after
+which they go on. That refusal stays, and breaks no promise: a rotted object answers as a throttled one does, so going
+on would drop the only copy of an output, or leave a hole in the trail, for a failed read.
+`tests/maintenance/test_trail_beside_others.py` follows the advice.

@@ -20,7 +20,11 @@ collection.
 No request can prevent that, since a PUT can be conditional only on its own key. The same holds for a post or a part.
 `test_a_second_erasure_deletes_what_a_killed_process_had_sent` shows all three, and the manual says when to erase again.
 
-Still open: An erasure can exit 0, and a killed process's spare, part or post then bring the value back until the next
-collection. That is also what remains of spares-16, oncall-03, oncall-04, lead-26, post-01, post-02 and leak-14. `gc`
-could say so, and schedule a second pass. Neither was tried. The test of this is in
+Later: An erasure now states a [second pass](../second-passes.md), which upkeep makes 16 minutes later. `gc` and
+`status` say when. `tests/maintenance/test_second_passes.py` shows it.
+
+Still open: Until that pass, a killed process's spare, part or post can bring the value back. If the process was paused,
+and sends it later still, it stays until the next collection. That is also what remains of spares-16, oncall-03,
+oncall-04, lead-26, post-01, post-02 and leak-14. No request can stop another's PUT, so only encrypting each stretch of
+history under a key that an erasure destroys would close this, in a new format. The test of this is in
 `tests/known_issues/test_open_erasures.py`.

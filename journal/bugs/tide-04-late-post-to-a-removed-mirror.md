@@ -1,6 +1,6 @@
 # tide-04: a removed mirror keeps erased values if a post reaches it late
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,7 +9,10 @@ exited 0, and the posts kept the value.
 
 Cause: `maintenance/mirror.py` waits 2 s, empties the mirror once, and forgets it.
 
-Fix: Nothing was tried. The store could keep it among its former mirrors until no request can land, and have a
-collection empty it then.
+Fix: A removed mirror stays among the former ones, which every erasure empties. A [second pass](../second-passes.md)
+empties it once more 16 minutes later, and only then forgets it.
 
-Test: `tests/known_issues/test_open_erasures.py`.
+Cost: If the mirror is closed to the store's keys by then, erasures ask for `mirror remove --force`. One whose bucket has
+been deleted is forgotten.
+
+Test: `tests/maintenance/test_second_passes.py`.

@@ -1,6 +1,6 @@
 # vault-03: an interrupted `recover --to` a backup leaves erased values there for ever
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of backups, moves and recoveries, a model.
 
@@ -11,14 +11,8 @@ Cause: The upload is named above every floor. Only an erasure looks there, and n
 
 Fix: Once the store has let any history go, `backup` brings such a copy up to date and then fails, and `move` refuses
 before it closes anything. Both name the folder. Neither deletes it: that recovery may be running, or hold commits that
-the store lacks.
+the store lacks. At first this missed a rehearsal that had taken writes, and whose `head` was then put back by hand.
 
-Cost: Backups to that place exit with 1 until the operator deletes the folder, or chooses a new prefix. A rehearsal that
-finished and took writes, and whose `head` was then put back by hand, is not noticed.
+Cost: Backups to that place exit with 1 until the operator deletes the folder, or chooses a new prefix.
 
-Test: `test_a_backup_with_the_upload_of_an_unfinished_recovery_is_kept_current_but_fails`, in
-`tests/copies/test_unfinished_copies.py`.
-
-Still open: A rehearsal that finished and took writes, and whose `head` was put back by hand, keeps erased values in the
-backup. Nothing more was tried. `backup` could name every lineage there that is not the store's. The test of this is in
-`tests/known_issues/test_open_erasures.py`.
+Test: `tests/copies/test_unfinished_copies.py` and `tests/maintenance/test_second_passes.py`.

@@ -277,6 +277,22 @@ def test_an_earlier_backup_takes_the_encryption_that_its_store_gains(store, url,
     assert store.read(f"{url}/copy/traits") == with_checksum(b'{"sse":"AES256"}')
 
 
+def test_a_backup_encrypts_its_old_objects_once_its_store_is_encrypted(store, url, folders):
+    [path] = checkouts(f"{url}/first", folders, 1)
+    with bucketlog.open(path, follow=False) as db:
+        db.jobs.submit("job")
+        db.work({"job": bucketlog.JobDefinition(command=["echo", "said"], share_output=True)}, until_idle=True)
+        db.snapshot()
+        db.backup(f"{url}/copy")
+        store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
+        db.backup(f"{url}/copy")
+        assert db.backup(f"{url}/copy").objects == 0
+    client, (bucket, _, prefix) = s3_client(store.environ()), f"{url}/copy/".removeprefix("s3://").partition("/")
+    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket, Prefix=prefix)["Contents"]]
+    assert any("/parts/" in key for key in keys) and any("/output/" in key for key in keys)
+    assert [key for key in keys if "ServerSideEncryption" not in client.head_object(Bucket=bucket, Key=key)] == []
+
+
 def test_an_open_database_reads_new_traits_at_its_next_denial(store, url, folders):
     [path] = checkouts(url, folders, 1)
     with bucketlog.open(path, follow=False) as db:

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import sys
 import threading
 
@@ -10,7 +9,6 @@ from cli.shell import PATIENCE_S
 from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
 
-from bucketlog.local.disk import try_lock
 from bucketlog.supervisor.watchdog import family
 
 IMPORTS_GZIP = """
@@ -23,15 +21,6 @@ class Announced(gzip.GzipFile):
 
 with bucketlog.open() as db:
     db.import_file(Announced(fileobj=open(os.pipe()[0], "rb")), format="jsonl")
-"""
-FORKS_WITH_A_LOCK = """
-import os, pathlib, sys
-from bucketlog.local.disk import try_lock
-
-lock = try_lock(pathlib.Path("lock"), create=True)
-if not os.fork():
-    print("forked", flush=True)
-sys.stdin.read()
 """
 WAITS_FOR_ALL_CHILDREN = """
 import os, time, bucketlog
@@ -58,15 +47,6 @@ def test_ctrl_c_ends_a_program_that_imports_from_an_idle_gzip_stream(cli):
     assert program.stdout.readline()
     program.send_signal(signal.SIGINT)
     expect(comes_true(5, lambda: program.poll() is not None), "it outlived Ctrl-C")
-
-
-@open_bug("apis-12")
-def test_a_lock_ends_when_its_taker_is_killed_though_a_forked_child_lives_on(cli):
-    taker = cli.start(command=[sys.executable, "-c", FORKS_WITH_A_LOCK], stdin=subprocess.PIPE)
-    assert taker.stdout.readline()
-    taker.kill()
-    taker.wait()
-    expect(try_lock(cli.folder / "lock"), "the child holds the lock")
 
 
 @open_bug("relief-04")

@@ -9,13 +9,13 @@ from copies.places import BACKUP, NEW, open_places, recover_to, start_at
 from copies.test_erasure_after_recovery import backed_up, erase, holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
-from mirror.mirror_world import founder
 from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Unfinished
+from bucketlog.copies import move
+from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.bucket import EXPRESS
 
 
 @open_bug("spares-02")
@@ -47,7 +47,8 @@ def die_as_the_new_place_opens(world, mover):
 
 @open_bug("leak-13")
 @virtual
-async def test_an_erasure_empties_a_forwarding_address_that_still_holds_the_last_head(world):
+async def test_an_erasure_empties_a_forwarding_address_that_an_older_release_left(world, monkeypatch):
+    monkeypatch.setattr(move, "recording", lambda _: Writes())
     [mover] = await idle(world, "mover")
     await mover.db.put("token", SECRET)
     die_as_the_new_place_opens(world, mover)  # which leaves the address as an older release did
@@ -71,42 +72,6 @@ async def test_a_recovery_onto_a_backup_keeps_no_value_whose_erasure_left_no_tra
     expect(not holding(backup), "the live store's prefix holds the value")
 
 
-@open_bug("vault-03")
-@virtual
-async def test_a_backup_drops_erased_values_from_a_finished_rehearsal_whose_head_was_put_back(world):
-    a, backup = await backed_up(world)
-    head = backup.read("head")
-    await recover_to(rehearser := await start_at(world, "r", BACKUP, follow=False), BACKUP, force=True)
-    await rehearser.db.put("rehearsed", 1)
-    await rehearser.db.close()
-    backup.write("head", head)
-    await a.run(erase(a.db))
-    with suppress(Unfinished):
-        await a.run(a.db.backup(BACKUP))
-        expect(not holding(backup), "the backup holds the value")
-
-
-@open_bug("lead-23")
-@virtual
-async def test_an_erasure_clears_or_names_the_copy_that_its_checkout_set_aside(world, caplog):
-    a, b = await idle(world, "a", "b")
-    await a.db.put("token", SECRET)
-    await b.db.sync()
-    await a.db.put("lost", 1)
-    await asyncio.sleep(1)
-    world.bucket.objects.clear()
-    await recover_to(b, None)
-    await a.db.close()
-    await a.run(a.join(set_aside=True))
-    db = (await world.start("a")).db
-    await db.delete("token")
-    await db.snapshot()
-    caplog.clear()
-    with suppress(Unfinished):
-        said = repr(await db.gc(keep_history=0)) + caplog.text
-        expect(not (left := files_with_secret(a.machine.path)) or ".bucketlog" in said, f"it stays in {left}")
-
-
 @open_bug("lead-23")
 @virtual
 async def test_an_erasure_reaches_the_cache_of_a_deleted_checkout(world):
@@ -118,24 +83,3 @@ async def test_an_erasure_reaches_the_cache_of_a_deleted_checkout(world):
     shutil.rmtree(machine.path)
     await erase(a.db)
     expect(not files_with_secret(machine.cache), "the cache holds the value")
-
-
-@open_bug("tide-04")
-@virtual
-async def test_an_erasure_reaches_a_post_that_came_late_to_a_removed_mirror(world):
-    async def write(db):
-        async with db:
-            while not is_removed:
-                await db.put("token", SECRET)
-
-    (a, mirror), is_removed = await founder(world), False
-    writers = [await world.start(name) for name in "bcd"]
-    posts = world.bucket.inject("late_write", "PUT", f"{EXPRESS}inbox/", seconds=6)
-    writing = [node.spawn(write(node.db)) for node in writers]
-    await asyncio.wait_for(posts.reached(), 30)
-    await a.run(a.db.remove_mirror())
-    is_removed = True
-    await asyncio.gather(*writing)
-    await asyncio.sleep(30)
-    await a.run(erase(a.db))
-    expect(not holding(mirror), "the former mirror holds the value")

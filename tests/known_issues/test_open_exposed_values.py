@@ -3,7 +3,6 @@
 import base64
 
 import pytest
-from minio_server import s3_client
 from open_bugs import expect, open_bug
 
 import bucketlog
@@ -29,20 +28,3 @@ def test_a_secret_from_a_file_or_in_base64_is_masked(cli, monkeypatch, script):
 def test_a_piped_export_passes_no_control_to_a_terminal(cli):
     cli("put", "k", "\x9b2J", "--string")
     expect("\x9b" not in cli("export").out, "the pipe got a C1 control")
-
-
-@open_bug("leak-03")
-def test_a_backup_encrypts_its_old_objects_once_its_store_is_encrypted(store, url, tmp_path):
-    bucketlog.init(f"{url}/first", tmp_path)
-    with bucketlog.open(tmp_path, follow=False) as db:
-        db.put("k", PASSWORD)
-        db.snapshot()
-        db.backup(f"{url}/copy")
-        store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
-        db.put("later", 1)
-        db.backup(f"{url}/copy")
-    client, (bucket, _, prefix) = s3_client(store.environ()), f"{url}/copy/".removeprefix("s3://").partition("/")
-    keys = [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket, Prefix=prefix)["Contents"]]
-    plain = [key for key in keys if "ServerSideEncryption" not in client.head_object(Bucket=bucket, Key=key)]
-    assert f"{prefix}head" not in plain
-    expect(not any("/parts/" in key for key in plain), "its records are not encrypted")

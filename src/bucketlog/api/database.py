@@ -265,6 +265,7 @@ class AsyncDatabase(AsyncAdministration):
 
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
+        from bucketlog.history.second_passes import last_due_at
         from bucketlog.jobs.ages import Ages
         from bucketlog.maintenance.mirror import examine_mirror
 
@@ -296,6 +297,7 @@ class AsyncDatabase(AsyncAdministration):
             copy_of=copy_of,
             mirror=mirror,
             on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep),
+            second_pass_at=await checkout.read_as_is(last_due_at),
             **ages._asdict(),
         )
 

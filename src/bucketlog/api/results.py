@@ -240,6 +240,7 @@ class Status(Struct, frozen=True):
     overdue_schedules: dict[str, float] = {}  # for how long each has had a slot that no runner has submitted
     mirror: MirrorStatus | None = None  # None if the store has none, or the state is not "current"
     on_demand: OnDemandStatus | None = None  # None if it holds every record
+    second_pass_at: float | None = None  # when upkeep is to look again for erased values, if it still must
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

@@ -59,6 +59,7 @@ class Fetched(Struct, frozen=True):
     object_size: int
     expiration: str = ""  # when, and by which rule, the server means to delete it
     modified: float | None = None  # whole Unix seconds, by the bucket's clock
+    encryption: str = ""  # its kind, if the server names one
 
 
 class NotModified(Struct, frozen=True):

@@ -181,7 +181,10 @@ class _Probe:
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
         if isinstance(found, Fetched):
-            self.expiration, found = self.expiration or found.expiration, replace(found, expiration="", modified=None)
+            self.expiration, found = (
+                self.expiration or found.expiration,
+                replace(found, expiration="", modified=None, encryption=""),
+            )
         if isinstance(found, Unknown) and found.code == REPLICATED:
             raise JoinRefused(f"Saved writes could be lost in {self._bucket.url}: {found.detail}.")
         if isinstance(found, Unknown) or (isinstance(found, Fetched) and (found.body in sent or found == old)):
@@ -205,7 +208,9 @@ class _Probe:
                 )
                 if isinstance(found, Unknown):
                     return found
-                if (replace(found, expiration="", modified=None) if isinstance(found, Fetched) else found) == want:
+                if (
+                    replace(found, expiration="", modified=None, encryption="") if isinstance(found, Fetched) else found
+                ) == want:
                     return None
                 if isinstance(found, NotModified) or found.body in (outdated.body, current.body):
                     raise self._unsafe(flaw)

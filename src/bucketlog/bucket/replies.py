@@ -56,7 +56,9 @@ def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | No
         return _not_s3(reply, "it lacks the bytes that were asked for")
     expiration = reply.headers.get(b"x-amz-expiration", b"").decode("latin-1")
     modified = parse_date(reply.headers.get(b"last-modified", b""))
-    return Fetched(reply.body[start - first : end - first], etag, size, expiration and _printable(expiration), modified)
+    encryption = reply.headers.get(b"x-amz-server-side-encryption", b"").decode("latin-1")
+    body = reply.body[start - first : end - first]
+    return Fetched(body, etag, size, expiration and _printable(expiration), modified, encryption)
 
 
 def read_put(reply: Reply) -> Stored | Unknown:

@@ -31,7 +31,7 @@ from bucketlog.copies.unlisted import shared_in
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.jobs.output.output import of_pruned_jobs, pruned_in
 from bucketlog.maintenance.collection import first_collected_round, garbage_test
-from bucketlog.maintenance.unfinished import uploads_among
+from bucketlog.maintenance.unfinished import name_folders, uploads_among
 from bucketlog.places.departures import has_left
 from bucketlog.places.residence import has_remains, require_format
 from bucketlog.places.whereabouts import original_of
@@ -50,6 +50,7 @@ from bucketlog.resets.scratch_checkout import records_at
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.stored_log.put_back import require_not_put_back
+from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import Progress, run_all, run_each, unreported
 
 T = TypeVar("T")
@@ -108,6 +109,7 @@ class Copier:
         self._senders: dict[str, Callable[[], Awaitable[object]]] = {}  # for each of the log's objects that it copied
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
+        self._encryption = ""  # that the target asks for, unless its server does not say how an object is encrypted
         self._checked_at = math.inf  # the store's commit when the target was compared with it
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
@@ -146,7 +148,8 @@ class Copier:
             body = self.as_backup(head)
             if body == found.body and (now := await examine(to)).is_missing:  # no swap would notice
                 found = now
-            is_published = found.forward or body == found.body or not await to.swap(names.HEAD, body, found.replaces)
+            is_there = body == found.body and not self._encryption
+            is_published = found.forward or is_there or not await to.swap(names.HEAD, body, found.replaces)
             if is_published and not await self._forget_if_deleted():
                 await self.publish_traits()
                 return head
@@ -225,6 +228,13 @@ class Copier:
 
     async def survey(self) -> None:
         self._listed = {entry.key: entry for entry in await self._list_target()}
+        if self._listed and (traits := self._to.bucket.traits.known) and traits.sse:
+            samples = [await self._to.get_start(key, 1) for key in (TRAITS, names.HEAD)]
+            if any(not isinstance(each, Fetched) or each.encryption == traits.sse for each in samples):
+                self._encryption = traits.sse
+
+    def _may_stay(self, found: Fetched) -> bool:
+        return self._encryption in ("", found.encryption)
 
     async def _list_target(self) -> list[Listed]:
         return [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
@@ -268,8 +278,10 @@ class Copier:
                 await self._send(names.TRAIL, partial(unwrap, Kind.CENSUS, self._store_id))
                 self._senders[names.TRAIL] = self._copy_trail
         except Unavailable as error:
-            if self._unread is None or isinstance(await self._source.get(names.TRAIL), Fetched):
+            if isinstance(await self._source.get(names.TRAIL), Fetched):
                 raise
+            if self._unread is None:
+                raise await with_way_out(self._source, names.TRAIL, error) from error
             logger.warning("%s. The backup does without it. If the server has lost it, delete it.", error.problem)
 
     async def copy_outputs(self, prefixes: Iterable[str], shared: Iterable[str] = ()) -> None:
@@ -277,7 +289,7 @@ class Copier:
         listed = await list_outputs(self._source, prefixes)
         await require_listed(self._source, shared, listed)
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
-        self._sound.update(await sound_outputs(self._to, there))
+        self._sound.update(await sound_outputs(self._to, there, self._may_stay))
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
         self._uploads.update(entry.key for entry in lacking)
         for entry in await send_outputs(self._source, self._to, lacking, self._listed, self._unread):
@@ -298,11 +310,10 @@ class Copier:
     def require_no_unfinished_recovery(self, head: Head, error: type[Error]) -> None:
         """No pruning reaches its upload, which may be a running recovery's, or the last copy of some commits."""
         if head.index.history_round and (lineages := uploads_among(self._listed.values(), head)):
-            folders = " and ".join(f"{names.LINEAGES}{lineage}/" for lineage in lineages)
             raise error(
                 f"The store was only backed up to {self._to.bucket.url}, at commit {head.position.commit}. "
-                "An unfinished recovery has left records there, which may include erased values. "
-                f"Choose a new prefix. Or, if that recovery was given up, delete {folders} there."
+                "A rehearsed or unfinished recovery has left records there, which may include erased values. "
+                f"Choose a new prefix. Or, if that recovery was given up, delete {name_folders(lineages)} there."
             )
 
     async def _reserve(self, reopens: bool) -> HeadStatus:
@@ -458,7 +469,7 @@ class Copier:
 
     async def _find_or_send(self, key: str, check: Callable[[bytes], T]) -> T:
         # One try: a server may never give an object that has rotted, and sending it again does no harm.
-        if key in self._listed and isinstance(found := await self._to.get(key), Fetched):
+        if key in self._listed and isinstance(found := await self._to.get(key), Fetched) and self._may_stay(found):
             with suppress(Corrupt):
                 return check(found.body)
         await self._send(key, check)

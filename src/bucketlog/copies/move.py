@@ -46,6 +46,7 @@ from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.erased import delete_left_behind
+from bucketlog.resets.handovers import has_opened, shed_handover
 from bucketlog.resets.head_status import (
     HeadStatus,
     examine,
@@ -58,7 +59,7 @@ from bucketlog.resets.head_status import (
 from bucketlog.resets.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.anchor import Reached, read_anchor
-from bucketlog.stored_log.end_marks import has_round_after, mark_end
+from bucketlog.stored_log.end_marks import has_round_after
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import Progress, run_all, run_each
@@ -91,31 +92,12 @@ async def _closed_last(client: BucketClient) -> str | None:
     while forward and forward.endpoint is None:
         async with aclosing(client.at(forward.url)) as onward:
             found = await examine(onward)
-        if not _has_opened(found, forward):
+        if not has_opened(found, forward):
             break
         async with aclosing(client.at(url)) as left:  # its mover may have died just after the opening
-            await _shed_handover(left, found.round)
+            await shed_handover(left, found.round)
         url, forward = forward.url, found.forward
     return url if forward else None
-
-
-def _has_opened(onward: HeadStatus, forward: Forward) -> bool:
-    return not onward.is_backup and onward.round > forward.round
-
-
-async def _shed_handover(old: BucketClient, opened_at: int) -> None:
-    """The forwarding address must stay for ever, so the last commits go where they can be deleted with the others."""
-    try:
-        found = await examine(old)
-        if found.forward and found.forward.round < opened_at and (head := handover_in(found.body).head):
-            last = HeadBytes(head).whole()
-            await old.create(names.new_object("heads", last.position, old.env.random), found.body)
-            shed = closed_head(last.position.store_id, found.forward, Handover())
-            if last.index.waits_for_spares:
-                await mark_end(old, last.position, shed)
-            await old.swap(names.HEAD, shed, found.replaces)
-    except Unavailable as error:
-        logger.warning("The head of %s may still hold the last commits that were made there: %s", old.bucket.url, error)
 
 
 async def _collected_to(client: BucketClient, store_id: bytes) -> Reached:
@@ -193,7 +175,7 @@ class _Mover:
                 advice=f"Run {forward_between(self._old.bucket, to.bucket, 0).again}.",
             ) from error
         failure = await self._restock_opened()
-        await _shed_handover(self._old, opening.round)
+        await shed_handover(self._old, opening.round)
         has_followed = False
         if to.bucket.endpoint == self._old.bucket.endpoint:
             with suppress(Error):  # any later command follows too
@@ -297,7 +279,7 @@ class _Mover:
                 self._may_be_closed = False  # it is a copy that was made during the move
                 raise not_home(self._old.bucket, home)
             return handover
-        if is_ours and (there := await examine(self._to)).head and _has_opened(there, found.forward):
+        if is_ours and (there := await examine(self._to)).head and has_opened(there, found.forward):
             self._last_head = self._to, there.head
             raise _Finished(there.head.position)
         cause = "move" if handover.head else "move or recovery"

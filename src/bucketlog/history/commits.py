@@ -20,6 +20,7 @@ from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
 from bucketlog.history.past import snapshot_for
 from bucketlog.history.reading import DroppedHistory
+from bucketlog.history.second_passes import SECOND_PASSES
 from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
 from bucketlog.places.departures import DEPARTURES
@@ -39,7 +40,7 @@ _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says not
 
 
 def _is_setting(key: bytes) -> bool:
-    return key in _SETTINGS or key.startswith(DEPARTURES)
+    return key in _SETTINGS or key.startswith((DEPARTURES, SECOND_PASSES))
 
 
 class Query(Struct, kw_only=True):

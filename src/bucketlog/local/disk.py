@@ -7,6 +7,7 @@ import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from weakref import WeakSet
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError
@@ -93,12 +94,13 @@ class Descriptor:
 
 
 class _ExclusiveLock(Descriptor):
-    """Closing is not enough to end it: a child that was forked meanwhile has a copy."""
+    """Closing is not enough to end it: a child that was forked meanwhile may not have closed its copy yet."""
 
-    __slots__ = ("_taker",)
+    __slots__ = ("__weakref__", "_taker")
 
     def __init__(self, path: Path, flags: int) -> None:
-        self._taker = os.getpid()
+        self._taker, self.number = os.getpid(), -1
+        _exclusive_locks.add(self)
         super().__init__(path, flags)
 
     def close(self) -> None:
@@ -106,6 +108,18 @@ class _ExclusiveLock(Descriptor):
             with suppress(OSError):
                 fcntl.flock(self.number, fcntl.LOCK_UN)
         super().close()
+
+
+_exclusive_locks: WeakSet[_ExclusiveLock] = WeakSet()
+
+
+def _close_inherited_locks() -> None:
+    """Or the child would hold them on, if its parent were killed."""
+    for lock in list(_exclusive_locks):
+        lock.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_locks)
 
 
 def try_lock(path: Path, *, shared: bool = False, create: bool = False) -> Descriptor | None:

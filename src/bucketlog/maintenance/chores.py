@@ -6,6 +6,7 @@ from contextlib import suppress
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
+from bucketlog.history.second_passes import due_passes
 from bucketlog.maintenance.expiry.due import due_prefixes
 from bucketlog.maintenance.merging import plan_merges
 from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
@@ -37,7 +38,7 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
         Chore.SNAPSHOT: needs_layer or is_base_due(head, now, tuning, only_overdue),
-        Chore.COLLECT: _is_collection_due(head, clock, tuning, OVERDUE if only_overdue else 1),
+        Chore.COLLECT: _is_collection_due(head, clock, tuning, OVERDUE if only_overdue else 1) or owes_a_pass(checkout),
     }
     return [chore for chore in Chore if is_due[chore]]
 
@@ -65,6 +66,12 @@ def chores_for(checkout: Checkout, head: Head, only_overdue: bool, eager: bool =
     chores = due_chores(checkout, head, is_sealer=eager or is_sealer(checkout, head), only_overdue=only_overdue)
     # Every writer waits on a combiner, so it leaves slow work to others.
     return [chore for chore in chores if chore is Chore.MERGE or eager or not checkout.health.is_combining]
+
+
+def owes_a_pass(checkout: Checkout) -> bool:
+    with suppress(Error):  # the next read or write meets it too
+        return bool(due_passes(checkout.local.view(), checkout.clock.time()))
+    return False
 
 
 def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:

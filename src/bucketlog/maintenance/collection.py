@@ -13,14 +13,15 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, Missing
+from bucketlog.bucket.client import BucketClient, Missing, logger
 from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.history import erasures, setting
+from bucketlog.history import erasures, second_passes, setting
 from bucketlog.history.dates import saved_rounds
 from bucketlog.history.reading import replanning
 from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.local.folder import asides_of, kept_copies
 from bucketlog.local.imports import KEPT_FOR_A_RERUN_S, sweep_workspaces
 from bucketlog.maintenance import census, leftovers
 from bucketlog.maintenance.attachments import unused_test
@@ -29,23 +30,28 @@ from bucketlog.maintenance.expiry.expired import wait_out_rounding
 from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
 from bucketlog.maintenance.floor import state_floor
 from bucketlog.maintenance.merging import upload_merged
-from bucketlog.maintenance.mirror import erase_mirrors, sweep_mirror
+from bucketlog.maintenance.mirror import erase_mirrors, retire_mirrors, sweep_mirror
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.snapshots_due import is_base_old
-from bucketlog.maintenance.unfinished import SPARED_S, unfinished_recoveries
+from bucketlog.maintenance.unfinished import SPARED_S, Remains, name_folders, unfinished_recoveries
+from bucketlog.places.departures import none_since
 from bucketlog.protocol import names
 from bucketlog.protocol.dates import DateTable
 from bucketlog.protocol.expiry import rules_in
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
+from bucketlog.protocol.mirroring import Mirroring
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
+from bucketlog.resets.erased import finish_purge
+from bucketlog.resets.handovers import shed_former_handovers
 from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.stored_log.late_uploads import spare_unsealed
+from bucketlog.stored_log.rot import with_way_out
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog.stored_log.trail import Stretch, extend_trail
@@ -159,16 +165,20 @@ class _Collector:
         self._oldest = self._as_planned(before).index.snapshots[0]
         self._drops_history = self._oldest != before.index.snapshots[0]
         self._done = done
+        self._passes: dict[bytes, int] = {}  # the second passes that were due as it began
 
     async def rehearse(self) -> Collection:
         head, garbage = await self._survey(self._as_planned)
         return self._report(head, garbage, 0, dry_run=True)
 
     async def run(self, is_asked_for: bool) -> Collection | None:
-        """None if another collection has overtaken its plan."""
+        """None if another collection or a move has overtaken its plan."""
         checkout = self._checkout
         for fence in self._fences:
             fence.check()
+        self._passes, former_mirrors = await checkout.read(
+            lambda view: (second_passes.due_passes(view, checkout.clock.time()), Mirroring.of(view).former), None
+        )
         if self._drops_history or self._changes_setting:
             await self.rehearse()  # so that a bucket which cannot be listed or read loses no history
         if len(lineages := self._before.index.lineages) > 1:  # the rounds that show them may be about to go
@@ -177,9 +187,7 @@ class _Collector:
         place, trail, dates = self._client.bucket, None, DateTable(checkout.clock.widest_bounds()[0])
         if self._drops_history:
             trail = await _let_go(checkout, self._before, self._oldest.position, dates)
-        unfinished, are_some_spared = (
-            await unfinished_recoveries(self._client, self._before) if self._is_erasure else ([], False)
-        )
+        recoveries = await unfinished_recoveries(self._client, self._before) if self._is_erasure else Remains()
         swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
         if swept.writes.keys:
             await checkout.commit(replace(swept, message="remove old places in line"), self._fences)
@@ -188,12 +196,12 @@ class _Collector:
         try:
             await self._change_history(is_asked_for, dates)
         except Conflict:
-            if self._floor.fits((await checkout.head()).index):
+            if self._floor.fits((await checkout.head()).index) and self._client.bucket is place:
                 raise
             return None
-        if trail and self._client.bucket is not place:  # a move may have copied the trail before it was extended
+        if trail and self._client.bucket is not place:  # the move of an older release records no departure
             await extend_trail(self._client, checkout.store_id, *trail)
-        await self._client.delete([entry.key for entry in unfinished])
+        await self._client.delete([entry.key for entry in recoveries.abandoned])
         if await self._cut_oldest_segment() or self._drops_history:
             # Those rounds may have sealed, or replaced, a segment that is named above the first floor.
             head = await checkout.head()
@@ -205,6 +213,7 @@ class _Collector:
             head, remains = await self._survey(lambda head: head)
             await self._delete(head, remains)
             garbage = list({entry.key: entry for entry in garbage + remains}.values())
+        await self._finish_passes(former_mirrors)
         heartbeats = await delete_dead_heartbeats(checkout)
         kept_s = 0 if is_asked_for else KEPT_FOR_A_RERUN_S
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env, kept_s))
@@ -221,12 +230,24 @@ class _Collector:
                 "The oldest segment could not be rewritten, so it still holds commits from before the history. "
                 "Run `bucketlog snapshot`, and then this again."
             )
-        if are_some_spared:
+        if self._is_erasure:
+            await shed_former_handovers(checkout)
+            _warn_of_copies(checkout, recoveries)
+        if recoveries.are_some_spared:
             raise Unfinished(
                 "The history is erased, but a recovery that may still be running has uploaded records of its own. "
                 f"Run this again in {SPARED_S / 60:g} minutes."
             )
         return self._report(head, garbage, heartbeats, dry_run=False)
+
+    async def _finish_passes(self, former_mirrors: list[str]) -> None:
+        await finish_purge(self._checkout)
+        if second_passes.FORMER_MIRRORS in self._passes:
+            await retire_mirrors(self._checkout, former_mirrors, self._fences)
+        if second_passes.LATE_UPLOADS in self._passes:
+            await sweep_mirror(self._checkout, older_than_s=0)
+        if self._passes:
+            await self._checkout.update(partial(second_passes.finishing, passes=self._passes), self._fences, None)
 
     async def _delete(self, head: Head, garbage: list[Listed]) -> None:
         """Some of it may be the only spares of rounds that are not sealed yet, so those are first stored again."""
@@ -246,18 +267,22 @@ class _Collector:
         last_round = min(at := self._oldest.position.round, names.round_of(self._oldest.key) or at)
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
             notes.append(erasures.noting(last_round))
+            notes.append(second_passes.after_late_requests(second_passes.LATE_UPLOADS, self._client.time()))
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]
         if self._drops_history:
             notes += await self._checkout.read(partial(dates.noting, costs_a_commit=not news), None)
+        # A move may have copied the trail before it was extended.
+        unmoved = [await self._checkout.read(partial(none_since, commit=self._before.position.commit), None)]
+        ranges = unmoved if self._drops_history else []
         if news or notes:  # an edit takes no commit, so it would not show in the log
             writes = Writes([key for it in notes for key in it.keys], [value for it in notes for value in it.values])
-            await self._commit(Request(writes, message=f"gc: {', and '.join(news)}" if news else ""))
+            await self._commit(Request(writes, ranges=ranges, message=f"gc: {', and '.join(news)}" if news else ""))
             self._done += ["was announced in the log"] * bool(news)
         if self._changes_setting:
             await self._commit(Request(edit=Configure(history_s=float(self._history_s))))
             self._done.append(f"set the store to keep {span} of history")
             await self._mend_copy_of_setting(self._history_s)
-        await self._commit(Request(edit=self._floor))
+        await self._commit(Request(ranges=ranges, edit=self._floor))
         if self._drops_history:
             self._done.append(f"dropped the history before commit {self._oldest.commit}")
 
@@ -297,13 +322,20 @@ class _Collector:
             return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
-        return head, garbage + await _leftovers(self._client, head, self._history_s, self._is_erasure)
+        erases = self._is_erasure or second_passes.LATE_UPLOADS in self._passes
+        return head, garbage + await _leftovers(self._client, head, 0 if erases else self._history_s, erases)
 
     def _report(self, head: Head, garbage: list[Listed], heartbeats: int, *, dry_run: bool) -> Collection:
         began_at = self._before.position.round  # a rehearsal cannot foresee what its own rounds leave behind
         garbage = [entry for entry in garbage if (names.round_of(entry.key) or 0) <= began_at]
         size, dropped = sum(entry.size for entry in garbage), len(self._floor.drop_snapshots)
         return Collection(len(garbage) + heartbeats, size, dropped, head.index.snapshots[0].commit, dry_run)
+
+
+def _warn_of_copies(checkout: Checkout, recoveries: Remains) -> None:
+    copies = [str(path) for path in (*kept_copies(checkout.folder), *sorted(asides_of(checkout.folder)))]
+    for copy in *copies, *(f"{checkout.url}/{name_folders([lineage])}" for lineage in recoveries.landed):
+        logger.warning("%s may hold erased values. It stays, since it may also hold writes that the log lacks.", copy)
 
 
 def _reaches_past_history(index: Index, history_round: int) -> bool:
@@ -378,7 +410,10 @@ async def _let_go(
                     room -= receipts[-1].size
     trail = (Stretch.ending_at(last.round, chains[::-1]), receipts) if chains else None
     if trail:
-        await extend_trail(checkout.client, checkout.store_id, *trail)
+        try:
+            await extend_trail(checkout.client, checkout.store_id, *trail)
+        except Unavailable as error:
+            raise await with_way_out(checkout.client, names.TRAIL, error) from error
     recent_s = _YOUNGEST_DROPPED_S + head.pace_ms / 1000
     await asyncio.sleep(min(recent_s, last.time + recent_s - checkout.clock.time()))
     return trail

@@ -15,7 +15,7 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
-from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer, prefixes_to_sweep
+from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer, owes_a_pass, prefixes_to_sweep
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
 from bucketlog.maintenance.snapshots_due import calls_for_base
@@ -77,7 +77,7 @@ class Maintainer:
             self._served_segment = head.index.segments[-1].key
             return bool(self._has_chores(head, is_sealer=True) and await self._keep_up())
         waits_for_calm = self._waits_for_calm(health.header)
-        is_due = head is not None and self._has_chores(head)
+        is_due = self._has_chores(head) if head else owes_a_pass(self._checkout)
         if not (is_due or self._has_moved_far(self._looked_at, health.header)):
             self._act_at = None
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):

@@ -15,6 +15,7 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.settings import is_directory_bucket
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, InvalidInput, JoinRefused, Unavailable, Unfinished
+from bucketlog.history.second_passes import FORMER_MIRRORS, after_late_requests
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Decision
@@ -23,6 +24,7 @@ from bucketlog.protocol.mirror_versions import split_label
 from bucketlog.protocol.mirroring import MOST_COPIES, Mirroring, copy_key, folder_in
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Writes
 from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.snapshots.reports import MirrorStatus
 
@@ -46,15 +48,20 @@ async def set_mirror(checkout: Checkout, url: str, copies: int, fences: Sequence
     url = url.rstrip("/")
     async with _client_of(checkout, url) as mirror:
         await _require_conditions(mirror)
-
-    def plan(view: LocalView) -> Request:
-        return Mirroring.of(view).changed_to(url, copies).replacing(view, f"Set the mirror to {url}")
-
-    saved = cast(Decision, await checkout.update(plan, fences))
+    saved = await _change(checkout, url, copies, f"Set the mirror to {url}", fences)
     with suppress(Error):  # followers would
         await checkout.refresh_mirror()
-    await _tidy_former(checkout, fences)
+    await _empty_former(checkout)
     return saved
+
+
+async def _change(checkout: Checkout, url: str | None, copies: int, message: str, fences: Sequence[Fence]) -> Decision:
+    def plan(view: LocalView) -> Request:
+        request = (new := Mirroring.of(view).changed_to(url, copies)).replacing(view, message)
+        own, due = request.writes, after_late_requests(FORMER_MIRRORS, checkout.clock.time())
+        return replace(request, writes=Writes(own.keys + due.keys, own.values + due.values)) if new.former else request
+
+    return cast(Decision, await checkout.update(plan, fences))
 
 
 async def _require_conditions(mirror: BucketClient) -> None:
@@ -72,12 +79,22 @@ async def _require_conditions(mirror: BucketClient) -> None:
 
 async def remove_mirror(checkout: Checkout, force: bool, fences: Sequence[Fence]) -> Decision:
     """With `force`, the store forgets even a mirror that cannot be emptied."""
-    saved = await checkout.update(
-        lambda view: Mirroring.of(view).changed_to(None).replacing(view, "Remove the mirror"), fences
-    )
-    if (left := await _tidy_former(checkout, fences)) and force:
+    saved = await _change(checkout, None, 1, "Remove the mirror", fences)
+    if (left := await _empty_former(checkout)) and force:
         await _forget(checkout, left, fences)
-    return cast(Decision, saved)
+    return saved
+
+
+async def retire_mirrors(checkout: Checkout, urls: list[str], fences: Sequence[Fence]) -> None:
+    """Former ones, at which no post can land any more. One that does not answer is left to the next erasure."""
+    for url in urls:
+        async with _client_of(checkout, url, _ANSWER_S) as mirror:
+            try:
+                await _delete_all(mirror)
+            except Unavailable:
+                if mirror.last_failure is None or mirror.last_failure.code != "NoSuchBucket":
+                    continue
+        await _forget(checkout, [url], fences)
 
 
 async def erase_mirrors(checkout: Checkout) -> None:
@@ -118,10 +135,10 @@ async def empty_mirrors_left(
             logger.warning("The mirror %s on the old server did not answer. %s. %s.", url, advice, error.problem)
 
 
-async def sweep_mirror(checkout: Checkout) -> None:
+async def sweep_mirror(checkout: Checkout, older_than_s: float = math.inf) -> None:
     """Delete the posts that its combiners have left behind, if it answers."""
     if url := (await checkout.read(Mirroring.of, None)).url:
-        expired_at = checkout.clock.time() - checkout.env.tuning.proposal_lifetime_s
+        expired_at = checkout.clock.time() - min(older_than_s, checkout.env.tuning.proposal_lifetime_s)
         with suppress(Unavailable):
             async with _client_of(checkout, url, _ANSWER_S) as mirror:
                 await mirror.delete([it.key for it in await mirror.listing(names.INBOX) if it.modified < expired_at])
@@ -152,7 +169,7 @@ async def examine_mirror(checkout: Checkout, head: Head) -> MirrorStatus | None:
     return status("current")
 
 
-async def _tidy_former(checkout: Checkout, fences: Sequence[Fence]) -> list[str]:
+async def _empty_former(checkout: Checkout) -> list[str]:
     """Gives those that could not be emptied. The change is already saved, so no failure is raised."""
     left: list[str] = []
     with suppress(Error):
@@ -162,8 +179,6 @@ async def _tidy_former(checkout: Checkout, fences: Sequence[Fence]) -> list[str]
             except Unavailable as error:
                 logger.warning("The former mirror %s could not be emptied. %s.", url, error.problem)
                 left.append(url)
-            else:
-                await _forget(checkout, [url], fences)
     return left
 
 
@@ -184,9 +199,13 @@ async def _empty(
     server: BucketClient | None = None,
 ) -> None:
     async with _client_of(checkout, url, patience_s, server) as mirror:
-        await mirror.delete([copy_key(number) for number in range(MOST_COPIES)])
-        await asyncio.sleep(posting_s)
-        await mirror.delete([entry.key for entry in await mirror.whole_listing(names.INBOX)])
+        await _delete_all(mirror, posting_s)
+
+
+async def _delete_all(mirror: BucketClient, posting_s: float = 0.0) -> None:
+    await mirror.delete([copy_key(number) for number in range(MOST_COPIES)])
+    await asyncio.sleep(posting_s)
+    await mirror.delete([entry.key for entry in await mirror.whole_listing(names.INBOX)])
 
 
 def _client_of(

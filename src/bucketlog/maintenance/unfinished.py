@@ -5,7 +5,8 @@ That commit names the erasure's lineage, so it fails if a rewind or a recovery h
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Listed
@@ -16,15 +17,26 @@ from bucketlog.protocol.position import RECOVERY_GAP
 SPARED_S = 600.0  # the recovery of an older release would land all the same
 
 
-async def unfinished_recoveries(client: BucketClient, head: Head) -> tuple[list[Listed], bool]:
-    """Their objects, and whether some are spared for now. One that has rounds did land, and may hold saved writes."""
-    found = list(uploads_among(await client.whole_listing(names.LINEAGES), head).values())
+class Remains(NamedTuple):
+    abandoned: Sequence[Listed] = ()
+    are_some_spared: bool = False  # for now
+    landed: Sequence[str] = ()  # lineages that have rounds, and so may hold saved writes
+
+
+async def unfinished_recoveries(client: BucketClient, head: Head) -> Remains:
+    by_lineage = uploads_among(await client.whole_listing(names.LINEAGES), head)
+    landed = [lineage for lineage, entries in by_lineage.items() if any("/segments/" in it.key for it in entries)]
+    found = [entries for lineage, entries in by_lineage.items() if lineage not in landed]
     old = [entries for entries in found if client.time() - max(entry.modified for entry in entries) > SPARED_S]
-    return [entry for entries in old for entry in entries], len(old) < len(found)
+    return Remains([entry for entries in old for entry in entries], len(old) < len(found), landed)
+
+
+def name_folders(lineages: Iterable[str]) -> str:
+    return " and ".join(f"{names.LINEAGES}{lineage}/" for lineage in lineages)
 
 
 def uploads_among(listed: Iterable[Listed], head: Head) -> dict[str, list[Listed]]:
-    """Those objects, by lineage."""
+    """The objects of the recoveries that this `head` does not know, by lineage."""
     by_lineage, known = defaultdict(list), {lineage.id.hex(): lineage.cause for lineage in head.index.lineages}
     # The rival of a recovery that did land is named just above it.
     above = head.position.round + (1 if "recover" in known.values() else RECOVERY_GAP // 2)
@@ -34,5 +46,5 @@ def uploads_among(listed: Iterable[Listed], head: Head) -> dict[str, list[Listed
     return {
         lineage: entries
         for lineage, entries in by_lineage.items()
-        if all(names.named_from(entry.key, above) and "/segments/" not in entry.key for entry in entries)
+        if all(names.named_from(entry.key, above) for entry in entries)
     }

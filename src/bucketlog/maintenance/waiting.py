@@ -3,7 +3,7 @@
 import math
 from contextlib import suppress
 
-from bucketlog.bucket.client import Retry, logger
+from bucketlog.bucket.client import Action, Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
@@ -38,8 +38,16 @@ def on_demand_wait_s(checkout: Checkout) -> float:
 
 
 async def rest_after(error: BaseException, checkout: Checkout, retry: Retry) -> None:
-    is_denied = checkout.client.was_denied  # as for a read-only checkout
+    is_denied = checkout.client.was_denied
     log = logger.info if isinstance(error, Error) else logger.warning
     (logger.debug if is_denied else log)("upkeep will be tried again later: %s", error)
-    first_s = checkout.env.tuning.upkeep_stagger_s * (64 if is_denied else 1)
+    first_s = checkout.env.tuning.upkeep_stagger_s * (64 if is_denied and await _only_reads(checkout) else 1)
     await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)
+
+
+async def _only_reads(checkout: Checkout) -> bool:
+    """Keys that have written, or that cannot read either, are more likely in an outage."""
+    if checkout.client.allowed.isdisjoint((Action.WRITE, Action.COMMIT)) and checkout.health.slowdown <= 1:
+        with suppress(Error):
+            return await checkout.poller.poll()
+    return False

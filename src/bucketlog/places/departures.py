@@ -16,6 +16,7 @@ from bucketlog.local.disk import replace_file
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Forward, is_same_endpoint
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.proposals import RangeCheck
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
 DEPARTURES: Final = SYSTEM + b"left/"
@@ -52,6 +53,12 @@ def has_left(state: State, url: str, forward: Forward, last: Head | None) -> boo
     """Whether these very records went on from the place with that forwarding address and last `head`."""
     found = url, forward.round, last.position.chain if last else b""
     return any((each.url, each.round, each.chain) == found for each in _recorded(state))
+
+
+def none_since(state: State, commit: int) -> RangeCheck:
+    """The precondition that the store has left no place after that commit."""
+    end = prefix_end(DEPARTURES)
+    return RangeCheck(DEPARTURES, end, sum(version <= commit for _, _, version in state.scan(DEPARTURES, end)), commit)
 
 
 def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> None:

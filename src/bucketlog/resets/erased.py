@@ -4,19 +4,22 @@ since it spares whatever a recovery left behind.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import aclosing
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from bucketlog.bucket.client import BucketClient, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.erasures import erased_through
+from bucketlog.history.second_passes import RECOVERED_PLACE, SecondPass
 from bucketlog.places.departures import has_left
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
+from bucketlog.protocol.records import Writes
 from bucketlog.resets.head_status import examine
 from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.trail import read_collected_rounds
@@ -63,15 +66,45 @@ class Purge(Struct, frozen=True):
         is_ours = self.lineages is None or (key.startswith(names.LINEAGES) and names.lineage_of(key) in self.lineages)
         return is_ours and round >= self.first_round
 
+    async def find(self, client: BucketClient, floor: int) -> dict[str, int]:
+        rounds = await rounds_below(client, floor) | await rounds_below(client, floor, names.INBOX)
+        return {key: round for key, round in rounds.items() if self.takes(key, round)}
+
+    def stating(self, time: float, home_id: float, held_round: int, floor: int) -> Writes:
+        """For the recovery's own round, since its process may be killed once that has landed."""
+        lineages = None if self.lineages is None else sorted(self.lineages)
+        stated = _StatedPurge(time, home_id, self.first_round, held_round, floor, lineages)
+        return Writes([RECOVERED_PLACE], [json.encode(stated)])
+
     async def run(self, client: BucketClient, floor: int) -> None:
         try:
-            rounds = await rounds_below(client, floor) | await rounds_below(client, floor, names.INBOX)
-            await client.delete([key for key, round in rounds.items() if self.takes(key, round)])
+            await client.delete(list(await self.find(client, floor)))
         except Unavailable as error:
             raise Unfinished(
                 f"The store is recovered, but {client.bucket.url} may still hold erased values. {error.problem}",
                 advice="Run `bucketlog gc --keep-history 0` there.",
             ) from error
+
+
+class _StatedPurge(SecondPass, frozen=True):
+    home: float  # its id: at any other, objects with these names may be the last copy of some commits
+    first_round: int
+    held_round: int
+    floor: int
+    lineages: list[bytes] | None
+
+    def may_be_a_late_spare(self, key: str, round: int) -> bool:
+        return "/segments/" in key and self.held_round < round < self.held_round + RECOVERY_GAP // 2
+
+
+async def finish_purge(checkout: Checkout) -> None:
+    if not (entry := await checkout.read(lambda view: view.get(RECOVERED_PLACE), None)):
+        return
+    stated = json.decode(entry[0], type=_StatedPurge)
+    async with aclosing(checkout.client.at(checkout.url)) as place:  # which follows no move
+        if (home := (await checkout.head()).index.home) and (home.id, home.url) == (stated.home, place.bucket.url):
+            found = await Purge(stated.first_round, stated.lineages).find(place, stated.floor)
+            await place.delete([key for key, round in found.items() if not stated.may_be_a_late_spare(key, round)])
 
 
 def plan_purge(

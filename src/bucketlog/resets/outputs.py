@@ -1,6 +1,6 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import count
 
@@ -9,6 +9,7 @@ from bucketlog.bucket.interface import CREATE, Fetched, Listed, Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.history.outputs import END, check_end, chunk_name, read_output, unwrap_chunk
 from bucketlog.protocol import names
+from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import run_each
 
 _LISTINGS_AT_ONCE = 256  # writes are paused during a move's last pass
@@ -44,12 +45,15 @@ async def require_listed(client: BucketClient, ends: Iterable[str], listed: Coll
     await run_each([key for end in ends for key in (end, next_chunk(end)) if key not in listed], look_for, _AT_ONCE)
 
 
-async def sound_outputs(client: BucketClient, entries: Iterable[Listed]) -> list[str]:
+async def sound_outputs(
+    client: BucketClient, entries: Iterable[Listed], may_stay: Callable[[Fetched], bool]
+) -> list[str]:
     """The keys of those that this place holds too, as one read and their own checksums show."""
     sound = []
 
     async def read(entry: Listed) -> None:
-        if isinstance(found := await client.get(entry.key), Fetched) and len(found.body) == entry.size:
+        found = await client.get(entry.key)
+        if isinstance(found, Fetched) and len(found.body) == entry.size and may_stay(found):
             with suppress(Corrupt):
                 if check_end(found.body) if entry.key.endswith(END) else unwrap_chunk(found.body):
                     sound.append(entry.key)
@@ -82,7 +86,9 @@ async def send_outputs(
             await to.swap(entry.key, damage.body, CREATE)
             return
         except Unavailable as error:
-            if unread is None or len(unread) >= _MOST_UNREAD:
+            if unread is None:
+                raise await with_way_out(source, entry.key, error) from error
+            if len(unread) >= _MOST_UNREAD:
                 raise
             unread[entry.key] = error
             await source.listed(entry.key)  # which raises in an outage

@@ -227,6 +227,11 @@ class RecoverySurvey:
             self._on_erasures += (
                 " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
             )
+        elif (copy or forward) and not (self.purge or target.is_live):  # an erasure may be among the missing writes
+            self._on_erasures += (
+                " The older objects there stay. If any value has been erased since they were stored, run"
+                " `bucketlog gc --keep-history 0` again."
+            )
 
     async def _collected_round(self) -> int:
         """With `head` lost, only the trail tells a checkout of a collection that it slept through."""

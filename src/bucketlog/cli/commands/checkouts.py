@@ -138,6 +138,8 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
     if mirror := status.mirror:
         state = f"{mirror.state.upper()}: {mirror.problem}" if mirror.problem else f"polled every {mirror.poll_s:g} s"
         yield "mirror", f"{mirror.url}, {state}"
+    if status.second_pass_at is not None:
+        yield "erasure", f"a second pass is due from {text.moment(status.second_pass_at)}"
     yield from age_rows(status)
     if held := status.on_demand:
         yield "records", f"on demand; it keeps {', '.join(map(repr, held.keep)) or 'no prefix'}"

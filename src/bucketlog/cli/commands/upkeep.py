@@ -8,6 +8,7 @@ from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, wh
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 from bucketlog.history.commits import undone_by_rewind
+from bucketlog.history.second_passes import last_due_at
 from bucketlog.snapshots.reports import spell_span
 
 
@@ -45,6 +46,11 @@ async def collect(session: Session) -> None:
             f"({text.size(result.bytes)}), leaving history from commit {result.oldest_commit}.",
             *[f"{verb} {text.counted(result.expired, 'expired record')}."] * bool(result.expired),
         )
+        if not args.dry_run and (due_at := await checkout_of(db).read_as_is(last_due_at)) is not None:
+            session.console.note(
+                "An upload that is still on its way may put an erased value back. "
+                f"Upkeep looks again from {text.moment(due_at)}, as does a `gc` after that."
+            )
 
 
 async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:

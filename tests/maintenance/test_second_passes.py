@@ -1,0 +1,144 @@
+"""What an erasure cannot do at once is stated in the store, and what it cannot reach is named."""
+
+import asyncio
+
+import pytest
+from copies.places import BACKUP, HOME, NEW, open_places, recover_to, start_at
+from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_left_out import idle
+from maintenance.test_erasure import SECRET, holds_secret
+from mirror.mirror_world import founder
+
+from bucketlog import Unfinished
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.mirroring import Mirroring
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import EXPRESS
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+@pytest.mark.parametrize("finisher", ["an open database", "a short writer"])
+@pytest.mark.parametrize("folder", ["/segments/", "/parts/", "inbox/"])
+@virtual
+async def test_upkeep_deletes_what_a_killed_process_sent_before_an_erasure(world, folder, finisher):
+    async def write():
+        await b.db.put("token", SECRET)
+        await b.db.snapshot()
+
+    a, b = await idle(world, "a", "b")
+    if folder == "inbox/":
+        world.bucket.inject("conflict", "PUT", "head", client="b")
+    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: folder in key)
+    b.spawn(write())
+    await upload.reached()
+    b.crash()
+    await a.db.commit(delete=["token"])
+    await erase(a.db)
+    await a.db.gc()  # too early to be the second pass
+    a.crash()
+    await asyncio.sleep(14 * 60)
+    world.bucket.heal()
+    c = await world.start("c", follow=finisher == "an open database")
+    assert holding(world.bucket) and (await c.db.status()).second_pass_at
+    await asyncio.sleep(6 * 60)
+    if finisher == "a short writer":
+        await c.db.put("k", 1)
+        await c.db.keep_up(only_if_overdue=True)
+    assert not holding(world.bucket)
+    assert (await (await world.start("d")).db.status()).second_pass_at is None
+
+
+@virtual
+async def test_a_recovery_that_cannot_know_of_an_erasure_says_that_the_older_objects_stay(world):
+    a, backup = await backed_up(world)
+    await a.db.delete("token")
+    [asleep] = await idle(world, "asleep")
+    await a.run(erase(a.db))
+    world.bucket.objects.clear()
+    assert "gc --keep-history 0" in (await recover_to(asleep, BACKUP, discard=True)).finding
+    await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
+    assert not holding(backup)
+
+
+@virtual
+async def test_an_erasure_empties_a_forwarding_address_that_still_holds_the_last_head(world, caplog):
+    [mover] = await idle(world, "mover")
+    await mover.db.put("token", SECRET)
+    world.bucket.place(NEW).on_write = lambda *_: open_places(world) == [NEW] and mover.crash()
+    await asyncio.wait([mover.spawn(mover.db.move(NEW))], timeout=60)
+    assert holds_secret(world.bucket.read("head"))
+    await erase((await start_at(world, "b", NEW)).db)
+    assert not holds_secret(world.bucket.read("head")) and HOME in caplog.text
+
+
+@virtual
+async def test_an_erasure_only_warns_of_a_former_place_that_it_may_not_read(world, caplog):
+    [a] = await idle(world, "a")
+    await a.db.put("token", SECRET)
+    await a.db.move(NEW)
+    world.bucket.place(NEW).faults = []
+    world.bucket.inject("denied")
+    await erase(a.db)
+    assert f"The head of {HOME} may still hold" in caplog.text
+
+
+@virtual
+async def test_a_backup_names_a_finished_rehearsal_whose_head_was_put_back(world):
+    a, backup = await backed_up(world)
+    head, rehearser = backup.read("head"), await start_at(world, "r", BACKUP, follow=False)
+    folder = f"lineages/{(await recover_to(rehearser, BACKUP, force=True)).lineage}/"
+    await rehearser.db.put("rehearsed", 1)
+    await rehearser.db.close()
+    backup.write("head", head)
+    await a.run(erase(a.db))
+    with pytest.raises(Unfinished, match=f"delete {folder} there"):
+        await a.run(a.db.backup(BACKUP))
+    assert all(key.startswith(folder) for key in holding(backup))
+
+
+@virtual
+async def test_an_erasure_names_the_copy_that_its_checkout_set_aside(world, caplog):
+    a, b = await idle(world, "a", "b")
+    await b.db.put("token", SECRET)
+    await a.db.put("lost", 1)
+    await asyncio.sleep(1)
+    world.bucket.objects.clear()
+    await recover_to(b, None)
+    await a.db.close()
+    await a.run(a.join(set_aside=True))
+    await erase((await world.start("a")).db)
+    assert ".bucketlog.aside-1 may hold erased values" in caplog.text
+
+
+@pytest.mark.parametrize("is_erased", [True, False])
+@virtual
+async def test_a_post_that_came_late_to_a_removed_mirror_is_deleted(world, is_erased):
+    async def write(db):
+        async with db:
+            while not is_removed:
+                await db.put("token", SECRET)
+
+    (a, mirror), is_removed = await founder(world), False
+    writers = [await world.start(name) for name in "bcd"]
+    posts = world.bucket.inject("late_write", "PUT", f"{EXPRESS}inbox/", seconds=6)
+    writing = [node.spawn(write(node.db)) for node in writers]
+    await asyncio.wait_for(posts.reached(), 30)
+    await a.run(a.db.remove_mirror())
+    is_removed = True
+    await asyncio.gather(*writing)
+    await asyncio.sleep(30)
+    assert holding(mirror)
+    if is_erased:
+        await a.run(erase(a.db))
+    else:
+        await world.start("follower")
+        await asyncio.sleep(20 * 60)
+        await a.db.sync()
+        assert not (await checkout_of(a.db).read(Mirroring.of, None)).urls
+    assert not holding(mirror)
