@@ -10,7 +10,6 @@ from open_bugs import expect, open_bug, within
 
 import bucketlog
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.scenario import simulate
 from bucketlog_lab.store import Fault
 
 
@@ -63,9 +62,3 @@ def test_runners_that_lack_a_library_leave_its_job_to_one_that_has_it(url, tmp_p
         for _ in range(3):
             db.work({"job": bucketlog.JobDefinition(function="mailer:send")}, until_idle=True)
         expect(db.jobs.show("one").state == "pending", "they have used all of its attempts")
-
-
-@open_bug("ci-10")
-def test_a_runner_keeps_its_jobs_through_an_outage_of_writes():
-    violations = simulate(150, has_mirror=True).violations
-    expect(all(violation.rule != "job spent" for violation in violations), "a sound runner has lost them")

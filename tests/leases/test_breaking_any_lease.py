@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep, take
 
-from bucketlog import Conflict, InvalidInput
+from bucketlog import Conflict, InvalidInput, Unfinished
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import MAINTENANCE
 from bucketlog_lab.simulation import virtual
@@ -107,3 +107,34 @@ async def test_a_regained_job_is_shown_by_the_generation_that_it_was_given():
         await asyncio.sleep(TTL)
         [after] = await admin.run(admin.db.leases())
         assert after.granted_at > before.granted_at and after.generation == before.generation
+
+
+@virtual
+async def test_an_unfinished_break_is_finished_by_the_generation_that_its_holder_has():
+    with World() as world:
+        holder, admin = await world.start("holder"), await world.start("admin")
+        lease = await take(holder)
+        world.bucket.inject("internal", "PUT", "leases/", client="admin")
+        with pytest.raises(Unfinished):
+            await admin.run(admin.db.break_lease("x", generation=lease.generation))
+        world.bucket.heal()
+        assert await admin.run(admin.db.break_lease("x", generation=lease.generation + 9)) is None
+        assert (await admin.run(admin.db.break_lease("x", generation=lease.generation))).state == "broken"
+
+
+@virtual
+async def test_a_cancelled_job_is_broken_by_the_generation_that_it_was_given():
+    with World() as world:
+        runner, admin = await world.start("runner"), await world.start("admin")
+        generation = asyncio.get_running_loop().create_future()
+
+        async def job(running):
+            generation.set_result(running.generation)
+            await asyncio.sleep(1000)
+
+        await admin.run(admin.db.jobs.submit("j", "j"))
+        runner.spawn(runner.db.work({"j": job}))
+        await generation
+        runner.machine.freeze()
+        await admin.run(admin.db.jobs.cancel("j"))
+        assert await admin.run(admin.db.break_lease("j", generation=generation.result(), kind="job"))

@@ -33,7 +33,6 @@ MOST_SEEDS = 60
 def test_no_seed_with_a_mirror_breaks_a_promise():
     results = simulate_all(SEEDS, len(os.sched_getaffinity(0)), has_mirror=True)
     broken = {(result.seed, violation.rule): violation for result in results for violation in result.violations}
-    broken.pop((150, "job spent"), None)  # ci-10, which tests/known_issues shows
     assert broken == {}
 
 

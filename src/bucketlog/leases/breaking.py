@@ -34,7 +34,7 @@ async def break_lease(
     """
     await checkout.settle_abandoned_writes()
     found = await checkout.read(lambda view: grants.read_grant(view, name), 0)
-    if found is None or generation not in (None, found.holders_generation):
+    if found is None or generation not in (None, found.holders_generation, found.first_generation or None):
         return None
 
     def current(view: LocalView) -> Grant | None:

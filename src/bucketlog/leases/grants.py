@@ -48,7 +48,7 @@ class Terms(Struct, frozen=True, gc=False, omit_defaults=True):
     is_in_job: bool = False  # a job took it for itself
     heartbeat_round: int = 0  # no grant that shares its heartbeat is decided later; 0 before format 3
     first_token: str = ""  # of the grant that began that heartbeat, if it was another
-    first_generation: int = 0  # if its holder has regained the lease
+    first_generation: int = 0  # the one that its holder was told, if the lease has been regained or rewritten since
 
     @property
     def heartbeat(self) -> str:
@@ -159,8 +159,13 @@ def is_closing(request: Request, grant: Grant) -> bool:
 
 def breaking(grant: Grant, author: str, message: str) -> Request:
     """The grant stays, under a generation that nobody holds."""
-    value = _encode(replace(grant, broken_by=author, is_in_job=False))
+    value = _encode(replace(grant, broken_by=author, is_in_job=False, first_generation=grant.holders_generation))
     return Request(Writes([grant.key], [value]), [(grant.key, grant.generation)], message=message)
+
+
+def rewritten(value: bytes, first_generation: int) -> bytes:
+    """A grant's value for a new generation, which refuses its holder's writes."""
+    return _encode(replace(_decode(value), first_generation=first_generation))
 
 
 def recovery_writes(state: State) -> Writes:

@@ -33,9 +33,6 @@ class Delegate(Protocol):
     def refresh(self) -> None:
         """Move or end the deadlines by what it has learnt."""
 
-    @property
-    def is_withdrawn(self) -> bool: ...
-
     def after_lapse(self) -> LapsedHeartbeat: ...
 
     def withdraw(self) -> None: ...
@@ -67,11 +64,12 @@ class HeldHeartbeat(Generic[L]):
         self.lineage = b""  # the newest that is known to carry its first grant
         self.deadline = HeartbeatDeadline(Timing(first.ttl_s, checkout.env.tuning.max_ttl_s), checkout.env)
         self.deadline.listeners.append(self._wake_if_ended)
+        self.deadline.on_end = self._withdraw
         self.leases: dict[str, L] = {}  # by token, for as long as their grants are open or may yet be
         self.ended: dict[str, L] = {}  # those of them that it no longer keeps
         self._kept: dict[str, L] = {}  # the rest
         self._renewal = Renewal(side, self)
-        self._is_renewing = self._has_woken = self._has_new_ends = False
+        self._is_renewing = self._has_woken = self._has_new_ends = self._is_withdrawn = False
         self._delegate: Delegate | None = None
         self._lapsed: LapsedRenewal | None = None
         self._stirred_at = self._refreshed_at = -math.inf
@@ -81,10 +79,6 @@ class HeldHeartbeat(Generic[L]):
     def etag(self) -> str:
         """The heartbeat's ETag, as this process's own renewals last knew it."""
         return self._renewal.etag
-
-    @property
-    def has_delegate(self) -> bool:
-        return self._delegate is not None
 
     @property
     def has_written(self) -> bool:
@@ -160,7 +154,7 @@ class HeldHeartbeat(Generic[L]):
 
     def keep_renewing(self) -> None:
         """Call it before the first renewal is due, from any thread. A brief lease is spared the task."""
-        is_needed = not (self._delegate and self._delegate.is_renewing()) and not self._is_upkeep_stalled()
+        is_needed = not self._is_delegated() and not self._is_upkeep_stalled()
         if is_needed != self._is_renewing:
             self._is_renewing = is_needed
             (self._side.start if is_needed else self._side.cancel)(self._renewal.run)
@@ -193,22 +187,30 @@ class HeldHeartbeat(Generic[L]):
         """Leaves the renewals to another process. Call it once, before the first grant is sent."""
         if delegate:
             self._delegate, self.deadline.refresh = delegate, delegate.refresh
-            self.deadline.on_end, self._renewal.on_renewed = delegate.withdraw, delegate.post
+            self._renewal.on_renewed = delegate.post
+
+    def _withdraw(self) -> None:
+        self._is_withdrawn = True
+        if self._delegate:
+            self._delegate.withdraw()
+
+    def _is_delegated(self) -> bool:
+        return self._delegate is not None and self._delegate.is_renewing()
 
     def tell_delegate(self) -> None:
         if self._delegate:
             self._delegate.post()
 
     def renew_after_lapse(self) -> LapsedRenewal | None:
-        """On the side loop, once it is lost. None unless it has only lapsed, and is still with a delegate."""
-        if (delegate := self._delegate) and not delegate.is_withdrawn:
-            is_needed, is_wanted = lambda: not delegate.is_renewing(), lambda: not delegate.is_withdrawn
+        """On the side loop, once it is lost. None unless it has only lapsed."""
+        if not self._is_withdrawn:
+            is_needed, is_wanted = lambda: not self._is_delegated(), lambda: not self._is_withdrawn
             self._lapsed = LapsedRenewal(self._side, self, is_needed, is_wanted)
         return self._lapsed
 
     def after_lapse(self) -> LapsedHeartbeat | None:
         """Once its deadline has ended: None unless it goes on. Safe from any thread."""
-        if not self._delegate or self._delegate.is_withdrawn:
+        if not self._delegate or self._is_withdrawn:
             return None
         theirs = self._delegate.after_lapse()
         if self._lapsed is None:

@@ -164,7 +164,8 @@ class HeldLease:
                 except Unavailable:
                     await retry.pause()
                 except (LeaseLost, OutcomeUnknown):
-                    self.stop(GRANT_CLOSED)
+                    if not (self.is_lost and self.is_awaited):  # or watchers would end it while it is being regained
+                        self.stop(GRANT_CLOSED)
                     raise
 
     @asynccontextmanager

@@ -108,7 +108,7 @@ class Holdings:
 
     def _note_lost(self, heartbeat: HeldHeartbeat[HeldLease]) -> None:
         """Only our loop can regain leases, so their heartbeat goes on at least until that has run again."""
-        if heartbeat.has_delegate and not heartbeat.first.may_be_regained:
+        if not heartbeat.first.may_be_regained:
             heartbeat.end_unless_needed()
         elif renewal := heartbeat.renew_after_lapse():
             self._lapsed.add(renewal)

@@ -21,6 +21,7 @@ from bucketlog.jobs.ledger.listing import entries, last_active_at, require_state
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Job
+from bucketlog.leases import grants
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
@@ -34,7 +35,7 @@ JobEdit = Callable[[HoldsEdit, JobEntry, float], Request | None]
 
 
 def cancellation(entry: JobEntry, now: float) -> Request | None:
-    """A running job's grant is written again, unchanged.
+    """A running job's grant is written again.
 
     That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
     job, so that a retry cannot overlap it.
@@ -45,7 +46,9 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
     if not entry.is_held:
         return request
     grant_key = keys.grant_key(entry.id)
-    rewritten = {grant_key: entry.grant, keys.running_key(entry.id): ledger.encode(entry.claim)}
+    assert entry.grant and entry.claim
+    grant = grants.rewritten(entry.grant, entry.claim.first_generation)
+    rewritten = {grant_key: grant, keys.running_key(entry.id): ledger.encode(entry.claim)}
     writes = ledger.writes_of(ledger.store(entry.id, stored) | rewritten)
     return replace(request, writes=writes, expect=[*request.expect, (grant_key, entry.generation)])
 

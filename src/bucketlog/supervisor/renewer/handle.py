@@ -249,10 +249,6 @@ class Delegation:
             self._heartbeat.note_exclusions(report.exclusions)
             self._heartbeat.deadline.adopt(report.renewed_at, report.seen_open_at, report.ended_by)
 
-    @property
-    def is_withdrawn(self) -> bool:
-        return self._slot is None
-
     def after_lapse(self) -> LapsedHeartbeat:
         if (report := self._report()) is None:
             return LapsedHeartbeat(self._heartbeat.deadline.began_at, has_ended=False)
