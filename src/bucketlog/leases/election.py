@@ -5,7 +5,8 @@ also tell a sweeper about how many stand before it. A brief one adds 1, so that 
 and of those the one that has watched for longest comes first.
 
 Any sweeper may be the only one left, so each reads the seats often. The first to find that none of them is being
-refreshed stands in with a further seat, and its refreshing keeps the rest away.
+refreshed stands in with a further seat, and its refreshing keeps the rest away. In a large fleet they skip those
+reads while the log has a fresh `beacon`.
 
 Sweepers on one machine die together. So if all that are seated are on one, the best from elsewhere has a further seat.
 """
@@ -32,6 +33,8 @@ SWEEP_S: Final = 2.0
 _LAST_SWEEPING_PLACE: Final = 8
 _REFRESH_S: Final = 1.4
 _CHECK_S: Final = 2.0  # two of these are most of the 5 s by which a dead holder's lease may outlast its TTL
+_BEACON_TRUST_S: Final = 3.2, 2 * _CHECK_S  # by rank, so that the first to stand in keeps most others from trying
+_FEW_IN_LINE: Final = 50
 _SEATED_RETRY_S: Final = 6.0
 _LONGEST_RETRY_S: Final = 60.0
 _TIMER_ERROR_S: Final = 0.01
@@ -75,6 +78,8 @@ class SweeperElection:
         self._retry = Retry(checkout.env)
         self._last_read: tuple[list[_Seat], str] = [], CREATE
         self.is_seated = False
+        self.leads_many = False  # it has the first seat, and many may be in line
+        self._has_skipped_reads = False
         self.was_failing = False  # just before its last check
         self.first_check_s = self._rank % 1 * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
         self._others: dict[float, float] = {}  # by rank, each other seat's `refreshed_at` as last read
@@ -109,12 +114,22 @@ class SweeperElection:
         """Whether it is too far back in line to sweep."""
         return self._place is not None and not self.sweep_s
 
+    def skip_check(self, beacon_age_s: float) -> float:
+        """The seconds for which a beacon of that age puts off the next check, if any."""
+        least_s, most_s = _BEACON_TRUST_S
+        if (left_s := least_s + self._rank % 1 * (most_s - least_s) - beacon_age_s) < _TIMER_ERROR_S:
+            return 0.0
+        self._has_skipped_reads, self._still_since = True, self._env.now() - beacon_age_s
+        self._note_write()
+        return min(left_s, _CHECK_S)
+
     async def check(self) -> float:
         """Take, keep or give up a seat. Returns the seconds until the next check."""
         self.was_failing = self._retry.failures > 1
         if await self._update():
             self._retry.reset()
             return _REFRESH_S * self._env.random.uniform(0.8, 1.2) if self.is_seated else _CHECK_S
+        self.leads_many = False
         pause_s = self._retry.next_pause_s(0.5, _SEATED_RETRY_S if self.is_seated else _LONGEST_RETRY_S)
         return pause_s if self._place is None else max(pause_s, _CHECK_S)  # failures never quicken those in line
 
@@ -156,11 +171,12 @@ class SweeperElection:
             return False
         seats, etag = found
         now = checkout.clock.time()
-        own = _Seat(self._rank, now, self._where, min(self.watching_since, now))
+        own = _Seat(self._rank, checkout.clock.fine_time(), self._where, min(self.watching_since, now))
         self._note_others([seat for seat in seats if seat.rank != own.rank], own, asked_at)
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
         seats = _seated([*others, own])
         self._place = None if own in seats else _place(self._rank, seats[SEATS - 1].rank)
+        self.leads_many = own == seats[0] and len(seats) >= SEATS and _may_have_many_behind(seats[SEATS - 1].rank)
         if own not in seats:
             if asked_at < self._still_since + _CHECK_S - _TIMER_ERROR_S:
                 self.is_seated = False
@@ -173,7 +189,11 @@ class SweeperElection:
         return True
 
     def _note_others(self, others: list[_Seat], own: _Seat, asked_at: float) -> None:
-        if refreshed := [seat for seat in others if self._others.get(seat.rank) != seat.refreshed_at]:
+        refreshed = [seat for seat in others if self._others.get(seat.rank) != seat.refreshed_at]
+        if self._has_skipped_reads:  # the last was too long ago to compare with
+            refreshed = [seat for seat in refreshed if abs(own.refreshed_at - seat.refreshed_at) < _CHECK_S]
+            self._has_skipped_reads = False
+        if refreshed:
             self._still_since = self._env.now()
             self._note_write()
         if any(seat.watching_since and seat.seniority < own.seniority for seat in refreshed):
@@ -195,6 +215,10 @@ class SweeperElection:
 def _place(rank: float, last_seated_rank: float) -> float:
     """About how many stand before it. A brief one's rank does not show that."""
     return SEATS * rank / max(last_seated_rank, 1e-9) if rank < 1 else math.inf
+
+
+def _may_have_many_behind(last_seated_rank: float) -> bool:
+    return last_seated_rank >= 1 or last_seated_rank < SEATS / _FEW_IN_LINE
 
 
 def _seated(candidates: Sequence[_Seat]) -> list[_Seat]:

@@ -10,7 +10,7 @@ from typing import Any
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
-from bucketlog.leases import grants
+from bucketlog.leases import beacon, grants
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.election import SWEEP_S, SweeperElection
 from bucketlog.leases.expiry import Liveness, Survey, by_heartbeat, examine, mark_absent, revoke, survey
@@ -86,10 +86,14 @@ class Sweeper:
                     await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self.election.sweep_s else 5.0))
                     check_in_s -= step_s
                 else:
-                    check_in_s = await self.election.check()
+                    check_in_s = self._skip_check() or await self.election.check()
                     self._stood_aside |= self.election.stands_aside
         finally:
             await stop(self._watching, self._deleting, *self._expiring.values())
+
+    def _skip_check(self) -> float:
+        is_bystander = self.election.stands_aside and not (self._awaited or self._is_parting)
+        return self.election.skip_check(beacon.age_s(self._checkout)) if is_bystander else 0.0
 
     async def finish(self, warn: Callable[[str], None]) -> None:
         """Returns once no holder seems dead, or one that has watched for longer is seen to go on. It needs `run`.
@@ -169,6 +173,7 @@ class Sweeper:
         self.election.watching_since = self._checkout.clock.time()
         reprieve = Reprieve(self._checkout, self._observations, self.election, was_blind)
         noticing, was_failing = asyncio.create_task(reprieve.notice_pauses()), False
+        showing = asyncio.create_task(beacon.keep_showing(self._checkout, self.election))
         try:
             while (sweep_s := self._sweep_s()) and self._has_work():
                 began_at, wait_s = self._checkout.env.now(), sweep_s
@@ -184,7 +189,7 @@ class Sweeper:
             await self._delete([])
         finally:
             self.election.watching_since = math.inf
-            await stop(noticing)
+            await stop(noticing, showing)
 
     async def _sweep(self, reprieve: Reprieve) -> float:
         """Returns the seconds until the next grant could expire, or fall overdue."""

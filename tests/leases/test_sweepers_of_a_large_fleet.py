@@ -1,0 +1,70 @@
+"""In a large fleet, runners learn from their polls that someone is watching the leases."""
+
+import asyncio
+
+import pytest
+from lease_stage import TTL, checkout_of, open_names, sweep
+
+from bucketlog.leases import beacon
+from bucketlog.leases.acquire import claim
+from bucketlog.leases.election import SEATS, WATCHERS
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def large(monkeypatch):
+    monkeypatch.setattr(beacon, "_LARGE_FLEET", 0)
+
+
+async def stay_awake(node):
+    async for _ in node.db.watch():
+        pass
+
+
+async def start_fleet(world, bystanders, ttl_s=TTL):
+    nodes = [await world.start(f"runner{n}") for n in range(SEATS + bystanders)]
+    for n, node in enumerate(nodes):
+        node.spawn(stay_awake(node))
+        sweep(node).election._rank = (n + 1) / 1000 if n < SEATS else 1 - n / 1000
+    lease = await nodes[0].run(claim(checkout_of(nodes[0]), "job/j", ttl_s))
+    return nodes, lease
+
+
+@virtual
+async def test_reads_of_the_seats_do_not_grow_with_the_fleet(large):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        nodes, lease = await start_fleet(world, 12)
+        await asyncio.sleep(20)
+        world.bucket.requests.clear()
+        await asyncio.sleep(30)
+        assert world.bucket.count("GET", WATCHERS) <= SEATS * 30
+        await nodes[0].run(lease.release())
+        await asyncio.sleep(15)
+        assert beacon.age_s(checkout_of(nodes[0])) > 10
+
+
+@virtual
+async def test_a_small_fleet_commits_nothing_for_it():
+    with World() as world:
+        nodes, lease = await start_fleet(world, 3)
+        await asyncio.sleep(60)
+        assert nodes[0].db.position.commit == lease.generation
+
+
+@pytest.mark.parametrize("ttl_s", [5, TTL])
+@pytest.mark.parametrize("held_s", [20.1, 20.4, 20.7])
+@pytest.mark.parametrize("others_last_s", [0, 1.5, 3])
+@virtual
+async def test_its_only_survivor_ends_a_lease_in_time(large, ttl_s, held_s, others_last_s):
+    with World() as world:
+        (first, *others, survivor), _ = await start_fleet(world, 1, ttl_s)
+        await others[0].run(claim(checkout_of(others[0]), "job/k", ttl_s))
+        await asyncio.sleep(held_s)
+        assert beacon.age_s(checkout_of(survivor)) < 2
+        first.crash()
+        await asyncio.sleep(others_last_s)
+        for node in others:
+            node.crash()
+        await asyncio.sleep(ttl_s + 5)
+        assert await open_names(survivor) == []
