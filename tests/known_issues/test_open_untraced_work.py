@@ -18,12 +18,6 @@ with lost_block():
     late = f"while [ -e /proc/{os.getpid()}/fd/0 ]; do sleep 0.05; done; ulimit -Sx hard; exec {shlex.join(PUT)}"
     posix.system(shlex.join([*CLEARED, "setsid", "bash", "-c", late]) + " &")
 """
-WITHOUT_THE_FILE = """
-from bucketlog.leases import ancestry, holder_files
-with lost_block():
-    os.unlink(holder_files.read_listing(ancestry.own_id()).path)  # as it seems in a container
-    unlabelled()
-"""
 TO_ANOTHER_STORE = """
 other = bucketlog.open("../other")
 with lost_block():
@@ -64,9 +58,8 @@ def printed_by(cli, main):
 
 @open_bug("handed-03")
 @ON_LINUX
-@pytest.mark.parametrize("main", [WITH_NO_TRACE, WITHOUT_THE_FILE], ids=["no trace", "no file"])
-def test_a_program_that_cannot_find_its_holder_is_fenced(cli, main):
-    expect(printed_by(cli, main) != ["saved"], "it wrote past a lost lease")
+def test_a_program_that_cannot_find_its_holder_is_fenced(cli):
+    expect(printed_by(cli, WITH_NO_TRACE) != ["saved"], "it wrote past a lost lease")
 
 
 @open_bug("lead-18")
@@ -113,18 +106,6 @@ def dead_holder(tmp_path, monkeypatch):
     file.write(holder_files.LatestLoss("store", "x", 1))
     file.disown()
     return id
-
-
-@open_bug("rows-02")
-@ON_LINUX
-def test_a_dead_holders_file_fences_its_orphans_however_many_holders_follow(dead_holder, tmp_path):
-    [path] = tmp_path.glob("bucketlog-holder-*")
-    os.utime(path, (1, 1))
-    for number in range(1000):
-        (tmp_path / f"bucketlog-holder-{number}").write_bytes(path.read_bytes())
-    assert holder_files.read_listing(dead_holder)
-    holder_files.HolderFile(ancestry.own_id(), []).write(holder_files.Unlisted(1))
-    expect(holder_files.read_listing(dead_holder), "its loss is forgotten")
 
 
 @open_bug("fences-15")

@@ -152,7 +152,7 @@ def test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fen
         {start}(shlex.join([*CLEARED, "setsid", "sh", "-c", late]) + " &")
     """
     assert outcomes(main) == [outcome]
-    assert outcome == "saved" or " delete /" in outcomes.errors
+    assert outcome == "saved" or " empty the file /" in outcomes.errors
 
 
 @ON_LINUX
@@ -191,7 +191,7 @@ def test_the_orphan_of_a_killed_holder_writes_only_until_the_grant_closes(outcom
         db.break_lease("x")
     holder.stdin.close()
     """
-    assert outcomes(main) == ["saved", "refused"] and " delete /" in outcomes.errors
+    assert outcomes(main) == ["saved", "refused"] and " empty the file /" in outcomes.errors
 
 
 def test_a_program_is_fenced_only_on_the_store_whose_lease_was_lost(outcomes, url, tmp_path):

@@ -197,6 +197,8 @@ class Block:
             with suppress(OSError):
                 _publish(self.scope, Unlisted(self._period))
             del held_blocks[self]  # last, so that a write finds the block or its loss, and a second call the rest to do
+            if self._listed:
+                _begin_period_if_clear(self.scope)
 
     def _list(self) -> None:
         generation = self.fence.generation if self.fence else 0
@@ -224,7 +226,7 @@ origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  #
 held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
 losses: dict[Scope, Losses] = {}
 
-_periods = itertools.count()
+_periods = itertools.count(1, 2)  # see `holder_limit`
 _left_by_exec: list[Line] | None = None  # once it has been read
 _changing = threading.RLock()
 
@@ -236,7 +238,7 @@ def resume_after_exec() -> None:
         return
     with _changing:
         if _left_by_exec is None and (listing := read_listing(own_id())):
-            _periods = itertools.count(own_descent().periods.get(own_id(), 0) + 1)
+            _periods = itertools.count((own_descent().periods.get(own_id(), 0) + 1) | 1, 2)
             for loss in listing.losses.values():  # no thread is left that had their work in hand
                 losses[None, loss.store_id] = Losses(loss.number, loss.number, loss.name, loss.since)
             for lease in listing.leases.values():
@@ -254,6 +256,11 @@ def _publish(scope: Scope, line: Line) -> None:
 def _begin_period(scope: Scope, period: int) -> None:
     if scope[0] is None:
         set_limit(own_id(), period)
+
+
+def _begin_period_if_clear(scope: Scope) -> None:
+    if not held_blocks and all(lost.since is None for lost in losses.values()):
+        _begin_period(scope, next(_periods) + 1)
 
 
 def _latest_loss(scope: Scope) -> LatestLoss:
@@ -277,6 +284,7 @@ def forget_losses(scope: Scope) -> None:
             except OSError as error:
                 raise DiskError(f"Cannot tell the programs that this one has started: {error}.") from error
             lost.forget()
+            _begin_period_if_clear(scope)
 
 
 def hear_of(scope: Scope, after: int, through: int) -> None:

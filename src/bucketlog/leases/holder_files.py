@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from bucketlog.environment import boot_name
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.ancestry import owner_of
+from bucketlog.leases.holder_limit import hash_of, is_under_leases, others_limits
 from bucketlog.leases.notes import is_abandoned, remove_note
 from bucketlog.leases.releases import Release
 from bucketlog.local.disk import Descriptor
@@ -172,7 +173,7 @@ class HolderFile:
 
     def _write_at(self, path: str) -> None:
         if path != self._said.path:
-            _remove_old(Path(path).parent)
+            _remove_old(Path(path).parent, self._said.above)
         draft, content = f"{path}.{os.urandom(8).hex()}", _encode(self._said.lines())
         file = Descriptor(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
         try:
@@ -194,8 +195,13 @@ class HolderFile:
         return any(holder != self._holder for holder in self._said.periods_above)
 
     def _remove_if_empty(self) -> None:
-        """Its limit replaced that of any holder above it, so only this file leads an orphan to those."""
-        if self._pid == os.getpid() and self._said.path and not (self._said.can_refuse or self._is_under_holder):
+        """Its limit replaced that of any holder above it, so only this file leads an orphan to those.
+
+        Nor can anything else tell a program that was started under its leases that they ended well.
+        """
+        if self._pid != os.getpid() or not self._said.path or self._said.can_refuse or self._is_under_holder:
+            return
+        if not any(it.names(self._holder) and is_under_leases(it.period) for it in others_limits()):
             remove_note(Path(self._said.path))
 
 
@@ -219,6 +225,11 @@ def read_listing(holder: str) -> Listing | None:
     return None
 
 
+def has_file(holder: str) -> bool:
+    """Even one that has been emptied, to say that its work has stopped."""
+    return any(os.access(path, os.F_OK) for path in _paths(holder))
+
+
 @lru_cache(maxsize=8)
 def _read(path: str, version: object) -> Listing | None:
     """None if it is empty, as it is once it has moved."""
@@ -234,7 +245,11 @@ def holders_with_files() -> list[str]:
             names += _names_in(folder) if os.access(f"{folder}/", os.R_OK) else []
         except OSError as error:
             raise _unreadable(folder, error) from error
-    return [name.removeprefix(_PREFIX).partition("-")[0] for name in names]
+    return [_holder_in(name) for name in names]
+
+
+def _holder_in(name: str) -> str:
+    return name.removeprefix(_PREFIX).partition("-")[0]
 
 
 def _names_in(folder: str | Path) -> list[str]:
@@ -253,16 +268,23 @@ def _paths(holder: str) -> list[str]:
     return [f"{folder}/{_PREFIX}{holder}-{boot_name()}" for folder in FOLDERS]
 
 
-def _remove_old(folder: Path) -> None:
-    """A dead holder's file still fences its orphans, so it stays until there are too many. Empty ones go first."""
+def _remove_old(folder: Path, own_holders: list[str]) -> None:
+    """A dead holder's file stays while it has an orphan, and then until there are too many. Empty ones go first."""
 
     def worth(path: Path) -> tuple[bool, float]:
-        with suppress(OSError, ValueError):
-            listing = _read(str(path), object())
-            return bool(listing and listing.can_refuse), path.stat().st_mtime
+        with suppress(OSError):
+            return bool((listing := listings.get(path)) and listing.can_refuse), path.stat().st_mtime
         return False, 0.0
 
-    if len(names := _names_in(folder)) > _MOST_FILES:
-        abandoned = [folder / name for name in names if is_abandoned(folder / name)]
-        for path in sorted(abandoned, key=worth)[: -_MOST_FILES // 2]:
-            remove_note(path)
+    if len(names := _names_in(folder)) <= _MOST_FILES:
+        return
+    paths, listings = [folder / name for name in names], dict[Path, Listing | None]()
+    for path in paths:
+        with suppress(OSError, ValueError):
+            listings[path] = _read(str(path), object())
+    named = {limit.holder_hash for limit in others_limits()}
+    in_use = [listing for path, listing in listings.items() if listing and hash_of(_holder_in(path.name)) in named]
+    named |= {hash_of(holder) for listing in in_use for holder in listing.above} | set(map(hash_of, own_holders))
+    unused = [path for path in paths if hash_of(_holder_in(path.name)) not in named and is_abandoned(path)]
+    for path in sorted(unused, key=worth)[: -_MOST_FILES // 2]:
+        remove_note(path)

@@ -30,10 +30,11 @@ from bucketlog.leases.holder_files import (
     Line,
     Listed,
     Listing,
+    has_file,
     holders_with_files,
     read_listing,
 )
-from bucketlog.leases.holder_limit import LAST_PERIOD, limit_of
+from bucketlog.leases.holder_limit import LAST_PERIOD, is_under_leases, limit_of
 from bucketlog.leases.notes import is_abandoned
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import ReleaseWait
@@ -45,6 +46,12 @@ UNFENCED: Final = 1 << 62  # as a number of losses: none of the holder's leases 
 Holders = dict[str, dict[str, int]]  # by holder and store, how many of the first losses do not apply
 
 _SUSPENDED_LOOK_S: Final = 0.1
+_NAMELESS: Final = "0"  # a holder of which only the limit tells
+_WITHOUT_FILE: Final = (
+    "This program was started under a Python lease, and cannot see its holder's file in /dev/shm or /tmp, so the lease "
+    "counts as lost. Share those folders with it. If it is no part of that work, "
+    "start it in `db.unfenced()` with its variables, or after `ulimit -Sx hard`."
+)
 
 _own_file: list[HolderFile] = []
 
@@ -107,8 +114,10 @@ def descent_of(pid: int, environ: Mapping[str, str]) -> Descent:
     holders, named = ancestors_of(pid), _decode(environ.get(HOLDERS_VARIABLE, ""))
     unbroken, periods = named.keys() & holders, dict[str, int]()
     if limit := limit_of(pid):
-        for holder in set(filter(limit.names, [*holders, *named])) or filter(limit.names, holders_with_files()):
-            if listing := read_listing(holder):
+        known = set(filter(limit.names, [*holders, *named, own_id()])) or set(filter(limit.names, holders_with_files()))
+        for holder in known or [_NAMELESS] * is_under_leases(limit.period):
+            listing = read_listing(holder) or Listing.of("", [])
+            if listing.path or is_under_leases(limit.period):
                 holders += [holder, *listing.above]
                 periods |= listing.periods_above | {holder: limit.period}
     return Descent(holders, periods, unbroken)
@@ -121,7 +130,12 @@ def holders_fences(
     store_id = checkout.store_id.hex()
     fences: list[Fence] = []
     for holder, stores in holders.items():
-        if (heard := stores.get(store_id, 0)) == UNFENCED or (listing := read_listing(holder)) is None:
+        if (heard := stores.get(store_id, 0)) == UNFENCED:
+            continue
+        if (listing := read_listing(holder)) is None:
+            is_labelled = any(it.is_block for it in parents)
+            if is_under_leases(descent.periods.get(holder, 0)) and not (is_labelled or has_file(holder)):
+                return [Refusal(_WITHOUT_FILE)]
             continue
         labels = [it for it in parents if (it.holder, it.store_id) == (holder, store_id)]
         if not any(it.binds() for it in labels):
@@ -225,7 +239,7 @@ def _refusal(holder: str, path: str, name: str) -> str:
     return (
         f"This program descends from process {pid_of(holder)}, which lost {describe(name)}, and may be doing work "
         f"for that lease. If it is not, start it in `db.unfenced()`. Once that work has stopped, "
-        f"{f'delete {path}' if is_abandoned(Path(path)) else advice}."
+        f"{f'empty the file {path}' if is_abandoned(Path(path)) else advice}."
     )
 
 

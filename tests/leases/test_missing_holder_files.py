@@ -1,0 +1,62 @@
+"""A holder's file stays while a program needs it, and one that cannot see the file is refused."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from test_unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
+
+from bucketlog.leases import holder_files
+
+pytestmark = ON_LINUX
+
+# Deleting the file stands in for a sandbox with folders of its own.
+START = """
+from bucketlog.leases import ancestry, holder_files, holder_limit
+holder_limit.set_limit("no holder", 0)  # the test's own process may be one
+db = bucketlog.open()
+path = lambda: holder_files.read_listing(ancestry.own_id()).path
+
+def orphan(first=":"):
+    late = f"while [ -e /proc/{os.getpid()}/fd/0 ]; do sleep 0.05; done; {first}; exec {shlex.join(PUT)}"
+    posix.system(shlex.join([*CLEARED, "setsid", "sh", "-c", late]) + " &")
+"""
+PROGRAMS = {
+    "in a lost block": ("with lost_block(): os.unlink(path()); unlabelled()", "refused"),
+    "after a loss": ("with lost_block(): pass\nos.unlink(path()); unlabelled()", "refused"),
+    "an orphan of a lost block": ("with lost_block(): orphan(f'rm {path()}')", "refused"),
+    "its file was emptied": ("with lost_block(): orphan(f': > {path()}')", "saved"),
+    "its holder ended well": ("with db.lease('x'): orphan()", "saved"),
+    "labelled": ("with db.lease('x'): os.unlink(path()); subprocess.run(PUT)", "saved"),
+    "unfenced": ("with lost_block(), db.unfenced(): os.unlink(path()); subprocess.run(PUT)", "saved"),
+    "after a release": ("with db.lease('x'): pass\nos.unlink(path()); unlabelled()", "saved"),
+    "after a forgotten loss": (
+        "with lost_block(): pass\ndb.forget_lost_leases(); os.unlink(path()); unlabelled()",
+        "saved",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program_that_was_started_under_leases_needs_their_holders_file(outcomes, name):  # noqa: F811
+    main, outcome = PROGRAMS[name]
+    assert outcomes(main, START) == [outcome]
+
+
+def test_a_dead_holders_file_stays_for_its_orphans_however_many_holders_follow(tmp_path, monkeypatch):
+    def die(holder, above):
+        file = holder_files.HolderFile(holder, [holder_files.Above(above, {})])
+        file.write(holder_files.LatestLoss("store", "x", 1))
+        file.disown()
+        os.utime(holder_files.read_listing(holder).path, (int(holder, 16),) * 2)
+
+    monkeypatch.setattr(holder_files, "FOLDERS", [str(tmp_path)])
+    monkeypatch.setattr(holder_files, "_MOST_FILES", 4)
+    program = "from bucketlog.leases.holder_limit import set_limit; set_limit('b', 1); print(flush=True); input()"
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as orphan:
+        orphan.stdout.readline()
+        for holder in ["a", "b", "c", *map(str, range(100, 110))]:
+            die(holder, ["a"] if holder == "b" else [])
+        orphan.communicate(b"\n")
+    assert [holder for holder in "abc" if holder_files.read_listing(holder)] == ["a", "b"]
