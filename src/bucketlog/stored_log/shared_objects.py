@@ -12,6 +12,7 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Fetched
 from bucketlog.errors import Corrupt
 from bucketlog.local.machine_cache import PartPool, SharedFiles
+from bucketlog.stored_log.download_window import DownloadWindow
 
 T = TypeVar("T")
 
@@ -30,12 +31,14 @@ class SharedObjects:
         self._client = client
         self._files = files
         self._store = store_id.hex()
+        self._window = DownloadWindow(client)
         self._fetching: dict[str, asyncio.Event] = {}
 
     async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
         if fetched := self._fetching.get(key):  # it has this very link, so no second try could be quicker
             await fetched.wait()
-        return await self._read(key, decode)
+        async with self._window.turn():
+            return await self._read(key, decode)
 
     async def fetch_ahead(self, key: str, check: Callable[[bytes], object]) -> None:
         """Into the cache, unless there is none or another process is seeing to it."""
@@ -62,7 +65,8 @@ class SharedObjects:
             data = reply.body if isinstance(reply, Fetched) else b""
             return data, decode(data)
 
-        return await self._once(f"{key} {span}", decode, download)
+        async with self._window.turn():
+            return await self._once(f"{key} {span}", decode, download)
 
     async def _once(
         self, name: str, decode: Callable[[bytes], T], download: Callable[[], Awaitable[tuple[bytes, T]]]

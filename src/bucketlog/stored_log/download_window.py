@@ -1,0 +1,54 @@
+"""How many of the log's objects a holder of leases downloads at once.
+
+On a full link, downloads side by side gain nothing, and the replies that its leases need would queue behind them all.
+So the number doubles only while they are quick. A bucket that is merely far is slow for one as for many.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Final
+
+from bucketlog.bucket.client import BucketClient
+
+_FIRST_SIZE: Final = 2
+_SLOW_S: Final = 2.0
+_SLOW_DISTANCES: Final = 3
+
+
+class DownloadWindow:
+    """Downloads begin in the order that they were asked for."""
+
+    def __init__(self, client: BucketClient) -> None:
+        self._client = client
+        self._size = _FIRST_SIZE
+        self._waiting: deque[asyncio.Event] = deque()
+        self._running = 0
+
+    @asynccontextmanager
+    async def turn(self) -> AsyncIterator[None]:
+        self._waiting.append(admitted := asyncio.Event())
+        try:
+            self._admit()
+            await admitted.wait()
+            began_at = self._client.env.now()
+            yield
+            self._resize(self._client.env.now() - began_at)
+        finally:
+            if admitted.is_set():
+                self._running -= 1
+            else:
+                self._waiting.remove(admitted)
+            self._admit()
+
+    def _admit(self) -> None:
+        while self._waiting and (self._running < self._size or not self._client.holds_leases):
+            self._waiting.popleft().set()
+            self._running += 1
+
+    def _resize(self, took_s: float) -> None:
+        if took_s > max(_SLOW_S, _SLOW_DISTANCES * self._client.distance_s):
+            self._size = max(1, min(self._size, self._running) // 2)
+        elif self._waiting:
+            self._size += 1
