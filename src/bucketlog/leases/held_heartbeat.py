@@ -139,12 +139,11 @@ class HeldHeartbeat(Generic[L]):
 
     def end_unless_needed(self) -> None:
         """A lapsed one goes on while work awaits a new lease, since any job may block the loop or keep the GIL."""
-        if self.deadline.has_ended:
-            is_needed = any(lease.is_awaited for lease in self._kept.copy().values())
-        else:
-            is_needed = bool(self._kept)
-        if not is_needed:
+        if not (self._is_awaited() if self.deadline.has_ended else self._kept):
             self.stop("it was released")
+
+    def _is_awaited(self) -> bool:
+        return any(lease.is_awaited for lease in self._kept.copy().values())
 
     async def delete_if_unused(self, was_watched: bool = False) -> None:
         """A watcher may have written one that its holder never did. What one try leaves behind, a sweeper deletes."""
@@ -202,8 +201,8 @@ class HeldHeartbeat(Generic[L]):
             self._delegate.post()
 
     def renew_after_lapse(self) -> LapsedRenewal | None:
-        """On the side loop, once it is lost. None unless it has only lapsed."""
-        if not self._is_withdrawn:
+        """On the side loop, once it is lost. None unless it has only lapsed, and has a delegate or is awaited."""
+        if not self._is_withdrawn and (self._delegate or self._is_awaited()):
             is_needed, is_wanted = lambda: not self._is_delegated(), lambda: not self._is_withdrawn
             self._lapsed = LapsedRenewal(self._side, self, is_needed, is_wanted)
         return self._lapsed
