@@ -14,6 +14,7 @@ from weakref import ref
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.credentials import AWAITING_KEYS
+from bucketlog.bucket.download_window import DownloadWindow
 from bucketlog.bucket.interface import (
     CREATE,
     SLOWEST_LINK_BYTES_PER_S,
@@ -163,6 +164,10 @@ class BucketClient:
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
+        self.log_downloads, self.part_downloads = (
+            DownloadWindow(self),
+            DownloadWindow(self),
+        )  # the log waits for no part
         self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None
@@ -372,6 +377,11 @@ class BucketClient:
             result = await self.until_answered(Action.READ, f"read {key}", attempt)
         self.note_progress(key)
         return result
+
+    async def read_of_log(self, key: str, decode: Callable[[bytes], T]) -> T:
+        """A segment or an attachment."""
+        async with self.log_downloads.turn():
+            return await self.read(key, decode)
 
     def note_progress(self, key: str) -> None:
         self.progress += key not in self._read_keys

@@ -83,7 +83,7 @@ async def list_rounds(client: Reader, head: Head, after: int, through: int) -> l
 
 
 async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list[Frame]:
-    return await client.read(ref.key, partial(decode_segment, ref, store_id))
+    return await client.read_of_log(ref.key, partial(decode_segment, ref, store_id))
 
 
 async def read_attachments(
@@ -94,7 +94,7 @@ async def read_attachments(
     payloads = {key: SPARED for frame in frames for key in frame.attachment_keys()}
 
     async def read(key: str) -> None:
-        payloads[key] = await client.read(key, decode)
+        payloads[key] = await client.read_of_log(key, decode)
 
     spared = spared_attachments(keep, frames)
     if wanted := [key for key in payloads if key not in spared]:

@@ -12,7 +12,6 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Fetched
 from bucketlog.errors import Corrupt
 from bucketlog.local.machine_cache import PartPool, SharedFiles
-from bucketlog.stored_log.download_window import DownloadWindow
 
 T = TypeVar("T")
 
@@ -31,21 +30,19 @@ class SharedObjects:
         self._client = client
         self._files = files
         self._store = store_id.hex()
-        self._window = DownloadWindow(client)
         self._fetching: dict[str, asyncio.Event] = {}
 
-    async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
+    async def read_of_log(self, key: str, decode: Callable[[bytes], T]) -> T:
         if fetched := self._fetching.get(key):  # it has this very link, so no second try could be quicker
             await fetched.wait()
-        async with self._window.turn():
-            return await self._read(key, decode)
+        return await self._read(key, decode, self._client.read_of_log)
 
     async def fetch_ahead(self, key: str, check: Callable[[bytes], object]) -> None:
         """Into the cache, unless there is none or another process is seeing to it."""
         if self._files.pool and (claim := self._files.pool.claim(xxh3_128_hexdigest(f"ahead {key}".encode()))):
             self._fetching[key] = asyncio.Event()
             try:
-                await self._read(key, check)
+                await self._read(key, check, self._client.read)  # out of turn, or the log would wait for it
             finally:
                 self._fetching.pop(key).set()
                 claim.close()
@@ -54,19 +51,21 @@ class SharedObjects:
         add = partial(self._files.add, f"{self._store} {name}", data)
         add() if len(data) < _IN_THREAD_BYTES else await self._client.env.offload(add)
 
-    async def _read(self, key: str, decode: Callable[[bytes], T]) -> T:
-        return await self._once(key, decode, partial(self._client.read, key, lambda data: (data, decode(data))))
+    async def _read(self, key: str, decode: Callable[[bytes], T], read: Callable[..., Awaitable[tuple[bytes, T]]]) -> T:
+        return await self._once(key, decode, partial(read, key, lambda data: (data, decode(data))))
 
     async def read_range(self, key: str, span: range, decode: Callable[[bytes], T]) -> T:
         """One try. Raises `Corrupt` after any failure, which then proves nothing."""
 
         async def download() -> tuple[bytes, T]:
-            reply = await self._client.bucket.get(key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S)
+            async with self._client.log_downloads.turn():
+                reply = await self._client.bucket.get(
+                    key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S
+                )
             data = reply.body if isinstance(reply, Fetched) else b""
             return data, decode(data)
 
-        async with self._window.turn():
-            return await self._once(f"{key} {span}", decode, download)
+        return await self._once(f"{key} {span}", decode, download)
 
     async def _once(
         self, name: str, decode: Callable[[bytes], T], download: Callable[[], Awaitable[tuple[bytes, T]]]

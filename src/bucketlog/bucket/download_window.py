@@ -1,26 +1,28 @@
-"""How many of the log's objects a holder of leases downloads at once.
+"""How many large objects a holder of leases downloads at once.
 
 On a full link, downloads side by side gain nothing, and the replies that its leases need would queue behind them all.
-So the number doubles only while they are quick. A bucket that is merely far is slow for one as for many.
+So the number doubles, unless a narrow link has made them slow. A bucket that is far or failing is as slow for one.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
-from bucketlog.bucket.client import BucketClient
+if TYPE_CHECKING:
+    from bucketlog.bucket.client import BucketClient
 
 _FIRST_SIZE: Final = 2
 _SLOW_S: Final = 2.0
 _SLOW_DISTANCES: Final = 3
+_NARROW_BYTES_PER_S: Final = 1 << 20
 
 
 class DownloadWindow:
     """Downloads begin in the order that they were asked for."""
 
-    def __init__(self, client: BucketClient) -> None:
+    def __init__(self, client: "BucketClient") -> None:
         self._client = client
         self._size = _FIRST_SIZE
         self._waiting: deque[asyncio.Event] = deque()
@@ -32,9 +34,10 @@ class DownloadWindow:
         try:
             self._admit()
             await admitted.wait()
-            began_at = self._client.env.now()
+            client, traffic = self._client, self._client.bucket.traffic
+            began_at, moved_bytes, failures = client.env.now(), traffic.moved_bytes, client.failures
             yield
-            self._resize(self._client.env.now() - began_at)
+            self._resize(client.env.now() - began_at, traffic.moved_bytes - moved_bytes, client.failures > failures)
         finally:
             if admitted.is_set():
                 self._running -= 1
@@ -47,8 +50,9 @@ class DownloadWindow:
             self._waiting.popleft().set()
             self._running += 1
 
-    def _resize(self, took_s: float) -> None:
-        if took_s > max(_SLOW_S, _SLOW_DISTANCES * self._client.distance_s):
+    def _resize(self, took_s: float, moved_bytes: int, has_any_failed: bool) -> None:
+        is_slow = took_s > max(_SLOW_S, _SLOW_DISTANCES * self._client.distance_s, moved_bytes / _NARROW_BYTES_PER_S)
+        if is_slow and not has_any_failed:
             self._size = max(1, min(self._size, self._running) // 2)
-        elif self._waiting:
+        elif self._waiting and not is_slow:
             self._size += 1
