@@ -18,15 +18,6 @@ with lost_block():
     late = f"while [ -e /proc/{os.getpid()}/fd/0 ]; do sleep 0.05; done; ulimit -Sx hard; exec {shlex.join(PUT)}"
     posix.system(shlex.join([*CLEARED, "setsid", "bash", "-c", late]) + " &")
 """
-TO_ANOTHER_STORE = """
-other = bucketlog.open("../other")
-with lost_block():
-    with contextlib.suppress(bucketlog.LeaseLost):
-        db.put("k", 1)
-    print("lost")
-    other.put("k", 1)
-    print("saved")
-"""
 UNDER_A_LOSER = """
 def job(_):
     print("started", flush=True)
@@ -60,12 +51,6 @@ def printed_by(cli, main):
 @ON_LINUX
 def test_a_program_that_cannot_find_its_holder_is_fenced(cli):
     expect(printed_by(cli, WITH_NO_TRACE) != ["saved"], "it wrote past a lost lease")
-
-
-@open_bug("lead-18")
-def test_a_block_that_has_lost_its_lease_does_not_write_to_another_store(cli, url, tmp_path):
-    bucketlog.init(f"{url}-other", tmp_path / "other")
-    expect("saved" not in printed_by(cli, TO_ANOTHER_STORE), "it wrote past a lost lease")
 
 
 @open_bug("fences-17")

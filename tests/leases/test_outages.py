@@ -364,3 +364,32 @@ async def test_a_release_that_comes_after_the_deadline_raises_only_for_a_break(i
         world.bucket.heal()
         with pytest.raises(LeaseLost) if is_broken else nullcontext():
             await holding
+
+
+@virtual
+async def test_a_break_is_reported_though_a_takeover_came_before_the_release():
+    with World() as world:
+        a, b = await world.start("a"), await world.start("b")
+
+        async def hold():
+            async with a.db.lease("x", ttl=30):
+                await asyncio.sleep(8)
+                world.bucket.inject("outage", client="a")
+                await b.run(b.db.break_lease("x"))
+
+        async def take_over():
+            async with b.db.lease("x", wait=60):
+                pass
+
+        holding = a.spawn(hold())
+        await asyncio.sleep(1)
+        taking = b.spawn(take_over())
+        await asyncio.sleep(9)
+        a.machine.freeze()
+        await taking
+        a.machine.thaw()
+        await asyncio.sleep(22)
+        assert not holding.done()
+        world.bucket.heal()
+        with pytest.raises(LeaseLost):
+            await holding

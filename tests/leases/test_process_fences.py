@@ -72,7 +72,7 @@ def test_a_replaced_holder_saves_nothing_from_any_thread_or_handle(form, url, tm
             holder.kill()
 
 
-def test_a_lost_lease_fences_neither_another_store_nor_another_block_nor_what_follows(url, tmp_path):
+def test_a_lost_lease_fences_its_own_work_on_any_store_but_not_another_block_nor_what_follows(url, tmp_path):
     for name in "ab":
         (tmp_path / name).mkdir()
         bucketlog.init(f"{url}/{name}", tmp_path / name)
@@ -83,10 +83,18 @@ def test_a_lost_lease_fences_neither_another_store_nor_another_block_nor_what_fo
                 db.put("own block", 1)
 
         with pytest.raises(LeaseLost), db.lease("x") as lease:
+            other.put("in time", 1)
             close_behind_its_back(db, lease)
             with pytest.raises(LeaseLost):
                 pool.submit(db.put, "k", 1).result()
-            other.put("k", 1)
+            for put in other.put, lambda *record: pool.submit(other.put, *record).result():
+                with pytest.raises(LeaseLost):
+                    put("k", 1)
+            assert subprocess.call([sys.executable, "-m", "bucketlog", "put", "k", "1"], cwd=tmp_path / "b") == 6
+            contextvars.Context().run(other.put, "unrelated", 1)
+            for either in db, other:
+                with either.unfenced():
+                    other.put("opted out", 1)
             with pytest.raises(LeaseLost):
                 pool.submit(under_its_own_lease).result()
             contextvars.Context().run(pool.submit, under_its_own_lease).result()  # as from another thread

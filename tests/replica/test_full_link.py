@@ -119,6 +119,19 @@ async def test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_leas
 
 
 @virtual
+async def test_a_holders_downloads_of_large_writes_do_not_cost_its_lease():
+    with World() as world:
+        writer, far = await world.start("writer"), await world.start("far")
+        lease = await take(far)
+        await asyncio.sleep(15)
+        world.bucket.downlinks["far"] = Downlink(18_000)
+        for n in range(120):
+            await writer.run(writer.db.put(f"k/{n % 10}", world.bucket.random.randbytes(54_000).hex()))
+            await asyncio.sleep(1)
+        assert not lease.is_lost
+
+
+@virtual
 async def test_a_holder_whose_replies_are_only_slow_keeps_up_with_large_writes():
     with World(tuning=Tuning(upkeep_check_s=1e6)) as world:
         world.bucket.distances_s["far"] = 1.2

@@ -164,10 +164,8 @@ class BucketClient:
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
-        self.log_downloads, self.part_downloads = (
-            DownloadWindow(self),
-            DownloadWindow(self),
-        )  # the log waits for no part
+        self.log_downloads = DownloadWindow(self)
+        self.part_downloads = DownloadWindow(self)  # apart, so that the log never waits for a snapshot
         self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None

@@ -39,6 +39,13 @@ class _Held(Protocol):
 
 
 @runtime_checkable
+class _Final(Protocol):
+    """A lease that no job regains, so that a command under it is stopped ahead of its deadline."""
+
+    def renew_for_command(self) -> None: ...
+
+
+@runtime_checkable
 class _Suspendable(Protocol):
     """A job's lease, or one taken in a job."""
 
@@ -147,6 +154,8 @@ class Block:
             if not (self.fence and self.binds(is_certain)):
                 return []
             if not (self._note or self._is_settled) and isinstance(self.fence, Stamped):
+                if isinstance(self.fence, _Final):  # the program may be `lock`
+                    self.fence.renew_for_command()
                 with suppress(OSError):
                     self._note = BlockNote(self._folder, self.fence, self._env)
                     if not self.is_open:

@@ -42,6 +42,8 @@ from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.leases.releases import Release, ReleaseWait
 
+_ADVICE = "If this write is no part of that work, make it in `db.unfenced()`."
+
 
 class _Borrowed(BorrowedFence):
     def __init__(self, checkout: Checkout, block: Block, fence: Fence, is_certain: bool) -> None:
@@ -80,7 +82,7 @@ class _Borrowed(BorrowedFence):
         except LeaseLost as error:
             if (release := self._release) and release.is_in_time(self._checkout.env):
                 return  # the grant judges it until the release lands
-            raise LeaseLost(f"{error} If this write is no part of that work, make it in `db.unfenced()`.") from None
+            raise LeaseLost(f"{error} {_ADVICE}") from None
 
     async def goes_on_after(self, generation: int) -> bool:
         """Also true if only the block's own release stood in the way."""
@@ -110,6 +112,30 @@ class _Borrowed(BorrowedFence):
     def _drop_if_let_go(self) -> None:
         if self._is_released or not self.block.binds(self._is_certain):
             self._fence, self.key = None, lease_key("")
+
+
+class _OfAnotherStore:
+    """A block's lease that the write's own log cannot judge, so that only what this process knows of it counts."""
+
+    key, generation = lease_key(""), 0
+
+    def __init__(self, block: Block, fence: Fence) -> None:
+        self._block, self._fence, self._checked_under = block, fence, fence.generation
+
+    @property
+    def lapse(self) -> Lapse | None:
+        return lapse_of(self._fence)
+
+    def check(self) -> None:
+        self._checked_under = self._fence.generation
+        try:
+            self._fence.check()
+        except LeaseLost as error:
+            if not self._block.is_releasing and self._block.binds(is_certain=True):
+                raise LeaseLost(f"{error} {_ADVICE}") from None
+
+    async def goes_on_after(self, generation: int) -> bool:
+        return await self._fence.goes_on_after(self._checked_under)
 
 
 class PlainFence(NamedTuple):
@@ -211,7 +237,14 @@ def known_fences(checkout: Checkout) -> list[Fence]:
 
     A block in a thread is also inside those that started the thread.
     """
-    return _with_starters(checkout, likely_blocks() if is_labelled(_scope(checkout)) else [])
+    fences = _with_starters(checkout, likely_blocks() if is_labelled(_scope(checkout)) else [])
+    return [*fences, *_other_stores_fences(checkout)]
+
+
+def _other_stores_fences(checkout: Checkout) -> list[Fence]:
+    process, store_id = _scope(checkout)
+    blocks = [it for it in not_opted_out(own_blocks()) if it.scope[0] is process and it.store_id != store_id]
+    return [_OfAnotherStore(it, it.fence) for it in blocks if it.fence and store_id not in opted_out_stores()]
 
 
 def enclosing_fences(checkout: Checkout) -> list[Fence]:
@@ -316,11 +349,14 @@ def parent_leases(checkout: Checkout) -> list[ParentLease]:
 
 
 def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:
-    """A block of Python fences only its own store, in its programs as in itself."""
+    """On another store, a block of Python fences only the programs that are certainly its own."""
+    store_id = checkout.store_id.hex()
     return [
         InheritedFence(parent, checkout.store_id, checkout.env)
         for parent in (parent_leases(checkout) if parents is None else parents)
-        if not parent.is_block or parent.store_id == checkout.store_id.hex()
+        if not parent.is_block
+        or parent.store_id == store_id
+        or (parent.is_certain and store_id not in opted_out_stores())
     ]
 
 

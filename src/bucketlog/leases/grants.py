@@ -10,7 +10,7 @@ from bucketlog.errors import Conflict, Corrupt, InvalidInput, LeaseLost
 from bucketlog.protocol.documents import encode_text, is_number
 from bucketlog.protocol.names import HEARTBEATS
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end, version_of
+from bucketlog.protocol.records import SYSTEM, Changes, State, Writes, prefix_end, version_of
 from bucketlog.tuning import Tuning
 
 DEFAULT_TTL_S: Final = 30.0
@@ -161,6 +161,17 @@ def breaking(grant: Grant, author: str, message: str) -> Request:
     """The grant stays, under a generation that nobody holds."""
     value = _encode(replace(grant, broken_by=author, is_in_job=False, first_generation=grant.holders_generation))
     return Request(Writes([grant.key], [value]), [(grant.key, grant.generation)], message=message)
+
+
+def ends_by_break(changes: Changes, grant: Grant) -> bool | None:
+    """None unless they end the grant, which no earlier changes have ended."""
+    for key, value, version in zip(changes.keys, changes.values, changes.versions, strict=True):
+        if key == grant.key and version > grant.generation:
+            if not value or (found := _grant(key, value, version)).token != grant.token:
+                return False
+            if found.broken_by is not None:
+                return True
+    return None
 
 
 def rewritten(value: bytes, first_generation: int) -> bytes:

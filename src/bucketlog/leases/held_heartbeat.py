@@ -173,8 +173,11 @@ class HeldHeartbeat(Generic[L]):
 
     def renew_for_command(self) -> None:
         """A command is stopped a grace before the deadline. Renewed that much sooner, it outlasts the same outages."""
-        self._renewal.lead_s = self.deadline.timing.grace_s
-        self._side.wake()
+        self._renewal.come_early(self.deadline.timing.grace_s)
+
+    @property
+    def lead_s(self) -> float:
+        return self._renewal.lead_s
 
     def stop(self, reason: str) -> None:
         """End the renewals, and all of its leases."""

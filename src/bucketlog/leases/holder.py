@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import AbstractContextManager, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, aclosing, asynccontextmanager, suppress
 from enum import Enum, auto
 
 from msgspec.structs import asdict, replace
@@ -13,7 +13,17 @@ from bucketlog.checkout import Checkout, Fence, internal_writes, witnessed_by
 from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.deadline import GRANT_CLOSED, LeaseDeadline
 from bucketlog.leases.fences import borrowers
-from bucketlog.leases.grants import BROKEN, Grant, Terms, closing, describe, is_closing, lease_lost, read_grant
+from bucketlog.leases.grants import (
+    BROKEN,
+    Grant,
+    Terms,
+    closing,
+    describe,
+    ends_by_break,
+    is_closing,
+    lease_lost,
+    read_grant,
+)
 from bucketlog.leases.heartbeat import Exclusion
 from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
@@ -50,6 +60,7 @@ class HeldLease:
         self.grant = Grant(**asdict(terms), name=name)
         self.name, self.key, self.ttl_s = name, self.grant.key, terms.ttl_s
         self.open_at_commit = -1  # the newest that is known to show it open
+        self.open_at_round = checkout.position.round  # no break of it is in that round or before
         self.was_granted_before_move = False  # that is, at the place where its heartbeat began
         self.timing = heartbeat.deadline.timing
         self.deadline = LeaseDeadline(name, heartbeat.deadline, checkout.env)
@@ -104,6 +115,9 @@ class HeldLease:
         at, wall_at = self.deadline.at, self.deadline.wall_at
         deadline = 0.0 if self.is_lost else at
         return Stamp(self.env.boot_id(), self.generation, deadline - self.timing.grace_s, deadline, wall_at - at)
+
+    def renew_for_command(self) -> None:
+        self.heartbeat.renew_for_command()
 
     def coming_release(self) -> Release:
         return Release(self.name, self.grant.token, self.stamp())
@@ -212,9 +226,16 @@ class HeldLease:
 
     async def _is_broken(self) -> bool:
         """As far as can be found out. Otherwise it is as if the release had got no answer."""
+        checkout = self._checkout
         with suppress(Error):
-            grant = await self._checkout.read(lambda view: read_grant(view, self.name), 0)
-            return grant is not None and grant.token == self.grant.token
+            view, grant = await checkout.read(lambda view: (view, read_grant(view, self.name)), 0)
+            if grant and grant.token == self.grant.token:
+                return True
+            async with aclosing(checkout.rounds(self.open_at_round, view.position.round)) as batches:
+                async for frames in batches:  # a takeover may have followed the break
+                    for frame in frames:
+                        if (is_broken := ends_by_break(await checkout.changes_in(frame), self.grant)) is not None:
+                            return is_broken
         return False
 
     async def abandon(self) -> None:

@@ -161,7 +161,7 @@ class Holdings:
             commit, status = view.position.commit, view.status
             for lease in granted:
                 if lease.open_at_commit == commit or lease.grant.is_held(view):
-                    lease.open_at_commit = commit
+                    lease.open_at_commit, lease.open_at_round = commit, view.position.round
                     if status.confirmed_at is not None:
                         lease.heartbeat.deadline.note_open(Moment(status.confirmed_at, status.confirmed_wall))
                 elif commit >= lease.generation and lease.state is LeaseState.HELD:

@@ -64,7 +64,7 @@ class Renewal:
         self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
-        self.lead_s = 0.0  # by which each comes early. After a change, `wake` the side loop
+        self.lead_s = 0.0  # by which each comes early
         self.on_renewed: Callable[[], object] = lambda: None
 
     @property
@@ -78,6 +78,12 @@ class Renewal:
     def note_etag(self, etag: str) -> None:
         """The version's exclusions must have been noted first. It spares a refused try and a read."""
         self._etag = etag
+
+    def come_early(self, lead_s: float) -> None:
+        """Safe from any thread."""
+        if lead_s != self.lead_s:
+            self.lead_s = lead_s
+            self._side.wake()
 
     async def run(self) -> None:
         deadline = self._deadline

@@ -32,10 +32,17 @@ class SharedObjects:
         self._store = store_id.hex()
         self._fetching: dict[str, asyncio.Event] = {}
 
+    async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
+        await self._after_fetching_ahead(key)
+        return await self._read(key, decode, self._client.read)
+
     async def read_of_log(self, key: str, decode: Callable[[bytes], T]) -> T:
+        await self._after_fetching_ahead(key)
+        return await self._read(key, decode, self._client.read_of_log)
+
+    async def _after_fetching_ahead(self, key: str) -> None:
         if fetched := self._fetching.get(key):  # it has this very link, so no second try could be quicker
             await fetched.wait()
-        return await self._read(key, decode, self._client.read_of_log)
 
     async def fetch_ahead(self, key: str, check: Callable[[bytes], object]) -> None:
         """Into the cache, unless there is none or another process is seeing to it."""
@@ -58,10 +65,8 @@ class SharedObjects:
         """One try. Raises `Corrupt` after any failure, which then proves nothing."""
 
         async def download() -> tuple[bytes, T]:
-            async with self._client.log_downloads.turn():
-                reply = await self._client.bucket.get(
-                    key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S
-                )
+            async with (client := self._client).log_downloads.turn():
+                reply = await client.bucket.get(key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S)
             data = reply.body if isinstance(reply, Fetched) else b""
             return data, decode(data)
 
