@@ -350,13 +350,13 @@ def parent_leases(checkout: Checkout) -> list[ParentLease]:
 
 def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = None) -> list[InheritedFence]:
     """On another store, a block of Python fences only the programs that are certainly its own."""
-    store_id = checkout.store_id.hex()
+    is_opted_out = (store_id := checkout.store_id.hex()) in opted_out_stores()
     return [
         InheritedFence(parent, checkout.store_id, checkout.env)
         for parent in (parent_leases(checkout) if parents is None else parents)
         if not parent.is_block
         or parent.store_id == store_id
-        or (parent.is_certain and store_id not in opted_out_stores())
+        or (parent.is_certain and not is_opted_out)
     ]
 
 
