@@ -29,7 +29,14 @@ which an orphan inherits, and its file is in no checkout. That is on Linux. The 
 `test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fenced` is in
 `tests/leases/test_unlabelled_programs.py`.
 
-Still open: A program writes past a lost lease if it has dropped the variable, its ancestors and the limit, or cannot
-see the holder's file, as in a container. Nothing more was tried. With no trace nothing can be known. With a trace and
-no file it could refuse, if a holder that ended well could be told apart. The test of this is in
-`tests/known_issues/test_open_untraced_work.py`.
+Narrowed in 0.4.0: The limit also says whether the holder had a lease or an unforgotten loss as it started the program.
+If so, and the program has no label and cannot see the file, it is refused. So a holder that ends well now leaves its file
+while such a program lives, which costs its exit a look at every process (37 ms for 700). To let a dead holder's orphans
+go, its file is emptied, where it was deleted. The tests are in `tests/leases/test_missing_holder_files.py`.
+
+Not chosen: Refusing whenever any trace leads to no file. Every process that opens a database is in the variable, so
+that would refuse all that any of them starts in a sandbox.
+
+Still open: A program writes past a lost lease if it has dropped the variable, its ancestors and the limit. With no trace
+nothing can be known. So does an unlabelled one that cannot see the file, if it was started outside every block or has no
+limit, as under Docker or off Linux. The test of this is in `tests/known_issues/test_open_untraced_work.py`.
