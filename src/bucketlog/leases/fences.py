@@ -354,9 +354,7 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
     return [
         InheritedFence(parent, checkout.store_id, checkout.env)
         for parent in (parent_leases(checkout) if parents is None else parents)
-        if not parent.is_block
-        or parent.store_id == store_id
-        or (parent.is_certain and not is_opted_out)
+        if not parent.is_block or parent.store_id == store_id or (parent.is_certain and not is_opted_out)
     ]
 
 

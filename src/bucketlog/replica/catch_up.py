@@ -30,7 +30,6 @@ if TYPE_CHECKING:
 # The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.
 _REPLAY_COST_PER_BYTE = 16
 _BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further away, bytes are paid for
-_FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
 
 
@@ -57,19 +56,12 @@ class CatchUp:
             self._tailfuls = 0.0
             return
         for batch in split_after_attachments(frames):
-            keep, is_gentle = self._local.keep_prefixes, self._must_be_gentle
-            attachments = await read_attachments(self._objects, store_id, batch, is_gentle=is_gentle, keep=keep)
+            attachments = await read_attachments(self._objects, store_id, batch, keep=self._local.keep_prefixes)
             self._local.append(batch, attachments, confirmation)
             if ends_there and batch[-1] is frames[-1]:
                 self._tailfuls = 0.0
             else:
                 await self._bound_the_tail(batch)
-
-    @property
-    def _must_be_gentle(self) -> bool:
-        """On a full link, downloads side by side gain nothing, and a renewal's reply would queue behind them all."""
-        client = self._client  # a bucket that is only far or slow has no quick replies, and needs them side by side
-        return client.holds_leases and client.latency_s > max(_FULL_LINK_S, 3 * client.distance_s)
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
         """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.
@@ -261,9 +253,7 @@ class CatchUp:
 
     async def _replay(self, held: Position, head: Head, confirmation: Confirmation) -> bool:
         """False on meeting a reset that only a restore can pass."""
-        rounds = read_rounds(
-            self._objects, head, held.round, after_bytes=held.log_bytes, is_gentle=self._must_be_gentle
-        )
+        rounds = read_rounds(self._objects, head, held.round, after_bytes=held.log_bytes)
         async with aclosing(rounds) as batches:
             async for frames in batches:
                 divergence.require_follows(held, frames[0])

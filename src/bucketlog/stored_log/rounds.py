@@ -21,19 +21,18 @@ Reader = BucketClient | SharedObjects
 
 _READ_AHEAD_BYTES = 16 << 20
 _READ_AHEAD_SEGMENTS = 16
-_GENTLE_AHEAD_BYTES = 32 << 10
 _MOST_FOR_A_RANGE = 0.9  # of a segment. The whole is of more use to the machine's other checkouts
 _BATCH_ATTACHED_BYTES = 8 << 20
 _ATTACHMENTS_AT_ONCE = 32  # most are small, so a far checkout waits on round trips and not on its link
 
 
 async def read_rounds(
-    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0, is_gentle: bool = False
+    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0
 ) -> AsyncGenerator[list[Frame], None]:
     """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
 
     `after_bytes` is the log's size at `after`, if that is known. Raises `Missing` when a segment seems to be gone:
-    start again from a newer head. If it `is_gentle`, it keeps little on its way, so that other replies get through.
+    start again from a newer head.
     """
     last = head.position.round if through is None else min(through, head.position.round)
     if after >= last:
@@ -60,10 +59,9 @@ async def read_rounds(
         return await read_segment(client, head.position.store_id, ref)
 
     reading: deque[tuple[int, asyncio.Task[list[Frame]]]] = deque()
-    ahead_bytes = _GENTLE_AHEAD_BYTES if is_gentle else _READ_AHEAD_BYTES
     try:
         while wanted or reading:
-            while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < ahead_bytes:
+            while wanted and len(reading) < _READ_AHEAD_SEGMENTS and sum(n for n, _ in reading) < _READ_AHEAD_BYTES:
                 ref = wanted.popleft()
                 reading.append((ref.size, asyncio.create_task(read(ref))))
             frames = await reading.popleft()[1]
@@ -87,7 +85,7 @@ async def read_segment(client: Reader, store_id: bytes, ref: SegmentRef) -> list
 
 
 async def read_attachments(
-    client: Reader, store_id: bytes, frames: Collection[Frame], *, is_gentle: bool = False, keep: Keep | None = None
+    client: Reader, store_id: bytes, frames: Collection[Frame], *, keep: Keep | None = None
 ) -> dict[str, bytes]:
     """The payloads that `Frame.changes` needs for these frames. A copy on demand is `SPARED` those outside `keep`."""
     decode = partial(attachment_payload, store_id)
@@ -98,7 +96,7 @@ async def read_attachments(
 
     spared = spared_attachments(keep, frames)
     if wanted := [key for key in payloads if key not in spared]:
-        await run_each(wanted, read, 1 if is_gentle else min(len(wanted), _ATTACHMENTS_AT_ONCE))
+        await run_each(wanted, read, min(len(wanted), _ATTACHMENTS_AT_ONCE))
     return payloads
 
 
