@@ -18,14 +18,13 @@ from bucketlog_lab.store import SiteLink
 
 
 @open_bug("extra-03")
-@open_bug("job-52")
 @virtual
-async def test_a_holders_own_downloads_do_not_cost_its_lease(world):
+async def test_one_long_download_does_not_cost_its_holder_a_lease(world):
     writer, far = await world.start("writer"), await world.start("far")
     lease = await take(far)
     await asyncio.sleep(15)
     world.bucket.downlinks["far"] = Downlink(18_000)
-    repeat(writer, lambda db, n: db.put(f"k/{n % 10}", world.bucket.random.randbytes(54_000).hex()), 1)
+    await writer.run(writer.db.commit(put={k: world.bucket.random.randbytes(400_000).hex() for k in "abcd"}))
     await asyncio.sleep(120)
     expect(not lease.is_lost, "only the holder's own downloads were on its link")
 

@@ -8,10 +8,10 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from typing import TYPE_CHECKING, Final
+from typing import Final, Protocol
 
-if TYPE_CHECKING:
-    from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Bucket
+from bucketlog.environment import Environment
 
 _FIRST_SIZE: Final = 2
 _SLOW_S: Final = 2.0
@@ -19,10 +19,20 @@ _SLOW_DISTANCES: Final = 3
 _NARROW_BYTES_PER_S: Final = 1 << 20
 
 
+class _Client(Protocol):
+    bucket: Bucket
+    env: Environment
+    failures: int
+    holds_leases: bool
+
+    @property
+    def distance_s(self) -> float: ...
+
+
 class DownloadWindow:
     """Downloads begin in the order that they were asked for."""
 
-    def __init__(self, client: "BucketClient") -> None:
+    def __init__(self, client: _Client) -> None:
         self._client = client
         self._size = _FIRST_SIZE
         self._waiting: deque[asyncio.Event] = deque()

@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 # The true ratio is about 50 beside the bucket, and 3 over a link of 100 Mbit/s.
 _REPLAY_COST_PER_BYTE = 16
 _BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further away, bytes are paid for
+_FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
 
 
