@@ -29,5 +29,7 @@ Later: This fix brought standin-10.
 
 Test: `test_a_holder_that_falls_far_behind_on_an_overfull_link_keeps_its_lease` in `tests/replica/test_full_link.py`.
 
-Still open: The holder's own downloads can do this at the default TTL. See
-[job-52](job-52-own-downloads-cost-a-lease.md). The test of this is in `tests/known_issues/test_open_slow_links.py`.
+The fix of [job-52](job-52-own-downloads-cost-a-lease.md) has since replaced it.
+
+Still open: The limit above, in which one object holds up every reply. Segments and attachments could be read in ranges,
+which was not tried again. The test of this is in `tests/known_issues/test_open_slow_links.py`.

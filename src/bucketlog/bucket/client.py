@@ -164,11 +164,11 @@ class BucketClient:
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
-        self.log_downloads = DownloadWindow(self)
-        self.part_downloads = DownloadWindow(self)  # apart, so that the log never waits for a snapshot
         self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None
+        self.log_downloads = DownloadWindow(self)
+        self.part_downloads = DownloadWindow(self)  # apart, so that the log never waits for a snapshot
 
     def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketClient":
         """A client of another place, which the caller must close."""
