@@ -1,6 +1,7 @@
 """A lease is renewed as its work needs: not while that is stuck, and sooner if it must stop early."""
 
 import asyncio
+import subprocess
 import threading
 
 import pytest
@@ -9,6 +10,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.leases.acquire import acquire
+from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import MAINTENANCE
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -44,3 +46,12 @@ async def test_a_commands_lease_always_has_an_outage_of_18_s_in_hand_before_its_
         for _ in range(1000):
             assert lease.deadline.left_s - lease.timing.grace_s > 18.5
             await asyncio.sleep(0.1)
+
+
+def test_a_block_that_has_started_a_program_is_renewed_as_early_as_a_commands_lease(url, tmp_path, monkeypatch):
+    monkeypatch.setattr(Timing, "grace_s", 87)  # so a renewal is due in 3 to 13 s, and not in 90 to 100
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db, db.lease("x", ttl=300) as lease:
+        granted_at = (deadline := lease._inner._lease.deadline).renewed_at
+        subprocess.run(["true"], check=True)
+        until(lambda: deadline.renewed_at != granted_at, limit_s=80)

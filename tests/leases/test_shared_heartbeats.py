@@ -133,6 +133,28 @@ async def test_breaks_put_off_no_takeover_of_a_dead_holders_other_leases(is_swep
 
 
 @virtual
+async def test_a_break_hides_no_renewal_that_was_deleted_on_a_server_like_minio():
+    with World() as world:
+        world.bucket.is_like_minio = True
+        holder, admin, b = [await world.start(name) for name in ("holder", "admin", "b")]
+        lease, _ = await take(holder), await take(holder, "y")
+        await asyncio.sleep(3)
+        taking, renewed_at = wait_for(b), lease.deadline.renewed_at
+        await asyncio.sleep(5)
+        swap = world.bucket.inject("hold", "PUT", "leases/", client="admin", count=1)
+        breaking = admin.spawn(admin.db.break_lease("y"))
+        await swap.reached()
+        while lease.deadline.renewed_at == renewed_at:
+            await asyncio.sleep(0.001)
+        world.bucket.inject("outage", client="holder")
+        world.bucket.delete(lease.grant.heartbeat)
+        world.bucket.heal(swap)
+        await breaking
+        await taking
+        assert lease.is_lost
+
+
+@virtual
 async def test_a_second_break_is_not_counted_from_one_that_was_erased(monkeypatch):
     with World() as world:
         holder, admin, b = [await world.start(name) for name in ("holder", "admin", "b")]

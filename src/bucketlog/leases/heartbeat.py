@@ -10,6 +10,7 @@ from msgspec import Struct
 from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.listing import look_up
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
@@ -143,9 +144,13 @@ class Heartbeat:
         return await self._put(_REVOKED, replaces, REQUEST_TIMEOUT_S)
 
     async def exclude(self, found: Renewed, more: Exclusions, timeout_s: float) -> Stored | Unknown:
-        """Names broken grants in the heartbeat. Watchers of its other grants go on counting."""
+        """Names broken grants in the heartbeat. Watchers of its other grants go on counting, where that is safe.
+
+        On a server like MinIO the swap also succeeds if the heartbeat has been renewed and deleted since it was read.
+        """
+        stands_for = "" if may_swap_twice(self._store.bucket) else found.stands_for or found.etag
         first_break_at = found.first_break_at or min(exclusion.made_at for exclusion in more.values())
-        state = _renewal(found.counter, found.exclusions | more, found.stands_for or found.etag, first_break_at)
+        state = _renewal(found.counter, found.exclusions | more, stands_for, first_break_at)
         return await self._put(state, found.etag, timeout_s)
 
     async def read(self, timeout_s: float = REQUEST_TIMEOUT_S) -> Reading:

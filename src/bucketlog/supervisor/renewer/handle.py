@@ -276,7 +276,7 @@ class Delegation:
         # The ETag comes first, so that no exclusion of that version is missing.
         known = heartbeat.generation, heartbeat.lineage, heartbeat.etag, heartbeat.exclusions()
         closed = [token for token in self._reported_tokens if token not in heartbeat.leases]
-        return Order(self._place, heartbeat.key, deadline.timing, *(times + known), closed)
+        return Order(self._place, heartbeat.key, deadline.timing, *(times + known), closed, heartbeat.lead_s)
 
 
 def _memory_file() -> int:

@@ -82,6 +82,7 @@ class _Heartbeat:
             self._ordered_etag = order.etag
             self._renewal.note_etag(order.etag)
         self.deadline.adopt(order.renewed_at, order.seen_open_at)
+        self._renewal.come_early(order.lead_s)
 
     def exclusions(self) -> Exclusions:
         return self._ordered | self._found

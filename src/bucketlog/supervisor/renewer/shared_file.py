@@ -81,6 +81,7 @@ class Order(Struct, frozen=True, tag=True, array_like=True):
     etag: str  # after the runner's own renewals
     exclusions: Exclusions
     closed: list[str]  # those of the report's exclusions whose grants are closed
+    lead_s: float = 0.0  # by which each renewal comes early
 
 
 class StandIn(Struct, frozen=True, array_like=True):
