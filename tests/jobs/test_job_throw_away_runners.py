@@ -255,9 +255,11 @@ async def test_a_runner_finishes_the_pruning_that_it_has_begun(world, starts, mo
     assert [job.id for job in await db.jobs.list()] == starts.ids[1:]
 
 
-@pytest.mark.parametrize(("awaited", "longest_s"), [("lease", TTL + 8), ("chore", 15)])
+@pytest.mark.parametrize(
+    ("awaited", "failing", "longest_s"), [("lease", None, TTL + 8), ("lease", "PUT", TTL + 8), ("chore", None, 15)]
+)
 @virtual
-async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts, awaited, longest_s):
+async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts, awaited, failing, longest_s):
     dead = await world.start("dead")
     if awaited == "lease":
         await take(dead, "x", TTL)
@@ -272,7 +274,7 @@ async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts,
         await asyncio.sleep(0.05)
     await asyncio.sleep(0.4)
     assert not brief.working.done()
-    world.bucket.inject("outage")
+    world.bucket.inject("outage", failing)
     await until(brief.working.done, longest_s)
     await brief.working
 

@@ -1,10 +1,12 @@
 """An operator can break a lease by what `leases` shows of it."""
 
 import asyncio
+import threading
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep, take
 
+import bucketlog
 from bucketlog import Conflict, InvalidInput, Unfinished
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import MAINTENANCE
@@ -107,6 +109,25 @@ async def test_a_regained_job_is_shown_by_the_generation_that_it_was_given():
         await asyncio.sleep(TTL)
         [after] = await admin.run(admin.db.leases())
         assert after.granted_at > before.granted_at and after.generation == before.generation
+
+
+def test_a_runner_does_not_take_back_a_broken_job_whose_thread_hangs(url, tmp_path):
+    next_has_started, was_in_time = threading.Event(), []
+
+    def job(running):
+        if running.id == "next":
+            return next_has_started.set()
+        with db.unfenced():
+            db.jobs.submit("j", "next")
+            db.jobs.cancel("hung")
+            db.break_lease("hung", kind="job")
+        was_in_time.append(next_has_started.wait(60))
+
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        db.jobs.submit("j", "hung")
+        db.work({"j": bucketlog.JobDefinition(function=job, limit=1)}, ttl=10, concurrency=2, max_jobs=2)
+    assert False not in was_in_time and next_has_started.is_set()
 
 
 @virtual

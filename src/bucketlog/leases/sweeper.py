@@ -110,7 +110,7 @@ class Sweeper:
             self._is_parting = False
 
     async def _watch_out(self, ttl_s: float) -> None:
-        """After a TTL it goes on only while the bucket answers."""
+        """After a TTL it goes on only while the bucket answers, and takes its writes."""
         began_at = (now := self._checkout.env.now)()
         ask_at = began_at + ttl_s
         while self._awaited and self._has_work() and now() < began_at + 2 * ttl_s + DEFAULT_TTL_S:
@@ -121,6 +121,8 @@ class Sweeper:
                 try:
                     async with asyncio.timeout(_LAST_SURVEY_S):
                         await self._checkout.sync()
+                        while not (await self.election.can_read() and await self.election.can_write()):
+                            await asyncio.sleep(_SHORTEST_SWEEP_S)
                 except (Error, TimeoutError):
                     return
                 ask_at = now() + _LAST_SURVEY_S

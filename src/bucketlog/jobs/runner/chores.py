@@ -5,6 +5,7 @@ Any runner may do any of them, since each commit has preconditions. They take tu
 
 import math
 from collections.abc import Callable, Coroutine, Iterator, Mapping
+from contextlib import suppress
 from itertools import accumulate, islice
 from typing import Any, Final
 
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.long_reads import read_off_the_loop
+from bucketlog.errors import Error
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
@@ -25,6 +27,7 @@ from bucketlog.jobs.runner.matching import ClaimTiming
 from bucketlog.jobs.runner.missed_turns import MissedTurns
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.runner.scheduler import Scheduler
+from bucketlog.leases.grants import is_recovering
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance import leftovers
 from bucketlog.maintenance.retention import time_to_age_by
@@ -62,19 +65,26 @@ class Chores:
     """The chores that one runner sees coming."""
 
     def __init__(
-        self, checkout: Checkout, board: Board, definitions: Mapping[str, JobDefinition], reporter: Reporter
+        self,
+        checkout: Checkout,
+        board: Board,
+        definitions: Mapping[str, JobDefinition],
+        reporter: Reporter,
+        runner: str,
     ) -> None:
         self._checkout = checkout
         self._board = board
         self._started_at = checkout.env.now()
-        self._turns = MissedTurns(board)
+        self._turns = MissedTurns(board, keys.runner_of(keys.slot_key(runner, 0)))
         self._late_slots: list[bytes] = []
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
     def upcoming(self, timing: ClaimTiming, is_parting: bool) -> Iterator[JobChore]:
         board, clock, now = self._board, self._checkout.clock, timing.now
         yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now), notice_s=_CLOCK_LAG_S)
-        if (since := self._turns.first_since(now, must_look=is_parting)) < math.inf:
+        if board.due_count and board.slots and self._is_recovering():  # so nobody can claim
+            self._turns.start_again()
+        elif (since := self._turns.first_since(now, must_look=is_parting)) < math.inf:
             self._late_slots = self._turns.paired_by(now - timing.patience_s)
             at, absent = max(since, timing.in_touch_since) + timing.patience_s, map(keys.runner_of, self._late_slots)
             yield JobChore(self.evict_slots, at, notice_s=at - since, absent=frozenset(absent))
@@ -96,6 +106,11 @@ class Chores:
             is_neglected = -math.inf < prune_at <= now - 2 * interval_s  # so none stays that long
             prune_at = max(prune_at + interval_s, self._started_at + (0 if is_neglected else interval_s / 60))
         yield JobChore(self.prune, prune_at)
+
+    def _is_recovering(self) -> bool:
+        with suppress(Error):  # the follower reports it
+            return is_recovering(self._checkout.local.view())
+        return False
 
     def first_mark(self) -> dict[bytes, bytes]:
         """If it leaves the first pruning to others, the next runner must be able to tell that they have not come."""

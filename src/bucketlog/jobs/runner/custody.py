@@ -247,6 +247,8 @@ class Custody:
         job = await self._read()
         if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
             return False
+        if job.grant and job.grant.broken_by is not None:
+            return False
         if self.lacks_room():
             raise DiskError("The job's command would stay frozen.")
         entry, changes = job.entry, dict[bytes, bytes | None]()

@@ -194,7 +194,7 @@ class Runner:
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
         self._board = parts.board
-        self._chores = Chores(parts.checkout, self._board, parts.definitions, parts.reporter)
+        self._chores = Chores(parts.checkout, self._board, parts.definitions, parts.reporter, parts.name)
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by slot or by purpose: one at a time of each
         self._failure: BaseException | None = None
         self._confirmed_at = self._in_touch_since = self._env.now()
