@@ -70,12 +70,12 @@ class Chores:
         board: Board,
         definitions: Mapping[str, JobDefinition],
         reporter: Reporter,
-        runner: str,
+        name: str,
     ) -> None:
         self._checkout = checkout
         self._board = board
         self._started_at = checkout.env.now()
-        self._turns = MissedTurns(board, keys.runner_of(keys.slot_key(runner, 0)))
+        self._turns = MissedTurns(board, keys.runner_of(keys.slot_key(name, 0)))
         self._late_slots: list[bytes] = []
         self._scheduler = Scheduler(checkout, board, definitions, reporter)
 
