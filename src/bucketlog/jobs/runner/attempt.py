@@ -407,7 +407,9 @@ class LiveAttempt:
 
     async def _mark_in_parting(self) -> None:
         """The job cannot be kept, but the program that its code runs in may well go on."""
-        if (straggler := self._ending.straggler) and not (straggler.done() or self._marking):
+        if (straggler := self._ending.straggler) and not (
+            straggler.done() or self._marking or self._custody.was_broken
+        ):
             await race(self._mark(straggler), timeout_s=_LAST_UPLOAD_S)
 
     async def _mark(self, straggler: asyncio.Task[None]) -> bool:

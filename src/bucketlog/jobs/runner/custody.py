@@ -75,6 +75,7 @@ class Custody:
     lease: HeldLease  # the latest
     tenure: Tenure | None = None  # once the job's code has started
     was_regained = False
+    was_broken = False  # by an operator, who thus says that nothing is to wait for its code
     lacks_room: Callable[[], bool] = bool  # whether its command is frozen because the disk is full
 
     def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
@@ -248,6 +249,7 @@ class Custody:
         if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
             return False
         if job.grant and job.grant.broken_by is not None:
+            self.was_broken = True
             return False
         if self.lacks_room():
             raise DiskError("The job's command would stay frozen.")
