@@ -10,6 +10,7 @@ from pathlib import Path
 import hypothesis
 import pytest
 
+from bucketlog.leases.holder_limit import set_limit
 from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.store import SECRET_KEY, LocalStore
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
@@ -130,3 +131,9 @@ def ceph(no_cloud):
 @pytest.fixture(scope="session")
 def seaweedfs(no_cloud):
     yield from other_server("seaweedfs")
+
+
+@pytest.fixture(autouse=True)
+def under_no_earlier_lease():
+    """The programs of one test are no work of the leases that another lost in this process."""
+    set_limit("no holder", 0)

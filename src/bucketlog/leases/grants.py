@@ -176,7 +176,7 @@ def ends_by_break(changes: Changes, grant: Grant) -> bool | None:
 
 def rewritten(value: bytes, first_generation: int) -> bytes:
     """A grant's value for a new generation, which refuses its holder's writes."""
-    return _encode(replace(_decode(value), first_generation=first_generation))
+    return msgspec.json.encode({**msgspec.json.decode(value), "first_generation": first_generation})
 
 
 def recovery_writes(state: State) -> Writes:
