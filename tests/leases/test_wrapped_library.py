@@ -58,6 +58,34 @@ def test_a_lease_is_taken_and_handed_on(program, url, tmp_path):
     assert done.stdout == "True\n", done.stderr
 
 
+FORBIDS_PROGRAMS = """
+import sys
+def forbid(event, _):
+    assert event != "subprocess.Popen"
+sys.addaudithook(forbid)
+"""
+OUTLASTS_ITS_TTL = """
+import time, bucketlog
+with bucketlog.open() as db, db.lease("x", ttl=5):
+    time.sleep(6)
+    db.put("k", 1)
+"""
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        "from gevent import monkey; monkey.patch_subprocess()",
+        FORBIDS_PROGRAMS,
+        "import time; time.time = lambda real=time.time: real() + 600",
+    ],
+    ids=["gevent's Popen with real threads", "an audit hook forbids programs", "its date is faked"],
+)
+def test_a_program_that_cannot_use_a_renewer_renews_for_itself(first, url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    subprocess.run([sys.executable, "-c", first + OUTLASTS_ITS_TTL], cwd=tmp_path, check=True, timeout=120)
+
+
 @pytest.fixture
 def saves(url, tmp_path, monkeypatch):
     """Whether the work of that one of `fence_programs` is saved."""

@@ -35,6 +35,7 @@ from bucketlog.threads import start_daemon
 _DETACHING: Final = 'trap "" HUP INT TERM; { sleep "$0"; exec "$@"; } &'
 _LONGEST_DELAY_S, _DELAY_TTLS = 0.5, 1 / 60
 _LOOK_S: Final = 0.1
+_DATE_ERROR_S: Final = 0.25
 _FIRST_RESTART_S, _LONGEST_RESTART_S = 2.0, 300.0  # between starts, which grow rarer while none reaches the bucket
 
 _current: "Renewer | None" = None
@@ -63,6 +64,13 @@ def _has_real_popen() -> bool:
     return getattr(subprocess.Popen, "__module__", "") in ("subprocess", "gevent.subprocess")
 
 
+def _can_start_programs_here() -> bool:
+    """gevent's `Popen` raises on any thread but the first, and only once it has forked."""
+    return (
+        getattr(subprocess.Popen, "__module__", "") != "gevent.subprocess" or threading.get_native_id() == os.getpid()
+    )
+
+
 def _is_real(checkout: Checkout) -> bool:
     """A simulated bucket or clock exists only in this process."""
     return checkout.bucket.is_portable and type(checkout.env) is Environment
@@ -88,10 +96,16 @@ class Renewer:
 
     def take(self, checkout: Checkout, heartbeat: HeldHeartbeat[HeldLease]) -> "Delegation | None":
         with suppress(OSError):
-            if _is_real(checkout):
+            if _is_real(checkout) and self._shares_date(checkout.env):
                 self._delay_s = min(self._delay_s, _DELAY_TTLS * heartbeat.first.ttl_s)
                 return Delegation(self, self.place_of(checkout), heartbeat)
         return None
+
+    def _shares_date(self, env: Environment) -> bool:
+        """Deadlines have dates, and a program's tests may fake those in this process alone."""
+        before = env.wall_time()
+        os.utime(self.file.descriptor)
+        return before - _DATE_ERROR_S < os.fstat(self.file.descriptor).st_mtime < env.wall_time() + _DATE_ERROR_S
 
     def place_of(self, checkout: Checkout) -> int:
         """Call it on the checkout's loop."""
@@ -130,7 +144,7 @@ class Renewer:
 
     def look(self) -> None:
         """Pass on new keys and moves, and start a process if there is none."""
-        with _lock, suppress(OSError, subprocess.SubprocessError):
+        with _lock, suppress(OSError):
             if not self._checkouts or (now := uptime_s()) < self._looked_at + _LOOK_S:
                 return
             self._looked_at = now
@@ -144,7 +158,8 @@ class Renewer:
                 self._restart_s = _FIRST_RESTART_S if self.reached else self._restart_s
             elif now > self._started_at + self._restart_s:
                 self._started_at, self._restart_s = now, min(2 * self._restart_s, _LONGEST_RESTART_S)
-                unlabelled().run(self._start)  # a label needs the blocks' lock, whose holder may be waiting for ours
+                with suppress(Exception):  # as from an audit hook. The holder's thread renews meanwhile
+                    unlabelled().run(self._start)  # a label needs the blocks' lock, whose holder may want ours
 
     def wake(self) -> None:
         """Sends SIGCONT, in case someone has stopped the renewer."""
@@ -181,8 +196,10 @@ class Renewer:
             self.file.close()
 
     def _start(self) -> None:
+        if not (self.may_start() and _can_start_programs_here()):
+            return
         # /proc may be an outer PID namespace's.
-        if not self.may_start() or (runner := read_process(int(os.readlink("/proc/self")))) is None:
+        if (runner := read_process(int(os.readlink("/proc/self")))) is None:
             return
         ours, theirs = socket.socketpair()
         # Copies, since gevent's `Popen` forks in Python, and so has `disown` close the originals.
