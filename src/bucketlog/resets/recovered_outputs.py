@@ -9,7 +9,7 @@ from typing import NamedTuple
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout
-from bucketlog.errors import InvalidInput, Unavailable
+from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs
@@ -39,6 +39,12 @@ class RecoveredOutputs:
     def __init__(self, checkout: Checkout, survey: RecoverySurvey, ledger: JobOutputs, source: Place | None) -> None:
         self._checkout, self._survey, self._ledger, self._source = checkout, survey, ledger, source
         self._places = [*survey.predecessors.places, *([source] if source else [])]
+        if source and (head := source.found.head) and head.position.commit > survey.held.commit:
+            raise Conflict(
+                f"{source.url} is at commit {head.position.commit}, and this recovery would go on from "
+                f"{survey.held.commit}, so nothing was changed. To keep those commits, recover `--to {source.url}`, "
+                "or in a checkout of it."
+            )
 
     async def finding(self) -> str:
         if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):

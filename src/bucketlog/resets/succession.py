@@ -76,6 +76,7 @@ class Predecessors:
         self._to = to
         self._servers = {client.bucket.endpoint: client for client in (to, origin)}
         self._seen: dict[tuple[str, str], Place | None] = {}  # by URL and endpoint
+        self._former: set[tuple[str, str]] = set()  # that have been looked at
         self._remembered = remembered_home(checkout)
         self.places: list[Place] = []  # other than the new one
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
@@ -92,12 +93,22 @@ class Predecessors:
         place = self._seen[own.url, own.endpoint]
         if place and not (place.found.head or place.found.forward or self._remembered):
             self.unchecked.append(f"the original, if {own.url} was a copy (this checkout never noted which it was)")
+        if place and place.found.forward and (home := original_of(own, self._remembered, self._checkout.folder)):
+            await self._visit_home(home)  # a forwarding address may have been copied to another server
         await self._go_on_from(target)
-        for address in await self.reopened():
+        await self.visit_reopened()
+
+    async def visit_reopened(self) -> bool:
+        """False if the local copy names no more such places than when this was last called."""
+        for address in (addresses := await self.reopened()):
             await self._visit(*address)
+        return bool(addresses)
 
     async def reopened(self) -> list[tuple[str, str]]:
-        """The URL and endpoint of each place that the store has left, and that takes its writes again."""
+        """The URL and endpoint of each place that the store has left, and that takes its writes again.
+
+        Each is looked at once.
+        """
         return [(url, name) for name, server in self._servers.items() for url in await self._reopened_on(server)]
 
     async def _reopened_on(self, server: BucketClient) -> list[str]:
@@ -106,10 +117,10 @@ class Predecessors:
         known = [url for url, at in [(own.url, own.endpoint), *met] if at == endpoint]
         urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
         for url in urls:
-            if (url, endpoint) not in self._seen:
+            if (url, endpoint) not in (*self._seen, *self._former):
+                self._former.add((url, endpoint))
                 try:
-                    async with aclosing(server.at(url)) as client:
-                        place = await look_at(client, server, self._checkout.folder)
+                    place = await self._look_at(url, server)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
                     found += [url] * (place.is_live and is_ours)
                     # A checkout that followed several moves at once noted only the first place.
@@ -118,6 +129,14 @@ class Predecessors:
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
+
+    async def _look_at(self, url: str, server: BucketClient, remembered: Home | None = None) -> Place:
+        """It is no copy if it takes writes under any name of its server, though not under the one in use."""
+        async with aclosing(server.at(url)) as client:
+            place = await look_at(client, server, self._checkout.folder, remembered)
+        if (home := place.found.home) and home.is_live_at(url) and any(map(home.lists, self._names_of(server))):
+            place.copy_of = None
+        return place
 
     def _names_of(self, server: BucketClient) -> set[str]:
         homes = filter(None, [self._remembered, *(place.found.home for place in self.places)])
@@ -135,8 +154,7 @@ class Predecessors:
             self.unchecked.append(f"{url} on {endpoint or 'AWS'} (another server)")
             return
         try:
-            async with aclosing(server.at(url)) as client:
-                place = await look_at(client, server, self._checkout.folder, remembered)
+            place = await self._look_at(url, server, remembered)
         except Unavailable as error:
             self.unchecked.append(f"{url} ({error.problem})")
             self.unread.append(url)
@@ -158,11 +176,15 @@ class Predecessors:
             await self._visit(*onward, after=forward.round)
             place.leads_on = self._seen[onward] is not None
         elif home := place.copy_of:
-            if (ours := self._remembered) and (ours.url, ours.id) == (home.url, home.id):
-                home = ours  # the copy's list of endpoints may be older
-            buckets = self._origin.bucket, self._to.bucket
-            reached = (it.endpoint for it in buckets if listed_name(it, home, self._checkout.folder) is not None)
-            await self._visit(home.url, next(reached, home.endpoints[0]))
+            async with aclosing(place.client()) as client:
+                ours = original_of(client.bucket, self._remembered, self._checkout.folder)
+            # The copy's list of endpoints may be older.
+            await self._visit_home(ours if ours and (ours.url, ours.id) == (home.url, home.id) else home)
+
+    async def _visit_home(self, home: Home) -> None:
+        buckets = self._origin.bucket, self._to.bucket
+        reached = (it.endpoint for it in buckets if listed_name(it, home, self._checkout.folder) is not None)
+        await self._visit(home.url, next(reached, home.endpoints[0]))
 
     @property
     def to_close(self) -> list[Place]:

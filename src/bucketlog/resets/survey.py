@@ -20,7 +20,7 @@ from bucketlog.history import setting
 from bucketlog.history.erasures import erased_through
 from bucketlog.places.departures import has_left
 from bucketlog.places.residence import has_remains, not_home
-from bucketlog.places.whereabouts import original_of
+from bucketlog.places.whereabouts import listed_name, original_of, recall_whereabouts
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
@@ -109,16 +109,28 @@ class RecoverySurvey:
         if found.head:
             await self.require_unhealthy(found.head)
             self._require_own_home()
-        if reopened := await self.predecessors.reopened():
-            raise NotLive(
-                f"The store had left {reopened[0][0]}, which takes writes again, so nothing was changed",
-                advice=f"Add `--to {bucket.url}`, which closes it.",
-            )
-        self._require_former_places_read()
+        await self._require_former_places_closed()
         await self._take([place])
+        self._require_still_listed()
+        await self._require_former_places_closed()  # the commits that it took may name more
         self._require_not_left([place])
         await self._plan_purge(place)
         return found
+
+    async def _require_former_places_closed(self) -> None:
+        if reopened := await self.predecessors.reopened():
+            raise NotLive(
+                f"The store had left {reopened[0][0]}, which takes writes again, so nothing was changed",
+                advice=f"Add `--to {self._client.bucket.url}`, which closes it.",
+            )
+        self._require_former_places_read()
+
+    def _require_still_listed(self) -> None:
+        """The copy may hold a commit that removed the checkout's endpoint."""
+        bucket, folder, home = self._origin.bucket, self._checkout.folder, remembered_home(self._checkout)
+        was_listed = (known := recall_whereabouts(folder)) and known.is_home and known.endpoint == bucket.endpoint
+        if was_listed and home and listed_name(bucket, home, folder) is None:
+            raise not_home(bucket, home)
 
     async def _look_here(self, remembered: Home | None) -> Place:
         client = self._client
@@ -142,24 +154,11 @@ class RecoverySurvey:
             await require_no_strangers(to)
             if not force and (found.replaces != CREATE or await has_remains(to)):
                 raise occupied(to.bucket, "the remains of a store")
-        sources = []
-        for place in *earlier.places, target:
-            with suppress(Conflict, NotLive) if force and place is not target else nullcontext():
-                if place.found.head and place.is_live:
-                    await self._go_to(place)
-                    await self.require_unhealthy(place.found.head)
-                    if not (force and place is target):
-                        self._require_own_home()
-                sources.append(place)
-        if earlier.unchecked and not force:
-            raise may_be_live(earlier.unchecked)
+        await self._take(sources := await self._sources(to, target))
+        while not force and await earlier.visit_reopened():  # the commits that it took may name more
+            await self._take(sources := await self._sources(to, target))
         if not force:
-            self._require_former_places_read()
-        if target.copy_of and found.head:
-            await require_true_copy(checkout, self._origin, to, target.copy_of, self.waivers, self._is_dry_run)
-        self._require_heads_read(sources)
-        await self._take(sources)
-        if not force:
+            self._require_still_listed()
             self._require_not_left(sources)
         await self._client.move_to(to.bucket)
         self.to_close = [] if force else earlier.to_close
@@ -176,6 +175,27 @@ class RecoverySurvey:
             if not is_own and to.bucket.endpoint == self._origin.bucket.endpoint:
                 self._findings.append("This checkout goes to the new one.")
         return found
+
+    async def _sources(self, to: BucketClient, target: Place) -> list[Place]:
+        """The places to take commits from. Raises if the store may be sound at one."""
+        checkout, earlier, found, force = self._checkout, self.predecessors, target.found, self.waivers.force
+        sources = []
+        for place in *earlier.places, target:
+            with suppress(Conflict, NotLive) if force and place is not target else nullcontext():
+                if place.found.head and place.is_live:
+                    await self._go_to(place)
+                    await self.require_unhealthy(place.found.head)
+                    if not (force and place is target):
+                        self._require_own_home()
+                sources.append(place)
+        if earlier.unchecked and not force:
+            raise may_be_live(earlier.unchecked)
+        if not force:
+            self._require_former_places_read()
+        if target.copy_of and found.head:
+            await require_true_copy(checkout, self._origin, to, target.copy_of, self.waivers, self._is_dry_run)
+        self._require_heads_read(sources)
+        return sources
 
     def writer_after_copy(self) -> _NextWriter:
         """Only a round of format 3 states the rule for the next. Before that, each writer chose by its server."""
@@ -279,8 +299,9 @@ class RecoverySurvey:
     def report(self, found: HeadStatus) -> Recovery:
         held, abandoned = self.held, self.left_out.commit
         salvaged = held.commit - self._began_at.commit
+        findings = self._findings if self.is_elsewhere else [self._trouble_at(found, self._client.bucket.url)]
         finding = (
-            " ".join(self._findings if self.is_elsewhere else [self._trouble_at(found, self._client.bucket.url)])
+            " ".join(dict.fromkeys(findings))
             + self._on_erasures
             + self.on_outputs
             + (f" {self.left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
