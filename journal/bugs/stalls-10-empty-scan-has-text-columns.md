@@ -8,7 +8,7 @@ Showed: `pyarrow.concat_tables` refused to join its table to one with numbers in
 
 Cause: Types come from the records, and a field with no values is given `string`.
 
-Fix: A field with no value has Arrow's null type. DuckDB compares that with text and numbers alike, where it refused to
-add up text.
+Fix: In a table with no row, fields have Arrow's null type. A first fix gave it to every column with no value, in Parquet
+too, which caused [firth-02](firth-02-null-column-in-parquet.md).
 
-Test: `test_a_table_in_which_a_field_has_no_value_can_be_joined_to_others`.
+Test: `test_the_table_of_an_empty_scan_can_be_joined_to_others`.

@@ -37,7 +37,7 @@ async def test_columns_and_types_come_from_every_record(world, tmp_path, monkeyp
     table = pyarrow.table(scan := await db.scan())
     types = {"_key": "string", "n": "int64", "x": "double", "mixed": "string", "in": "string"}
     types["big"] = pyarrow.decimal128(38, 0)
-    assert {it.name: it.type for it in table.schema} == types | {"late": "bool", "Key": "null", "value": "string"}
+    assert {it.name: it.type for it in table.schema} == types | {"late": "bool", "Key": "string", "value": "string"}
     assert [list(row.values()) for row in table.to_pylist()[199:]] == [
         ["k/199", 199, 199.0, 199, "199", '{"os":"mac"}', None, None, None],
         ["k/last", -(2**63), 0.5, 2**63, '"1"', None, True, None, None],
@@ -164,8 +164,23 @@ async def test_records_with_too_many_fields_make_no_file(world, tmp_path):
 
 
 @virtual
-async def test_a_table_in_which_a_field_has_no_value_can_be_joined_to_others(world):
+async def test_the_table_of_an_empty_scan_can_be_joined_to_others(world):
     db = (await world.start("a")).db
-    await db.commit(put={"some/1": {"ms": 1}, "nulls/1": {"ms": None}, "nulls/2": {}})
-    tables = [pyarrow.table(await db.scan(prefix, fields=["ms"])) for prefix in ("some/", "nulls/", "empty/")]
-    assert pyarrow.concat_tables(tables, promote_options="default")["ms"].to_pylist() == [1, None, None]
+    await db.put("some/1", {"ms": 1})
+    scans = (
+        db.scan("some/", fields=["ms"]),
+        db.scan("no/", fields=["ms"]),
+        db.scan(where=[("ms", ">", 1)], fields=["ms"]),
+    )
+    tables = [pyarrow.table(await scan) for scan in scans]
+    assert pyarrow.concat_tables(tables, promote_options="default")["ms"].to_pylist() == [1]
+
+
+@pytest.mark.parametrize("first", ["nulls", "empty"])
+@virtual
+async def test_a_folder_of_parquet_files_can_be_read_though_the_first_has_no_text(world, tmp_path, first):
+    db = (await world.start("a")).db
+    await db.commit(put={"nulls/1": {"error": None}, "some/1": {"error": "late"}})
+    for prefix in first, "some":
+        await db.export(tmp_path / f"{prefix}.parquet", prefix, fields=["error"])
+    assert pyarrow.parquet.read_table(tmp_path)["error"].to_pylist()[-1] == "late"

@@ -34,7 +34,6 @@ _Field = str | None  # None stands for a value that is not an object
 _MOST_COLUMNS: Final = 2000
 _SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
-    "null": set(),
     "text": {"text"},
     "bool": {"true or false"},
     "int": {_SHORT, _LONG},
@@ -116,6 +115,8 @@ def _digits(cells: list[Any]) -> Digits:
 
 
 def _type_for(kinds: set[str]) -> ColumnType:
+    if not kinds:  # there is no record
+        return "null"
     return next((type for type, held in _HOLDS.items() if kinds - {ABSENT, "null"} <= held), "json")
 
 

@@ -48,7 +48,9 @@ def write_parquet(source: Source, stream: IO[bytes], stop: threading.Event) -> i
         write_until_stopped(stream, stop, buffer.getvalue())
         buffer.truncate(buffer.seek(0))
 
-    with import_module("pyarrow.parquet").ParquetWriter(buffer, reader.schema, compression="zstd") as writer:
+    # Readers give a folder the types of its first file, and can cast nothing to null.
+    schema = pyarrow.schema([(it.name, "string" if it.type == "null" else it.type) for it in reader.schema])
+    with import_module("pyarrow.parquet").ParquetWriter(buffer, schema, compression="zstd") as writer:
         for batch in chain(reader, [None]):
             if batch is not None:
                 group.append(batch)
