@@ -6,17 +6,14 @@ from bucketlog.bucket.probe import require_exact_swaps
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Error, Unfinished
 from bucketlog.protocol.frames import Decision
-from bucketlog.protocol.index import WAIT_CHOICE_KEY, Configure, Index
+from bucketlog.protocol.index import WAIT_CHOICE_KEY, Configure, Index, is_wait_declined
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes
 
 
 async def lacks_wait_unasked(checkout: Checkout, index: Index) -> bool:
     """As does a store that release 0.3.0 made on Amazon S3, or whose owner took its advice."""
-    if index.waits_for_spares:
-        return False
-    choice = await checkout.read(lambda view: view.get(WAIT_CHOICE_KEY), 0)
-    return not (choice and choice[0] == b"false")
+    return not (index.waits_for_spares or await checkout.read(is_wait_declined, 0))
 
 
 async def set_wait_for_spares(checkout: Checkout, waits: bool, fences: Sequence[Fence]) -> Decision:
@@ -24,19 +21,23 @@ async def set_wait_for_spares(checkout: Checkout, waits: bool, fences: Sequence[
     home = (await checkout.head()).index.home
     if not waits:
         await require_exact_swaps(checkout.bucket, checkout.env, checkout.timeout_s)
+    choice = Writes([WAIT_CHOICE_KEY], [b"true" if waits else b"false"])
+    noting = Request(choice, message=f"{'Start' if waits else 'Stop'} waiting for spares")  # an edit shows in no log
     with naming_writes():
-        await checkout.commit(Request(edit=Configure(waits_for_spares=waits)), fences)
+        declined = None if waits else await checkout.commit(noting, fences)  # or the edit's own round would undo it
+        if waits:
+            await checkout.commit(Request(edit=Configure(waits_for_spares=True)), fences)
         try:
+            if declined:
+                await checkout.commit(Request(edit=Configure(waits_for_spares=False)), fences)
             index = (await checkout.head()).index
             if index.waits_for_spares == waits and index.home == home:
-                # An edit does not show in the log. And this round leaves no earlier one without a spare.
-                choice = Writes([WAIT_CHOICE_KEY], [b"true" if waits else b"false"])
-                message = f"{'Start' if waits else 'Stop'} waiting for spares"
-                return await checkout.commit(Request(choice, message=message), fences)
+                return declined or await checkout.commit(
+                    noting, fences
+                )  # which leaves no earlier round without a spare
         except Error as error:
-            raise Unfinished(
-                f"The setting was changed, but not logged. {error.problem}", advice="Run it again."
-            ) from error
+            done = "changed, but not logged" if waits else "logged, but may not have changed"
+            raise Unfinished(f"The setting was {done}. {error.problem}", advice="Run it again.") from error
     if index.home != home:
         raise Unfinished(
             "The store was moved or recovered meanwhile", advice="Check `bucketlog status`, and run it again."

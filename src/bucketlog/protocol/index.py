@@ -16,7 +16,7 @@ from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import SYSTEM
+from bucketlog.protocol.records import SYSTEM, State
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.tuning import Tuning
 
@@ -24,6 +24,12 @@ WAIT_CHOICE_KEY = SYSTEM + b"wait-for-spares"  # the record that says what was l
 DEFAULT_HISTORY_S = 14 * 86400.0
 _NEWEST_KEPT = 3  # snapshots, so that an upload which builds on one has time to land
 _APPROACHED_BASES = 2  # the layers that lead up to so many stay, for checkouts that are catching up
+
+
+def is_wait_declined(state: State) -> bool:
+    """Only that choice keeps the wait for spares off. An index may just be from before it was turned on."""
+    choice = state.get(WAIT_CHOICE_KEY)
+    return choice is not None and choice[0] == b"false"
 
 
 class Lineage(Struct, frozen=True, array_like=True):

@@ -5,8 +5,8 @@ enough. If so, it also takes three facts:
 
 1. **The round owns its spare.** That is named for the round before, so only one successor can have it. This shows up a
    server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
-2. **No rival's spare has been deleted.** The anchor shows that: it goes with the whole prefix, and a collection first
-   states in it how far the log has come.
+2. **No rival lacks its spare.** The anchor shows that: it goes with the whole prefix, and says how far the log had come
+   at the last collection, move or recovery, or when the wait began.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
    `head` that is sent afterwards must still descend from the round.
@@ -14,15 +14,16 @@ enough. If so, it also takes three facts:
 With the first two it is *secured*, and may be built on. So a round that has a successor is confirmed: its spare was
 stored while `head` could still be swapped.
 
-Where the server may accept two swaps, a round needs the first fact before it enters a copy, so no read shows a rival.
+Where the server may accept two swaps, a round needs both before it enters a copy, so no read shows a rival.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
+from enum import Enum, auto
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from bucketlog.bucket.client import Action, BucketClient, logger
 from bucketlog.bucket.interface import Fetched, Hint, Stored, Unknown
@@ -38,7 +39,7 @@ from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice
 from bucketlog.replica.replica import Replica, RivalRound
-from bucketlog.stored_log.anchor import find_reached, read_anchor, went_back
+from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
 from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
@@ -48,11 +49,20 @@ T = TypeVar("T")
 
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
+_KEPT_SPARE_S = 60.0  # after which a builder looks for it again, since release 0.3.0 collects without a word
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
 class Unconfirmed(Unavailable):
     """The bucket did not answer. Writes that have time left may try again."""
+
+
+class _Role(Enum):
+    """What a process is to the round that it checks."""
+
+    MAKER = auto()
+    WRITER = auto()  # it will build on it, or report its writes
+    READER = auto()
 
 
 class Confirmer:
@@ -63,7 +73,8 @@ class Confirmer:
         self._replica = replica
         self._whole_head = whole_head
         self._folder = folder
-        self._spared = self._secured = self._confirmed = b""  # the chains of the last rounds that were
+        self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
+        self._secured_at = client.env.now()
 
     def must_wait_for(self, frame: Frame) -> bool:
         known = self._replica.known
@@ -85,19 +96,30 @@ class Confirmer:
         """For a swap that has just succeeded."""
         if (frame := head.frames[-1]).waits_for_spare:
             await self._confirm(frame, parent_lineage(head, frame), etag, sent, is_own=True)
+            await self._anchor_earlier_rounds(head)
 
     async def before_swap(self, head: Head) -> None:
         """Whoever made its last round may have died before securing it."""
         if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
             return
+        if self._client.env.now() > self._secured_at + _KEPT_SPARE_S:
+            self._secured = self._confirmed = b""
         if self.must_wait_for(frame):
             async with AsyncExitStack() as checks:
                 await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
         if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
+        await self._anchor_earlier_rounds(head)
 
-    async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None, is_writing: bool) -> None:
-        """For a reply that is about to be applied. A writer that will need the anchor reads it now, to save a trip."""
+    async def _anchor_earlier_rounds(self, head: Head) -> None:
+        """If they may have left no spares here that would show up their `head`s."""
+        frame, store_id = head.frames[-1], self._replica.store_id
+        if (head.recovered_end or not frame.follows_spares) and frame.chain != self._anchored:
+            await _answered(raise_anchor(self._client, store_id, Reached.by(head), self._current_head))
+            self._anchored = frame.chain
+
+    async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None) -> None:
+        """For a reply that is about to be applied."""
         client, head = self._client, found.head
         frames = head.frames if head and found.step is Step.RESTORE else found.frames
         if not (frames and (frame := frames[-1]).waits_for_spare and may_swap_twice(client.bucket)):
@@ -113,14 +135,8 @@ class Confirmer:
             return
         may_stop = not original_of(client.bucket, home, self._folder)
         makers_until = client.env.now() + _READERS_PATIENCE_S
-        may_swap = head is not None or not found.header.combining.combiner
-        needs_anchor = is_writing and (may_swap or self._replica.tag in frame.id_bytes())
         async with AsyncExitStack() as checks:
-            anchor = asyncio.create_task(read_anchor(client, self._replica.store_id)) if needs_anchor else None
-            checks.push_async_callback(stop, anchor)
-            await self._require_spare(frame, lineage_before, etag, checks, makers_until, may_stop=may_stop)
-            if anchor and (reached := await anchor) and reached.round <= frame.round:
-                self._secured = frame.chain
+            await self._require_no_rival(frame, lineage_before, etag, checks, makers_until, _Role.READER, may_stop)
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
         async with AsyncExitStack() as checks:
@@ -135,60 +151,79 @@ class Confirmer:
         self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool, checks: AsyncExitStack
     ) -> None:
         """A spare that it stores is checked for an erasure while the caller goes on, and `checks` waits for that."""
-        if frame.chain == self._secured:
-            return
-        if frame.is_reset and not is_own:
+        if frame.is_reset and not is_own and frame.chain != self._secured:
             await self._settle_recovery(frame)
-        client, makers_until = self._client, self._replica.known.advanced_at + _MAKERS_TIME_S
-        anchor = asyncio.create_task(read_anchor(client, self._replica.store_id))
-        try:
-            await self._require_spare(frame, lineage_before, etag, checks, makers_until, is_own=is_own)
-            reached = await anchor
-        finally:
-            await stop(anchor)
-        if reached is None:
-            if await _answered(self._is_emptied()):
-                raise Unavailable(
-                    f"The objects of {client.bucket.url} have been deleted, all but `head`",
-                    advice="To bring the store back, run `bucketlog recover`.",
-                )
-            reached = await _answered(find_reached(client, frame.position(self._replica.store_id)))
-        if reached.round > frame.round and await _answered(went_back(client, reached)):
-            await self._stop_store(frame, etag, is_own, stop_notice(frame.round, "came back after a collection"))
-            if is_own:  # or a recovery would follow it, away from the saved rounds
-                await _answered(client.delete([names.spare(lineage_before, frame.round, frame.previous)]))
-            raise RivalRound(
-                f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
-                advice="Run `bucketlog recover`, which finds them.",
-            )
-        self._secured = frame.chain
+        makers_until, role = self._replica.known.advanced_at + _MAKERS_TIME_S, _Role.MAKER if is_own else _Role.WRITER
+        await self._require_no_rival(frame, lineage_before, etag, checks, makers_until, role)
 
-    async def _require_spare(
+    async def _require_no_rival(
         self,
         frame: Frame,
         lineage_before: bytes,
         etag: str,
         checks: AsyncExitStack,
         makers_until: float,
-        *,
-        is_own: bool = False,
+        role: _Role,
         may_stop: bool = True,
     ) -> None:
         """Unless it `may_stop`, a rival leaves `head` as it is: the place may be a clone."""
-        if frame.chain == self._spared:
+        if frame.chain == self._secured:
             return
+        client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
-        if other := await _answered(self._claim_spare(key, frame, is_own, checks, makers_until)):
-            is_round = not is_end_mark(other)
-            notice = stop_notice(frame.round, f"({frame.chain.hex()}) had a rival") if is_round else other
-            if may_stop and await self._stop_store(frame, etag, is_own, notice) and is_own and is_round:
-                raise Unconfirmed(f"The log has gone on without round {frame.round}")
-            raise RivalRound(
-                f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
-                "put back, so `head` may lack saved writes",
-                advice="Run `bucketlog recover`, which finds them.",
+        anchor, has_searched = asyncio.create_task(read_anchor(client, at.store_id)), False
+
+        async def search() -> None:
+            """Another's spare may be absent because it was collected, and storing it again would hide that."""
+            nonlocal has_searched
+            if not has_searched:
+                await self._require_reached(await find_reached(client, at, await anchor), frame, key, etag, role)
+                has_searched = True
+
+        try:
+            if other := await _answered(
+                self._claim_spare(key, frame, checks, makers_until, None if is_own else search)
+            ):
+                await self._give_way(frame, other, etag, is_own, may_stop)
+            stated = await anchor
+        finally:
+            await stop(anchor)
+        if stated:
+            await self._require_reached(stated, frame, key, etag, role)
+        elif role is not _Role.READER and await _answered(self._is_emptied()):
+            raise Unavailable(
+                f"The objects of {client.bucket.url} have been deleted, all but `head`",
+                advice="To bring the store back, run `bucketlog recover`.",
             )
-        self._spared = frame.chain
+        if not stated or (is_own and not frame.follows_spares):  # a rival that did not wait has another name
+            await _answered(search())
+        if stated or role is not _Role.READER:
+            self._secured, self._secured_at = frame.chain, client.env.now()
+
+    async def _require_reached(self, reached: Reached, frame: Frame, spare: str, etag: str, role: _Role) -> None:
+        """A reader leaves the stopping to the round's maker, which alone knows that nobody has reported it."""
+        if reached.round <= frame.round or not await _answered(went_back(self._client, reached)):
+            return
+        if role is not _Role.READER:
+            is_own, notice = role is _Role.MAKER, stop_notice(frame.round, "came back after later ones")
+            if not await self._stop_store(frame, etag, is_own, notice) and is_own:
+                await _answered(self._client.delete([spare]))  # or a recovery would follow it, away from saved rounds
+        raise RivalRound(
+            f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
+            advice="Run `bucketlog recover`, which finds them.",
+        )
+
+    async def _give_way(self, frame: Frame, other: bytes, etag: str, is_own: bool, may_stop: bool) -> NoReturn:
+        """To the round or the end mark that has its spare's name."""
+        is_round = not is_end_mark(other)
+        notice = stop_notice(frame.round, f"({frame.chain.hex()}) had a rival") if is_round else other
+        if may_stop and await self._stop_store(frame, etag, is_own, notice) and is_own and is_round:
+            raise Unconfirmed(f"The log has gone on without round {frame.round}")
+        raise RivalRound(
+            f"The server has accepted two writes of round {frame.round}, as it may if `head` was deleted or "
+            "put back, so `head` may lack saved writes",
+            advice="Run `bucketlog recover`, which finds them.",
+        )
 
     async def _settle_recovery(self, frame: Frame) -> None:
         """Before its round has a spare, which would tell a later recovery that the store went on from it."""
@@ -203,14 +238,23 @@ class Confirmer:
             )
 
     async def _claim_spare(
-        self, key: str, frame: Frame, is_absent: bool, checks: AsyncExitStack, makers_until: float
+        self,
+        key: str,
+        frame: Frame,
+        checks: AsyncExitStack,
+        makers_until: float,
+        if_absent: Callable[[], Awaitable[None]] | None,
     ) -> bytes:
-        """Empty once it is the round's. Otherwise, the other round or the end mark that has its name."""
-        client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
-        gap_s, may_have_stored = _LOOK_GAP_S, False
+        """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
-        async def attempt() -> bool | Unknown:
-            """False if the spare seems to be another round's."""
+        Given `if_absent`, it looks first, and awaits that before it stores the spare.
+        """
+        client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
+        gap_s, may_have_stored, is_absent = _LOOK_GAP_S, False, if_absent is None
+        may_store = is_absent
+
+        async def attempt() -> bool | Unknown | None:
+            """False if the spare seems to be another round's. None if it seems absent, and may not be stored yet."""
             nonlocal is_absent, gap_s, may_have_stored
             if not is_absent:
                 if not isinstance(found := await looks.next(), Unknown):
@@ -224,6 +268,8 @@ class Confirmer:
                     await asyncio.sleep(gap_s)
                     gap_s *= 1.5
                     return await attempt()
+            if not may_store:
+                return None
             stored = await spares.put(key, [frame])
             may_have_stored |= isinstance(stored, Stored) or stored.hint not in (Hint.RACED, Hint.DENIED)
             if isinstance(stored, Stored):
@@ -235,7 +281,11 @@ class Confirmer:
         while rival is None:  # a reply that seemed to be another's was garbled, and there is no spare
             async with aclosing(client.tries_at_start(key, _START_BYTES)) as looks:
                 is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
-            rival, is_absent = b"" if is_ours else await read_rival(client, key, store_id, frame), True
+            if is_ours is not None:
+                rival = b"" if is_ours else await read_rival(client, key, store_id, frame)
+            if rival is None and if_absent:
+                await if_absent()
+            may_store = is_absent = True
         if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)
@@ -281,6 +331,8 @@ class Confirmer:
 async def _answered(work: Awaitable[T]) -> T:
     try:
         return await work
+    except RivalRound:
+        raise
     except Unavailable as error:
         raise Unconfirmed(error.problem, advice=error.advice) from error
 

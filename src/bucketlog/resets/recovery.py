@@ -43,6 +43,7 @@ from bucketlog.resets.waivers import Waivers
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
+from bucketlog.stored_log.anchor import Reached, raise_anchor
 from bucketlog.stored_log.end_marks import has_round_after, mark_end
 from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 
@@ -152,6 +153,8 @@ class _Recovery:
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
+        if not found.head:  # one that comes back before the swap must not find a new anchor that says nothing
+            await raise_anchor(client, held.store_id, Reached(held.round))
         home = await new_home(client, self._endpoints())
         recent, noted = checkout.local.recent_frames(), last_noted_in(view)
         waited = self._survey.next_writer.may_wait
@@ -212,6 +215,7 @@ class _Recovery:
                 await mark_end(client, fork, mark)
             with _unknown_if_unavailable(id):
                 await self._survey.stop_if_overtaken(landed)
+                await raise_anchor(client, held.store_id, Reached.by(landed))
             write.decide(frame.decision_on(id))
             await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.

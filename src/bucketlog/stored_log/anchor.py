@@ -1,46 +1,73 @@
-"""The anchor says how far the log had come when spares were last collected.
+"""The anchor says how far the log had come when it last had rounds whose spares may be absent.
 
-A `head` that is put back is shown up by the spare of the round that followed it. Once that spare is gone, this does it.
+A `head` that is put back is shown up by the spare of the round that followed it. This does it once that spare is
+collected, and where there never was one: before a move, a recovery or the start of the wait for spares.
 """
 
 import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
 from typing import Final
 
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.errors import Corrupt
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.places import FIRST_ANCHOR, STOP_NOTICE, forward_in
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import stop
 
 _MOST_BYTES: Final = 128
+_KEYS_TO_SKIP: Final = 900  # a page with fewer is probably the last
 _FAILURES_TO_SUSPECT_ROT: Final = 3
 _TIMEOUTS_TO_SUSPECT_A_HANG: Final = 2
+_CLEARED: Final = b"bucketlog: this anchor had rotted\n"  # it reads as damaged, so it lowers nothing if it lands late
 
 
 class Reached(Struct, frozen=True, array_like=True):
     round: int = 0
     home_id: float | None = None
 
+    @classmethod
+    def by(cls, head: Head) -> "Reached":
+        return cls(head.position.round, head.index.home.id if head.index.home else None)
+
     def is_beyond(self, head: Head) -> bool:
+        return self.round > head.position.round and self.covers(Reached.by(head))
+
+    def covers(self, other: "Reached") -> bool:
         """A move or a recovery may find the anchor of another history in its place. Later homes have lower ids."""
-        home = head.index.home
-        is_left_over = home is not None and self.home_id is not None and home.id < self.home_id
-        return self.round > head.position.round and not is_left_over
+        is_left_over = other.home_id is not None and self.home_id is not None and other.home_id < self.home_id
+        return self.round >= other.round and not is_left_over
 
 
-def anchor_for(head: Head) -> bytes:
-    """Only the spares of rounds below its floor are collected."""
-    at, home = head.position, head.index.home
-    reached = Reached(min(head.index.floor, at.round), home.id if home else None)
-    return wrap(Kind.CENSUS, at.store_id, NO_LINEAGE, pack(reached))
+async def raise_anchor(
+    client: BucketClient, store_id: bytes, least: Reached, current: Callable[[], Awaitable[Head]] | None = None
+) -> None:
+    """One that cannot be read may say more. So where the store is open, the `current` head's round replaces that."""
+    was_cleared = False
+    replaces: str | None = await _anchor_version(client)
+    while replaces:  # each read follows the storing of the version that it replaces, so the anchor never falls
+        if (stated := await read_anchor(client, store_id)) and stated.covers(least):
+            return
+        reached = Reached.by(await current()) if current and not stated else least
+        try:
+            replaces = await client.swap(names.ANCHOR, wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(reached)), replaces)
+        except Unavailable:
+            if was_cleared or stated:
+                raise
+            await client.swap(names.ANCHOR, _CLEARED, WHATEVER)  # MinIO tests no condition on a rotted object
+            replaces, was_cleared = await _anchor_version(client), True
+
+
+async def _anchor_version(client: BucketClient) -> str:
+    found = await client.listing(names.ANCHOR)
+    return found[0].etag if found else CREATE
 
 
 async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
@@ -66,13 +93,37 @@ def _decode(data: bytes, store_id: bytes) -> Reached:
     return unpack(envelope.payload, Reached)
 
 
-async def find_reached(client: BucketClient, at: Position) -> Reached:
-    """By other traces of later rounds, since an anchor that is lost or has rotted must not stop the log."""
-    first = names.spare(at.lineage, at.round + 1, b"")
-    later = [entry.key for entry in await client.listing(first[: first.rindex("/") + 1], first)]
-    if later and await client.listed(later[0]):
-        return Reached(names.round_of(later[0]) or 0)
+async def find_reached(client: BucketClient, at: Position, stated: Reached | None) -> Reached:
+    """By other traces of later rounds too: the anchor may be unreadable, and release 0.3.0 stated nothing in it."""
+    if stated and stated.round > at.round:
+        return stated
+    may_be_recovered = False  # or those are the rounds of a rehearsal at this place
+    async for key, round in _segments_after(client, at.round):
+        lineage = names.lineage_of(key)
+        if round >= at.round + RECOVERY_GAP or (lineage != at.lineage and await client.listed(names.origin(lineage))):
+            may_be_recovered = True
+        elif await client.listed(key):
+            return Reached(round)
+    if stated and (stated.round or not may_be_recovered):
+        return stated
     return Reached(max(await read_collected_rounds(client, at.store_id), default=0))
+
+
+async def _segments_after(client: BucketClient, round: int) -> AsyncIterator[tuple[str, int]]:
+    """With their rounds, in every lineage, since a rewind starts a new one. It skips what it can of the other keys."""
+    after: str | None = ""
+    while after is not None:
+        pages, after = client.pages(names.LINEAGES, after), None
+        async for entries in pages:
+            named = [(entry.key, its) for entry in entries if (its := names.round_of(entry.key)) is not None]
+            for key, its_round in named:
+                if its_round > round and "/segments/" in key:
+                    yield key, its_round
+            if len(named) >= _KEYS_TO_SKIP and client.bucket.capabilities.sorted_listings:
+                first = names.spare(names.lineage_of(last := named[-1][0]), round + 1, b"")
+                if last < first:
+                    after = first
+                    break
 
 
 async def went_back(client: BucketClient, reached: Reached) -> bool:

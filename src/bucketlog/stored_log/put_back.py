@@ -5,7 +5,6 @@ Ask only at the store's home. A copy may have been given later spares than its `
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Unavailable
-from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.stored_log.anchor import Reached, find_reached, read_anchor, went_back
 from bucketlog.stored_log.spares import rival_of_last
@@ -16,14 +15,13 @@ class PutBack(Unavailable):
 
 
 async def predates_a_collection(client: BucketClient, head: Head) -> bool:
-    reached = await read_anchor(client, head.position.store_id) or await find_reached(client, head.position)
+    reached = await find_reached(client, head.position, await read_anchor(client, head.position.store_id))
     return reached.is_beyond(head) and await went_back(client, reached)
 
 
 async def require_not_put_back(client: BucketClient, head: Head) -> None:
     at = head.position
-    has_successor = await client.listed(names.spare_after(at)) and await went_back(client, Reached(at.round + 1))
-    if has_successor or await predates_a_collection(client, head):
+    if await predates_a_collection(client, head):
         finding = "was put back"
     elif await rival_of_last(client, head):
         finding = f"has one of two writes of round {at.round}"

@@ -12,6 +12,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.head import CombinerInfo, Head
+from bucketlog.protocol.index import is_wait_declined
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.polling import POLLING_KEY, Polling
@@ -135,7 +136,7 @@ class RoundBuilder:
             draft, index = judge.build(agenda.proposals, recent, index, attached)
             self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
-        if not index.waits_for_spares and may_swap_twice(self._client.bucket):  # only a spare can tell which won
+        if not index.waits_for_spares and (may_swap_twice(self._client.bucket) or not is_wait_declined(view)):
             index = replace(index, waits_for_spares=True)
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)

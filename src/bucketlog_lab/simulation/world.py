@@ -16,6 +16,8 @@ from msgspec.structs import replace
 
 from bucketlog import aio
 from bucketlog.protocol.head import Head, first_head
+from bucketlog.protocol.index import is_wait_declined
+from bucketlog.protocol.records import State
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.environment import Clock, VirtualEnvironment
@@ -27,6 +29,7 @@ _AMPLE_BYTES = 1 << 40
 _flock = fcntl.flock  # the real one, which each world replaces
 _MEMORY_FOLDER = Path("/dev/shm")
 _FIRST_HEAD = "bucketlog.checkout.join.first_head"
+WAIT_CHOICE = "bucketlog.writer.round_builder.is_wait_declined"
 
 
 def _first_head_with_no_wait(*args: Any) -> Head:
@@ -160,7 +163,7 @@ class World:
         bucket: VirtualBucket | None = None,
         waits_for_spares: bool = True,
     ) -> None:
-        """Without `waits_for_spares`, its store begins as release 0.3.0 made one on Amazon S3."""
+        """Without `waits_for_spares`, its store begins with the wait off, and its rounds take that for a choice."""
         self.waits_for_spares = waits_for_spares
         self.seed = seed
         self.tuning = tuning
@@ -176,6 +179,7 @@ class World:
         self.folder = Path(self._cleanup.enter_context(folder))
         self._cleanup.enter_context(mock.patch.object(fcntl, "flock", self._lock_until_crash))
         self._cleanup.enter_context(mock.patch.object(os, "fsync", self._in_place_of_fsync))
+        self._cleanup.enter_context(mock.patch(WAIT_CHOICE, self._is_wait_declined))
         with suppress(RuntimeError):  # in order of entry, so that an inner world's patches are undone first
             running_loop().after_close.append(self._cleanup.close)
         return self
@@ -198,6 +202,9 @@ class World:
             await node.run(node.join() if self.bucket.objects else node.init())
         await node.run(node.open(**open_options))
         return node
+
+    def _is_wait_declined(self, state: State) -> bool:
+        return not self.waits_for_spares or is_wait_declined(state)
 
     def _in_place_of_fsync(self, descriptor: int) -> None:
         if self.on_disk_write is not None:
