@@ -6,7 +6,7 @@ Ask only at the store's home. A copy may have been given later spares than its `
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Unavailable
 from bucketlog.protocol.head import Head
-from bucketlog.stored_log.anchor import Reached, find_reached, read_anchor, went_back
+from bucketlog.stored_log.anchor import find_reached, read_anchor, went_back
 from bucketlog.stored_log.spares import rival_of_last
 
 

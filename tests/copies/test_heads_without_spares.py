@@ -1,0 +1,101 @@
+"""A `head` is put back, and no spare has the name that would show it up."""
+
+import asyncio
+
+import pytest
+from copies.places import NEW, recover_to
+from copies.test_head_from_before_a_collection import go_on, require_no_write_on
+from copies.test_rival_rounds import in_step
+from upkeep_helpers import ON_REQUEST, fill, joined_records
+
+from bucketlog import Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@virtual
+async def test_a_head_from_before_the_recovery_of_an_emptied_prefix_takes_no_write(world, is_killed):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    for key in world.bucket.keys(""):
+        world.bucket.delete(key)
+    world.bucket.on_write = lambda key, _: is_killed and key == "head" and ahead.machine.reboot()
+    asyncio.ensure_future(recover_to(ahead, None))
+    await asyncio.sleep(60)
+    world.bucket.on_write = None
+    await require_no_write_on(world, head, behind)
+
+
+@pytest.mark.parametrize("turned_on_by", ["an upgrade", "a write"])
+@pytest.mark.parametrize("writes_without_the_wait", [0, 1, 3])
+@virtual
+async def test_a_head_from_before_the_wait_takes_no_write(turned_on_by, writes_without_the_wait):
+    with World(waits_for_spares=False) as world:
+        (behind, ahead), head = await in_step(world, "behind", "ahead")
+        for number in range(writes_without_the_wait):
+            await ahead.db.put("earlier", number)
+        world.waits_for_spares = True  # so far its writers were as those of 0.3.0
+        if turned_on_by == "an upgrade":
+            await ahead.db.upgrade()
+        await ahead.db.put("owner", "first")
+        await require_no_write_on(world, head, behind)
+        await recover_to(ahead, None)
+        assert (await joined_records(world))["owner"][0] == "first"
+
+
+@virtual
+async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off():
+    with World(waits_for_spares=False) as world:
+        (behind, ahead), head = await in_step(world, "behind", "ahead")
+        await ahead.db.put("owner", "first")
+        await ahead.db.close()
+        world.bucket.write("head", head)
+        with pytest.raises(Unavailable, match="was put back"):
+            await behind.db.verify(bucket=True)
+
+
+@pytest.mark.parametrize("anchor", ["as 0.3.0 leaves it", "unreadable"])
+@pytest.mark.parametrize("is_at_a_fork", [False, True])
+@pytest.mark.parametrize("is_new_process", [False, True])
+@virtual
+async def test_a_head_from_before_an_unstated_collection_takes_no_write(world, anchor, is_at_a_fork, is_new_process):
+    world.tuning = ON_REQUEST
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    if is_at_a_fork:
+        await ahead.db.rewind(0)
+    await go_on(ahead)
+    for _ in range(2):
+        await fill(ahead.db, 30)
+        await asyncio.sleep(2 * 3600)
+        await ahead.db.gc()
+    if anchor == "unreadable":
+        world.bucket.inject("internal", "GET", names.ANCHOR)
+    else:
+        world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else behind)
+
+
+@pytest.mark.parametrize("killed_at", ["head", "/segments/"])
+@virtual
+async def test_no_reader_shows_a_round_that_was_built_on_a_head_from_before_a_collection(world, killed_at):
+    world.bucket.is_like_minio = True
+    (behind, ahead, reader), _ = await in_step(world, "behind", "ahead", "reader")
+    head = world.bucket.objects["head"]
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.objects["head"] = head
+    world.bucket.on_write = lambda key, _: killed_at in key and behind.crash()
+    behind.spawn(behind.db.put("owner", "second", if_absent=True))
+    await asyncio.sleep(5)
+    assert b"second" in world.bucket.read("head")
+    with pytest.raises(Unavailable, match="put back"):
+        await reader.db.sync()
