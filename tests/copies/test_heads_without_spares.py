@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from copies.places import NEW, recover_to
+from copies.places import recover_to
 from copies.test_head_from_before_a_collection import go_on, require_no_write_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, fill, joined_records

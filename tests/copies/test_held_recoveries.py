@@ -172,8 +172,9 @@ async def test_writes_are_kept_whenever_the_wait_was_turned_off(turned_off, is_k
         saver.bucket.server = "AmazonS3"  # or the wait could not be turned off
         if turned_off == "long before":
             await saver.db.set_wait_for_spares(False)
+            await saver.db._checkout.commit(Request(edit=Configure()), ())
         elif turned_off == "in the last round before":
-            await saver.db._checkout.commit(Request(edit=Configure(waits_for_spares=False)), ())
+            await saver.db.set_wait_for_spares(False)
         await asyncio.sleep(5)
         await operator.db.sync()
         head = bucket.read("head")

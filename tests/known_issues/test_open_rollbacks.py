@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
 from copies.places import recover_to
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_late_spares import lose_head_during_a_write
@@ -11,7 +10,7 @@ from copies.test_left_out import idle
 from copies.test_recovery_numbers import recover_and_write
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
-from upkeep_helpers import ON_REQUEST, fill, joined_records
+from upkeep_helpers import ON_REQUEST, joined_records
 
 from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
@@ -21,43 +20,15 @@ from bucketlog_lab.simulation import true_time, virtual
 
 
 @open_bug("loss-79")
-@pytest.mark.parametrize("gap", ["collected by 0.3.0", "unreadable anchor at a fork"])
 @virtual
-async def test_a_head_from_before_a_collection_takes_no_write(world, gap):
-    world.tuning = ON_REQUEST
+async def test_a_head_that_is_put_back_within_a_minute_of_a_collection_by_0_3_0_takes_no_write(world):
     (behind, ahead), head = await in_step(world, "behind", "ahead")
-    if gap != "collected by 0.3.0":
-        await ahead.db.rewind(0)
-    await go_on(ahead)
-    for _ in range(2):
-        await fill(ahead.db, 30)
-        await asyncio.sleep(2 * 3600)
-        await ahead.db.gc()
-    world.bucket.write("head", head)
-    if gap == "collected by 0.3.0":
-        world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
-    else:
-        world.bucket.inject("internal", "GET", names.ANCHOR)
-    with suppress(OutcomeUnknown, Unavailable):
-        expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
-
-
-@open_bug("loss-79")
-@virtual
-async def test_no_reader_shows_a_round_that_was_built_on_a_head_from_before_a_collection(world):
-    world.bucket.is_like_minio = True
-    (behind, ahead, reader), _ = await in_step(world, "behind", "ahead", "reader")
-    head = world.bucket.objects["head"]
     await go_on(ahead)
     await ahead.db.gc(keep_history=0)
-    world.bucket.objects["head"] = head
-    world.bucket.on_write = lambda key, _: key == "head" and behind.crash()
-    behind.spawn(behind.db.put("owner", "second", if_absent=True))
-    await asyncio.sleep(5)
-    assert b"second" in world.bucket.read("head")
-    with suppress(Unavailable):
-        await reader.db.sync()
-        expect((await reader.db.get("owner")).value != "second", "it showed an unsaved write")
+    world.bucket.write("head", head)
+    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    with suppress(OutcomeUnknown, Unavailable):
+        expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
 
 
 @open_bug("loss-81")

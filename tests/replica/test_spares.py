@@ -9,7 +9,6 @@ from random import Random
 from unittest.mock import AsyncMock
 
 import pytest
-from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
 import bucketlog
@@ -17,7 +16,6 @@ from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
-from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import Fault
@@ -38,8 +36,11 @@ def world(request):
 def init_with_no_wait(store, url, folder):
     """It has no spare yet."""
     bucketlog.init(url, folder)
-    head = HeadBytes(store.read(f"{url}/head")).whole()
-    store.write(f"{url}/head", replace(head, index=replace(head.index, waits_for_spares=False)).encode())
+    with bucketlog.open(folder) as db:
+        db.set_wait_for_spares(False)
+    for key in store.list(f"{url}/lineages/"):
+        if "/segments/" in key:
+            store.delete(key)
 
 
 async def start(world, names):

@@ -258,10 +258,11 @@ async def test_posted_writes_on_a_quick_server_do_not_wait_as_if_its_spares_were
 
 
 @virtual
-async def test_a_poster_reads_no_anchor_for_a_round_that_lacks_its_verdict(world):
+async def test_a_poster_reads_the_anchor_only_beside_a_spare(world):
     posters = await posters_on_a_quick_server(world)
     anchors = sum(world.bucket.count("GET", names.ANCHOR, node.name) for node in posters)
-    assert anchors < sum(map(len, posters.values())) / 2
+    spares = sum(world.bucket.count("GET", names.LINEAGES, node.name) for node in posters) - anchors
+    assert anchors <= spares + sum(world.bucket.count("PUT", names.LINEAGES, node.name) for node in posters)
 
 
 @pytest.mark.parametrize("fault", ["hang_reply", "hold"])

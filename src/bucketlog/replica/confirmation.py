@@ -171,43 +171,42 @@ class Confirmer:
             return
         client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
-        anchor, has_searched = asyncio.create_task(read_anchor(client, at.store_id)), False
+        anchor = asyncio.create_task(read_anchor(client, at.store_id))
+        search: asyncio.Task[Reached] | None = None
 
-        async def search() -> None:
+        async def begin_search() -> None:
             """Another's spare may be absent because it was collected, and storing it again would hide that."""
-            nonlocal has_searched
-            if not has_searched:
-                await self._require_reached(await find_reached(client, at, await anchor), frame, key, etag, role)
-                has_searched = True
+            nonlocal search
+            search = search or asyncio.create_task(find_reached(client, at, anchor))
+            if role is _Role.READER or client.time() > frame.time + _KEPT_SPARE_S:  # a takeover is not held up
+                await self._require_reached(await search, frame, key, etag, is_own, may_stop)
 
         try:
-            if other := await _answered(
-                self._claim_spare(key, frame, checks, makers_until, None if is_own else search)
-            ):
+            claiming = self._claim_spare(key, frame, checks, makers_until, None if is_own else begin_search)
+            if other := await _answered(claiming):
                 await self._give_way(frame, other, etag, is_own, may_stop)
-            stated = await anchor
+            reached = stated = await anchor
+            if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
+                raise Unavailable(
+                    f"The objects of {client.bucket.url} have been deleted, all but `head`",
+                    advice="To bring the store back, run `bucketlog recover`.",
+                )
+            if search or not reached or (is_own and not frame.follows_spares):  # that rival's spare has another name
+                reached = await _answered(search or find_reached(client, at, anchor))
         finally:
-            await stop(anchor)
-        if stated:
-            await self._require_reached(stated, frame, key, etag, role)
-        elif role is not _Role.READER and await _answered(self._is_emptied()):
-            raise Unavailable(
-                f"The objects of {client.bucket.url} have been deleted, all but `head`",
-                advice="To bring the store back, run `bucketlog recover`.",
-            )
-        if not stated or (is_own and not frame.follows_spares):  # a rival that did not wait has another name
-            await _answered(search())
+            await stop(search, anchor)
+        await self._require_reached(reached, frame, key, etag, is_own, may_stop)
         if stated or role is not _Role.READER:
             self._secured, self._secured_at = frame.chain, client.env.now()
 
-    async def _require_reached(self, reached: Reached, frame: Frame, spare: str, etag: str, role: _Role) -> None:
-        """A reader leaves the stopping to the round's maker, which alone knows that nobody has reported it."""
+    async def _require_reached(
+        self, reached: Reached, frame: Frame, spare: str, etag: str, is_own: bool, may_stop: bool
+    ) -> None:
         if reached.round <= frame.round or not await _answered(went_back(self._client, reached)):
             return
-        if role is not _Role.READER:
-            is_own, notice = role is _Role.MAKER, stop_notice(frame.round, "came back after later ones")
-            if not await self._stop_store(frame, etag, is_own, notice) and is_own:
-                await _answered(self._client.delete([spare]))  # or a recovery would follow it, away from saved rounds
+        notice = stop_notice(frame.round, "came back after later ones")
+        if may_stop and not await self._stop_store(frame, etag, is_own, notice) and is_own:
+            await _answered(self._client.delete([spare]))  # or a recovery would follow it, away from the saved rounds
         raise RivalRound(
             f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
             advice="Run `bucketlog recover`, which finds them.",

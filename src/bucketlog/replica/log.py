@@ -38,7 +38,7 @@ class Log:
         self.replica = Replica(client, local, store_id)
         self.poller = Poller(self.replica, local, client, interval_s)
         self.confirmer = Confirmer(client, self.replica, local.folder, self.whole_head)
-        self.replica.before_showing = self.confirmer.before_showing
+        self.replica.before_showing = lambda found, etag, held: self.confirmer.before_showing(found, etag, held)
         self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
         self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
         self.poller.mirror = self.mirror.current
