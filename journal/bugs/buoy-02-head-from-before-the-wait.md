@@ -1,6 +1,6 @@
 # buoy-02: a `head` from before `upgrade` turned the wait on takes a write
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,10 +8,13 @@ Showed: With that `head` put back, two writers won one key, and a lease got gene
 
 Cause: That `head` says that the wait is off, and on Amazon S3 a writer believes it.
 
-Fix: None was tried. Any round could turn the wait on unless the store's record says that it is off by choice.
-`wait-for-spares off` must then write that record first, and a store of 0.3.0 would start to wait with no `upgrade`.
-Writers of 0.3.0 would still go on.
+Fix: Every round turns the wait on, unless the store's record says that it is off by choice. So `wait-for-spares off`
+writes that record first. Earlier rounds' spares have names that nobody can foretell, so the round that turns the wait
+on also lists later rounds, and is stated in the anchor.
 
-Cost: None.
+Reading the anchor with the wait off was not built. It would add a GET to every write of the stores that chose speed.
 
-Test: `tests/known_issues/test_open_spare_waits.py`.
+Cost: A store of 0.3.0 starts to wait at this release's first write, with no `upgrade`. That write takes about five more
+trips.
+
+Test: `tests/copies/test_heads_without_spares.py`.

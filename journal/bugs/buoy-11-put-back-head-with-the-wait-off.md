@@ -1,6 +1,6 @@
 # buoy-11: with the wait off, `verify --bucket` passes a `head` that was put back
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,8 @@ Showed: So did `backup` and `doctor`, though the later round's spare was in the 
 Cause: They look for the name that a store which waits gives that spare. With the wait off, it is named for its own
 chain.
 
-Fix: None was tried. They could list the later rounds, as `find_reached` does.
+Fix: They list the later rounds, of every lineage.
 
-Cost: None.
+Cost: A listing in place of a look-up.
 
-Test: `tests/known_issues/test_open_spare_waits.py`.
+Test: `tests/copies/test_heads_without_spares.py`.

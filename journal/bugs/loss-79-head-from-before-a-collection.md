@@ -15,13 +15,17 @@ short of it stops the store. If the anchor is lost or unreadable, later segments
 Comparing the trail before a process's first write was not built. The trail covers only dropped history, while spares go
 after an hour. It can have 16 MB, and a process that has written before would not look again.
 
-Cost: One LIST, one PUT and two GETs for a collection. None for a write. A collection by release 0.3.0 states nothing, so the
-spares that it deletes are covered only from the next `upgrade`, or collection of this release that deletes a segment.
+Release 0.3.0 states nothing when it collects. But it deletes the spare of that `head`'s own last round too. So whoever
+finds that spare absent lists the later segments of every lineage, and a process looks for it again if it last saw it
+over a minute ago. Except on Amazon S3, readers now read the anchor too, so that none shows a round that a killed writer
+built on such a `head` (buoy-10).
 
-Test: `tests/copies/test_head_from_before_a_collection.py`.
+Cost: One LIST, one PUT and three GETs for a collection. One more trip for a write after a minute's quiet, and a listing
+for whoever stores a dead writer's spare. Except on Amazon S3, one more GET, beside the spare's, for each poll that
+finds new rounds.
 
-Still open: Three cases are not covered. A collection by 0.3.0 states no floor. With an unreadable anchor, a `head` that
-is put back to a rewind's fork has no later segment in its lineage. And on a server like MinIO, a reader does not read
-the anchor, so it shows a round that a killed writer built on such a `head` (buoy-10). Nothing more was tried. A writer could list
-all lineages whenever the anchor states nothing, and a reader could read the anchor before it stores a spare. The test
-of this is in `tests/known_issues/test_open_rollbacks.py`.
+Test: `tests/copies/test_head_from_before_a_collection.py` and `tests/copies/test_heads_without_spares.py`.
+
+Still open: If 0.3.0 collects, and `head` is put back, all within a minute of a process's last write, that process can
+write on it. Closing that would take one more GET for every round of every store. The test is in
+`tests/known_issues/test_open_rollbacks.py`.

@@ -29,8 +29,7 @@ async def test_a_head_from_before_the_recovery_of_an_emptied_prefix_takes_no_wri
     for key in world.bucket.keys(""):
         world.bucket.delete(key)
     world.bucket.on_write = lambda key, _: is_killed and key == "head" and ahead.machine.reboot()
-    asyncio.ensure_future(recover_to(ahead, None))
-    await asyncio.sleep(60)
+    await asyncio.wait([asyncio.ensure_future(recover_to(ahead, None))], timeout=60)
     world.bucket.on_write = None
     await require_no_write_on(world, head, behind)
 

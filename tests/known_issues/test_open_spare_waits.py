@@ -9,7 +9,6 @@ from open_bugs import expect, expect_no, open_bug
 
 from bucketlog import Diverged, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.world import World
 
 
 async def expect_no_write_on(world, head, node):
@@ -20,33 +19,12 @@ async def expect_no_write_on(world, head, node):
 
 @open_bug("buoy-01")
 @virtual
-async def test_a_head_from_before_the_recovery_of_an_emptied_prefix_takes_no_write(world):
-    (behind, ahead), head = await in_step(world, "behind", "ahead")
-    await go_on(ahead)
-    for key in world.bucket.keys(""):
-        world.bucket.delete(key)
-    await recover_to(ahead, None)
-    await expect_no_write_on(world, head, behind)
-
-
-@open_bug("buoy-01")
-@virtual
 async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
     (behind, ahead), head = await in_step(world, "behind", "ahead")
     await go_on(ahead)
     for place in NEW, (await ahead.db.status()).url:
         await ahead.db.move(place)
     await expect_no_write_on(world, head, behind)
-
-
-@open_bug("buoy-02")
-@virtual
-async def test_a_head_from_before_an_upgrade_turned_the_wait_on_takes_no_write():
-    with World(waits_for_spares=False) as world:
-        (behind, ahead), head = await in_step(world, "behind", "ahead")
-        await ahead.db.upgrade()
-        await go_on(ahead)
-        await expect_no_write_on(world, head, behind)
 
 
 @open_bug("buoy-07")
@@ -65,18 +43,6 @@ async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(w
     behind.crash()
     with expect_no(Diverged):
         await recover_to(ahead, None)
-
-
-@open_bug("buoy-11")
-@virtual
-async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off():
-    with World(waits_for_spares=False) as world:
-        (behind, ahead), head = await in_step(world, "behind", "ahead")
-        await ahead.db.put("owner", "first")
-        await ahead.db.close()
-        world.bucket.write("head", head)
-        with suppress(Unavailable):
-            expect(not await behind.db.verify(bucket=True), "it passed")
 
 
 @open_bug("buoy-09")

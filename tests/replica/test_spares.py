@@ -37,7 +37,8 @@ def init_with_no_wait(store, url, folder):
     """It has no spare yet."""
     bucketlog.init(url, folder)
     with bucketlog.open(folder) as db:
-        db.set_wait_for_spares(False)
+        for _ in range(2):  # the round that ends the wait needs its spare until another follows it
+            db.set_wait_for_spares(False)
     for key in store.list(f"{url}/lineages/"):
         if "/segments/" in key:
             store.delete(key)
