@@ -20,12 +20,13 @@ finds that spare absent lists the later segments of every lineage, and a process
 over a minute ago. Except on Amazon S3, readers now read the anchor too, so that none shows a round that a killed writer
 built on such a `head` (buoy-10).
 
-Cost: One LIST, one PUT and three GETs for a collection. One more trip for a write after a minute's quiet, and a listing
+Cost: One LIST, one PUT and three GETs for a collection. One more GET for a write after a minute's quiet, and a listing
 for whoever stores a dead writer's spare. Except on Amazon S3, one more GET, beside the spare's, for each poll that
 finds new rounds.
 
 Test: `tests/copies/test_head_from_before_a_collection.py` and `tests/copies/test_heads_without_spares.py`.
 
-Still open: If 0.3.0 collects, and `head` is put back, all within a minute of a process's last write, that process can
-write on it. Closing that would take one more GET for every round of every store. The test is in
-`tests/known_issues/test_open_rollbacks.py`.
+Still open: After a collection by 0.3.0, a process that has stayed open can write on such a `head` if it last wrote
+under a minute before, or if its one look for that spare fails. So can the next writer, if that process is killed just
+after it stores its own spare. Looking before each swap until there is an answer was tried, and stopped writes where
+reads take 20 s. The test is in `tests/known_issues/test_open_rollbacks.py`.

@@ -42,7 +42,7 @@ from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
-from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
+from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival, seems_absent
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -75,6 +75,8 @@ class Confirmer:
         self._folder = folder
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
         self._secured_at = client.env.now()
+        self._last_stored = ""  # the key of a spare
+        self._stale_spare = ""  # of the round that it builds on, if it has not seen that lately
 
     def must_wait_for(self, frame: Frame) -> bool:
         known = self._replica.known
@@ -102,11 +104,11 @@ class Confirmer:
         """Whoever made its last round may have died before securing it."""
         if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
             return
-        if self._client.env.now() > self._secured_at + _KEPT_SPARE_S:
-            self._secured = self._confirmed = b""
         if self.must_wait_for(frame):
             async with AsyncExitStack() as checks:
                 await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
+        is_stale = self._client.env.now() > self._secured_at + _KEPT_SPARE_S
+        self._stale_spare = names.spare(parent_lineage(head, frame), frame.round, frame.previous) if is_stale else ""
         if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
             await _answered(spare_unsealed(self._client, head))
         await self._anchor_earlier_rounds(head)
@@ -173,6 +175,7 @@ class Confirmer:
         key = names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(read_anchor(client, at.store_id))
         search: asyncio.Task[Reached] | None = None
+        recheck = asyncio.create_task(seems_absent(client, self._stale_spare)) if is_own and self._stale_spare else None
 
         async def begin_search() -> None:
             """Another's spare may be absent because it was collected, and storing it again would hide that."""
@@ -191,10 +194,12 @@ class Confirmer:
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-            if search or not reached or (is_own and not frame.follows_spares):  # that rival's spare has another name
+            may_be_collected = (self._last_stored == key and not is_own) or (recheck and await recheck)
+            may_have_other_name = is_own and not frame.follows_spares  # a rival that did not wait
+            if not reached or may_be_collected or may_have_other_name:
                 reached = await _answered(search or find_reached(client, at, anchor))
         finally:
-            await stop(search, anchor)
+            await stop(search, recheck, anchor)
         await self._require_reached(reached, frame, key, etag, is_own, may_stop)
         if stated or role is not _Role.READER:
             self._secured, self._secured_at = frame.chain, client.env.now()
@@ -286,6 +291,7 @@ class Confirmer:
                 await if_absent()
             may_store = is_absent = True
         if may_have_stored and not rival:
+            self._last_stored = key
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)
             checks.push_async_exit(partial(_wait_unless_cancelled, check))
