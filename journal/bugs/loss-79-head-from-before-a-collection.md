@@ -16,17 +16,17 @@ Comparing the trail before a process's first write was not built. The trail cove
 after an hour. It can have 16 MB, and a process that has written before would not look again.
 
 Release 0.3.0 states nothing when it collects. But it deletes the spare of that `head`'s own last round too. So whoever
-finds that spare absent lists the later segments of every lineage, and a process looks for it again if it last saw it
-over a minute ago. Except on Amazon S3, readers now read the anchor too, so that none shows a round that a killed writer
-built on such a `head` (buoy-10).
+finds that spare absent, if the round is over a minute old, lists the later segments of every lineage. A writer looks
+for it again if it last saw it that long ago. Except on Amazon S3, readers now read the anchor too, so that none shows a
+round that a killed writer built on such a `head` (buoy-10).
 
-Cost: One LIST, one PUT and three GETs for a collection. One more GET for a write after a minute's quiet, and a listing
-for whoever stores a dead writer's spare. Except on Amazon S3, one more GET, beside the spare's, for each poll that
-finds new rounds.
+Cost: One LIST, one PUT and three GETs for a collection. One more GET for a write after a minute's quiet. Except on
+Amazon S3, one more GET, beside the spare's, for each poll that finds new rounds.
 
 Test: `tests/copies/test_head_from_before_a_collection.py` and `tests/copies/test_heads_without_spares.py`.
 
-Still open: After a collection by 0.3.0, a process that has stayed open can write on such a `head` if it last wrote
-under a minute before, or if its one look for that spare fails. So can the next writer, if that process is killed just
-after it stores its own spare. Looking before each swap until there is an answer was tried, and stopped writes where
-reads take 20 s. The test is in `tests/known_issues/test_open_rollbacks.py`.
+Still open: After a collection by 0.3.0, such a `head` takes a write if it is under a minute old. So it does from a
+process that has stayed open, if its one look for that spare fails, or from the next writer if that process is killed
+just after storing its own. Listing for a young round was tried: it slowed each takeover by a trip, or made it depend on
+listings. Looking before each swap until there is an answer stopped writes where reads take 20 s. The test is in
+`tests/known_issues/test_open_rollbacks.py`.

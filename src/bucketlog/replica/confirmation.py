@@ -49,7 +49,7 @@ T = TypeVar("T")
 
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
-_KEPT_SPARE_S = 60.0  # after which a builder looks for it again, since release 0.3.0 collects without a word
+_KEPT_SPARE_S = 60.0  # after which release 0.3.0 may have collected it, without a word in the anchor
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
@@ -75,7 +75,6 @@ class Confirmer:
         self._folder = folder
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
         self._secured_at = client.env.now()
-        self._last_stored = ""  # the key of a spare
         self._stale_spare = ""  # of the round that it builds on, if it has not seen that lately
 
     def must_wait_for(self, frame: Frame) -> bool:
@@ -174,33 +173,35 @@ class Confirmer:
         client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(read_anchor(client, at.store_id))
-        search: asyncio.Task[Reached] | None = None
         recheck = asyncio.create_task(seems_absent(client, self._stale_spare)) if is_own and self._stale_spare else None
 
-        async def begin_search() -> None:
-            """Another's spare may be absent because it was collected, and storing it again would hide that."""
-            nonlocal search
-            search = search or asyncio.create_task(find_reached(client, at, anchor))
-            if role is _Role.READER or client.time() > frame.time + _KEPT_SPARE_S:  # a takeover is not held up
-                await self._require_reached(await search, frame, key, etag, is_own, may_stop)
+        async def search() -> None:
+            await self._require_reached(
+                await find_reached(client, at, await anchor), frame, key, etag, is_own, may_stop
+            )
+
+        async def search_if_old() -> None:
+            """Its spare may be absent because it was collected, and storing it again would hide that."""
+            if client.time() > frame.time + _KEPT_SPARE_S:
+                await search()
 
         try:
-            claiming = self._claim_spare(key, frame, checks, makers_until, None if is_own else begin_search)
+            claiming = self._claim_spare(key, frame, checks, makers_until, None if is_own else search_if_old)
             if other := await _answered(claiming):
                 await self._give_way(frame, other, etag, is_own, may_stop)
-            reached = stated = await anchor
+            stated = await anchor
             if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-            may_be_collected = (self._last_stored == key and not is_own) or (recheck and await recheck)
             may_have_other_name = is_own and not frame.follows_spares  # a rival that did not wait
-            if not reached or may_be_collected or may_have_other_name:
-                reached = await _answered(search or find_reached(client, at, anchor))
+            if not stated or may_have_other_name or (recheck and await recheck):
+                await _answered(search())
+            else:
+                await self._require_reached(stated, frame, key, etag, is_own, may_stop)
         finally:
-            await stop(search, recheck, anchor)
-        await self._require_reached(reached, frame, key, etag, is_own, may_stop)
+            await stop(recheck, anchor)
         if stated or role is not _Role.READER:
             self._secured, self._secured_at = frame.chain, client.env.now()
 
@@ -291,7 +292,6 @@ class Confirmer:
                 await if_absent()
             may_store = is_absent = True
         if may_have_stored and not rival:
-            self._last_stored = key
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)
             checks.push_async_exit(partial(_wait_unless_cancelled, check))

@@ -93,20 +93,17 @@ def _decode(data: bytes, store_id: bytes) -> Reached:
     return unpack(envelope.payload, Reached)
 
 
-async def find_reached(client: BucketClient, at: Position, anchor: Awaitable[Reached | None]) -> Reached:
+async def find_reached(client: BucketClient, at: Position, stated: Reached | None) -> Reached:
     """By other traces of later rounds too: the anchor may be unreadable, and release 0.3.0 stated nothing in it."""
-    listed, may_be_recovered = 0, False  # or those are the rounds of a rehearsal at this place
+    if stated and stated.round > at.round:
+        return stated
+    may_be_recovered = False  # or those are the rounds of a rehearsal at this place
     async for key, round in _segments_after(client, at.round):
         lineage = names.lineage_of(key)
         if round >= at.round + RECOVERY_GAP or (lineage != at.lineage and await client.listed(names.origin(lineage))):
             may_be_recovered = True
         elif await client.listed(key):
-            listed = round
-            break
-    if (stated := await anchor) and stated.round > at.round:
-        return stated
-    if listed:
-        return Reached(listed)
+            return Reached(round)
     if stated and (stated.round or not may_be_recovered):
         return stated
     return Reached(max(await read_collected_rounds(client, at.store_id), default=0))

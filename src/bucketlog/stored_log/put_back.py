@@ -3,8 +3,6 @@
 Ask only at the store's home. A copy may have been given later spares than its `head`.
 """
 
-import asyncio
-
 from bucketlog.bucket.client import BucketClient
 from bucketlog.errors import Unavailable
 from bucketlog.protocol.head import Head
@@ -17,8 +15,7 @@ class PutBack(Unavailable):
 
 
 async def predates_a_collection(client: BucketClient, head: Head) -> bool:
-    await (anchor := asyncio.create_task(read_anchor(client, head.position.store_id)))
-    reached = await find_reached(client, head.position, anchor)
+    reached = await find_reached(client, head.position, await read_anchor(client, head.position.store_id))
     return reached.is_beyond(head) and await went_back(client, reached)
 
 
