@@ -1,6 +1,6 @@
 # buoy-07: an unsaved write on a `head` that was put back blocks `recover`
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,12 @@ Showed: A writer stored its spare, saw the anchor and stopped the store. Its DEL
 
 Cause: The spare is stored before the anchor is known, and only that DELETE takes it back.
 
-Fix: None was tried. The stop notice could name the round's chain, and a recovery could pass over that round.
+Fix: The writer's stop notice names that spare, and a recovery passes over it.
 
 Cost: None.
 
-Test: `tests/known_issues/test_open_spare_waits.py`.
+Test: `tests/copies/test_heads_without_spares.py`.
+
+Still open: If the writer is killed first, or another process stops the store, the recovery still needs `--discard`.
+That is safe, and the bucket cannot settle it: a writer of release 0.3.0 leaves the same bytes after calling that write
+saved. The test is in `tests/known_issues/test_open_spare_waits.py`.

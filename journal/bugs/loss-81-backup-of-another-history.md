@@ -1,6 +1,6 @@
 # loss-81: `recover --to` goes over a backup of another history
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -18,7 +18,7 @@ as the report says.
 
 Test: `test_a_backup_of_another_history_is_not_known_by_its_records`, in `tests/copies/test_left_out.py`.
 
-Still open: The store's own `head`, if it is behind the checkout and the chain proves nothing, is still judged by dates
-and records. So `recover` drops its commits with no `--discard`, if all their keys were written again in the checkout's
-history. Nothing more was tried. Demanding the proof there would make most recoveries from a long rollback need
-`--discard`. The test of this is in `tests/known_issues/test_open_rollbacks.py`.
+Later: The store's own `head` was still judged by dates and records, so another history's commits were dropped if all
+their keys had been written again. Now that needs the chain too, which a checkout's footprints give. If they do not
+reach back so far, as in a checkout that joined later, the recovery needs `--discard`. The test is in
+`tests/copies/test_recovery_evidence.py`.

@@ -101,12 +101,26 @@ async def test_another_name_for_the_server_takes_writes(first):
         await a.run(a.db.close())
         if first != "answers":
             world.bucket.inject("missing", "GET", "probe/", count=1)
-        for limit_s in 4, 1:  # only the first process asks
+        for limit_s in 4, 1:
             b, began_at = await start_at(world, "b", HOME, FAR), true_time()
             await b.run(b.db.put("k", 1))
             assert true_time() - began_at < limit_s and (await b.run(b.db.status())).copy_of is None
             await b.run(b.db.close())
+
+
+@pytest.mark.parametrize("original", ["answers", "is cut off"])
+@virtual
+async def test_an_alias_that_now_leads_to_a_clone_takes_no_write(original):
+    with World() as world:
+        await with_second_endpoint(world, lambda objects: objects)
+        async with (await start_at(world, "b", HOME, FAR)).db as db:
+            await db.put("through the alias", 1)
+        world.bucket.place(HOME, FAR).objects = dict(world.bucket.objects)
+        if original == "is cut off":
             cut_off_first_endpoint(world)
+        b = await start_at(world, "b", HOME, FAR)
+        with pytest.raises(NotLive, match=UNLISTED):
+            await b.run(b.db.put("k", 1))
 
 
 @pytest.mark.parametrize("is_like_minio", [False, True])

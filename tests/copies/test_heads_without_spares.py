@@ -8,7 +8,7 @@ from copies.test_head_from_before_a_collection import go_on, require_no_write_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, fill, joined_records
 
-from bucketlog import Unavailable
+from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
@@ -98,3 +98,20 @@ async def test_no_reader_shows_a_round_that_was_built_on_a_head_from_before_a_co
     assert b"second" in world.bucket.read("head")
     with pytest.raises(Unavailable, match="put back"):
         await reader.db.sync()
+
+
+@virtual
+async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(world):
+    (behind, ahead), _ = await in_step(world, "behind", "ahead")
+    await behind.db.put("own", 1)
+    head = world.bucket.objects["head"]
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.objects["head"] = head
+    throttled = world.bucket.inject("slow_down", "DELETE", client="behind")
+    with pytest.raises(OutcomeUnknown):
+        await behind.db.put("owner", "second", if_absent=True)
+    assert throttled.fired
+    behind.crash()
+    await recover_to(ahead, None)
+    assert (await joined_records(world))["owner"][0] == "first"

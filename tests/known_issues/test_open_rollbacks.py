@@ -1,6 +1,5 @@
 """Open bugs after `head`, or the whole store, was lost or put back."""
 
-import asyncio
 from contextlib import suppress
 
 from copies.places import recover_to
@@ -12,7 +11,7 @@ from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST, joined_records
 
-from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
+from bucketlog import HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog.resets import recovery
@@ -29,24 +28,6 @@ async def test_a_head_that_is_put_back_within_a_minute_of_a_collection_by_0_3_0_
     world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
     with suppress(OutcomeUnknown, Unavailable):
         expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
-
-
-@open_bug("loss-81")
-@virtual
-async def test_a_live_head_of_another_history_is_not_known_by_its_records(world):
-    world.tuning = ON_REQUEST
-    a, b = await idle(world, "a", "b")
-    await b.db.put("balance", 0)
-    earlier = dict(world.bucket.objects)
-    await a.db.add("balance", 1000)
-    await asyncio.sleep(1)
-    other_history, world.bucket.objects = world.bucket.objects, earlier
-    for _ in range(300):
-        await b.db.add("balance", 1)
-    await asyncio.sleep(5)
-    world.bucket.objects = other_history
-    with suppress(Diverged):
-        expect(not await recover_to(b, None), "a saved add was dropped without --discard")
 
 
 @open_bug("recover-22")

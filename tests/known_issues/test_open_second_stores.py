@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
+from copies.places import NEW, open_places, recover_to, start_at
 from copies.test_left_out import idle
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
@@ -27,19 +27,6 @@ async def test_a_clone_under_a_listed_name_takes_no_write(world):
     assert await wins(a)
     world.bucket.objects = clone  # where that name leads on the other machine
     expect(not await wins(b), "two writers won one key")
-
-
-@open_bug("rows-01")
-@virtual
-async def test_an_alias_that_now_leads_to_a_clone_takes_no_write(world):
-    (a, b), _ = await in_step(world, "a", "b")
-    await b.db.close()
-    world.bucket.place(HOME, FAR).objects = world.bucket.objects
-    async with (await start_at(world, "b", HOME, FAR)).db as db:
-        await db.put("through the alias", 1)
-    world.bucket.place(HOME, FAR).objects = dict(world.bucket.objects)
-    assert await wins(a)
-    expect(not await wins(await start_at(world, "b", HOME, FAR)), "two writers won one key")
 
 
 @open_bug("extra-01")

@@ -1,5 +1,6 @@
 """Open bugs of the wait for spares."""
 
+import asyncio
 from contextlib import suppress
 
 from copies.places import NEW, recover_to
@@ -27,24 +28,6 @@ async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
     await expect_no_write_on(world, head, behind)
 
 
-@open_bug("buoy-07")
-@virtual
-async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(world):
-    (behind, ahead), _ = await in_step(world, "behind", "ahead")
-    await behind.db.put("own", 1)
-    head = world.bucket.objects["head"]
-    await go_on(ahead)
-    await ahead.db.gc(keep_history=0)
-    world.bucket.objects["head"] = head
-    throttled = world.bucket.inject("slow_down", "DELETE", client="behind")
-    with suppress(OutcomeUnknown):
-        await behind.db.put("owner", "second", if_absent=True)
-    assert throttled.fired
-    behind.crash()
-    with expect_no(Diverged):
-        await recover_to(ahead, None)
-
-
 @open_bug("buoy-09")
 @virtual
 async def test_a_write_is_saved_though_each_request_takes_five_seconds(world):
@@ -53,3 +36,20 @@ async def test_a_write_is_saved_though_each_request_takes_five_seconds(world):
     writer = await world.start("a", follow=False)
     with expect_no(OutcomeUnknown):
         await writer.db.put("k", 1)
+
+
+@open_bug("buoy-07")
+@virtual
+async def test_a_killed_writer_on_a_head_that_was_put_back_blocks_no_recovery(world):
+    (behind, ahead), _ = await in_step(world, "behind", "ahead")
+    head = world.bucket.objects["head"]
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.objects["head"] = head
+    world.bucket.on_write = lambda key, _: key == "head" and behind.crash()
+    behind.spawn(behind.db.put("owner", "second", if_absent=True))
+    await asyncio.sleep(5)
+    world.bucket.on_write = None
+    assert b"second" in world.bucket.read("head")
+    with expect_no(Diverged):
+        await recover_to(ahead, None)

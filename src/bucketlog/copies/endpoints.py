@@ -34,7 +34,7 @@ async def change_endpoints(
     home = cast(Home, head.index.home)  # only format 1 may lack it
     if added or removed:
         is_own_added = _is_among(checkout.bucket.endpoint, added)
-        is_vouched_for = force and is_own_added and await checkout.residence.is_home(home) is None
+        is_vouched_for = force and is_own_added and await checkout.residence.takes_writes(home) is None
         with checkout.residence.vouched_for() if is_vouched_for else nullcontext():
             await checkout.residence.examine(head.index)
             await checkout.settle_abandoned_writes()

@@ -6,16 +6,17 @@ from contextlib import aclosing, contextmanager
 from pathlib import Path
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import CREATE, Bucket, Listed
+from bucketlog.bucket.interface import Bucket
 from bucketlog.errors import Corrupt, NeedsUpgrade, NotLive, Unavailable
 from bucketlog.places.aliases import is_alias
-from bucketlog.places.whereabouts import is_at, note_whereabouts, recall_whereabouts
+from bucketlog.places.whereabouts import forget_alias, is_at, listed_name, note_whereabouts, recall_whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.places import FIRST_ANCHOR, Home, show_endpoint
+from bucketlog.protocol.places import Home, show_endpoint
 from bucketlog.protocol.position import Position
+from bucketlog.stored_log.anchor import provide_anchor
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -31,8 +32,7 @@ async def has_remains(client: BucketClient) -> bool:
 
 async def new_home(client: BucketClient, endpoints: Sequence[str] = ()) -> Home:
     """The client's place, ready to be named in `head`, with these names for its server or else the client's own."""
-    if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
-        await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
+    await provide_anchor(client)
     id = -client.clock.fine_time()  # older releases take a place whose anchor has this date for the home
     return Home(client.bucket.url, "", id).listing(endpoints or [client.bucket.endpoint])
 
@@ -78,6 +78,7 @@ class Residence:
         self._examining = asyncio.Lock()
         self._approved: Bucket | None = None
         self._home: Home | None = None  # that was found to be there
+        self._shown: Bucket | None = None  # that this process has found to be an alias
         self._noticed: Home | None = None
         self._is_vouched_for = False
 
@@ -87,7 +88,7 @@ class Residence:
             return
         async with self._examining:
             bucket, known = self._client.bucket, recall_whereabouts(self._folder)
-            if known and known.home and is_at(bucket, known.home, self._folder):
+            if known and known.home and is_at(bucket, known.home, None):
                 self._approved, self._home = bucket, known.home
             elif self._approved is not bucket:
                 try:
@@ -101,10 +102,19 @@ class Residence:
         if self._approved is bucket and home == self._home:
             return
         self._approved = None
-        if await self.is_home(home):
+        if await self.takes_writes(home):
             self._approved, self._home = bucket, home
         elif home and not (self._is_vouched_for and home.is_live_at(bucket.url)):
             raise not_home(bucket, home)
+
+    async def takes_writes(self, home: Home | None) -> bool | None:
+        """As `is_home`, but a remembered alias is tested again, since that name may lead to a clone by now."""
+        bucket = self._client.bucket
+        if home is None or is_at(bucket, home, None) or not is_at(bucket, home, self._folder):
+            return await self.is_home(home)
+        if self._is_vouched_for or self._shown is bucket:
+            return True
+        return await self._test_alias(home, listed_name(bucket, home, self._folder))
 
     async def is_home(self, home: Home | None) -> bool | None:
         """Whether the client's place is the home that its `head` names. None if nothing shows either.
@@ -115,12 +125,19 @@ class Residence:
         found = note_whereabouts(client, self._folder, home)
         if found.is_home or not (home and home.is_live_at(found.url)) or self._is_vouched_for:
             return found.is_home
-        if not found.came_from:  # only the AWS settings can lead to Amazon
+        return await self._test_alias(home, found.came_from)
+
+    async def _test_alias(self, home: Home, name: str | None) -> bool | None:
+        client = self._client
+        if not name:  # only the AWS settings can lead to Amazon
             return None
-        async with aclosing(client.at(found.url, found.came_from)) as listed:
+        async with aclosing(client.at((bucket := client.bucket).url, name)) as listed:
             listed.patience_s /= 3
             if is_shown := await is_alias(client, listed):
-                note_whereabouts(client, self._folder, home, alias_of=found.came_from)
+                note_whereabouts(client, self._folder, home, alias_of=name)
+                self._shown = bucket
+            elif is_shown is False:
+                forget_alias(client, self._folder)
         return is_shown
 
     async def is_in_homes_log(self, at: Position) -> bool:

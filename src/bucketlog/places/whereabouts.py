@@ -78,9 +78,19 @@ def note_whereabouts(client: BucketClient, folder: Path, home: Home | None, alia
     is_home = home is None or (alias_of is not None or is_at(bucket, home, folder))
     found = Whereabouts(bucket.url, bucket.endpoint, is_home, home, came_from, aliases)
     if found != known:
-        with suppress(OSError):
-            replace_file(folder / _NOTE, json.encode(found), str(client.env.process_id()))
+        _store(client, folder, found)
     return found
+
+
+def forget_alias(client: BucketClient, folder: Path) -> None:
+    if (known := recall_whereabouts(folder)) and (own := client.bucket.endpoint) in known.aliases:
+        others = {alias: name for alias, name in known.aliases.items() if alias != own}
+        _store(client, folder, replace(known, aliases=others, is_home=known.is_home and known.endpoint != own))
+
+
+def _store(client: BucketClient, folder: Path, found: Whereabouts) -> None:
+    with suppress(OSError):
+        replace_file(folder / _NOTE, json.encode(found), str(client.env.process_id()))
 
 
 def recall_whereabouts(folder: Path) -> Whereabouts | None:

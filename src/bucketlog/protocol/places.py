@@ -120,6 +120,11 @@ def stop_notice(round: int, cause: str) -> bytes:
     return STOP_NOTICE + f"{round} {cause}. Run `bucketlog recover`.\n".encode()
 
 
+def unsaved_notice(round: int, spare: str) -> bytes:
+    """From the maker of a round on a `head` that was put back. A recovery passes over that spare."""
+    return stop_notice(round, f"({spare}) came after later ones, and was not saved")
+
+
 def recovering_notice(id: bytes) -> bytes:
     """It stands where `head` was missing, until the recovery with that id replaces it."""
     return RECOVERING_NOTICE + f"{id.hex()}. If that has ended, run `bucketlog recover`.\n".encode()

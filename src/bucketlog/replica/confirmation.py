@@ -37,7 +37,7 @@ from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
-from bucketlog.protocol.places import is_end_mark, stop_notice
+from bucketlog.protocol.places import is_end_mark, stop_notice, unsaved_notice
 from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
@@ -210,9 +210,9 @@ class Confirmer:
     ) -> None:
         if reached.round <= frame.round or not await _answered(went_back(self._client, reached)):
             return
-        notice = stop_notice(frame.round, "came back after later ones")
+        notice = unsaved_notice(frame.round, spare) if is_own else stop_notice(frame.round, "was put back")
         if may_stop and not await self._stop_store(frame, etag, is_own, notice) and is_own:
-            await _answered(self._client.delete([spare]))  # or a recovery would follow it, away from the saved rounds
+            await _answered(self._client.delete([spare]))  # or an older release's recovery would follow it
         raise RivalRound(
             f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
             advice="Run `bucketlog recover`, which finds them.",

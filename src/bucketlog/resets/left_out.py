@@ -91,9 +91,7 @@ class LeftOut:
         trace = partial(has_come_from, self._checkout.folder, self._checkout.env, head.position, self._ancestry.has)
         if is_ours is None and await self._checkout.env.offload(trace):
             is_ours = self._proofs[head.position] = True
-        # A store's own commits since a rollback are later than the local copy's. A copy may be from before one.
-        # So may a `head` that a recovery left behind.
-        needs_proof = is_copy or (not is_closed and head.position.round + RECOVERY_GAP <= held.round)
+        needs_proof = is_copy or not is_closed  # a rollback may have brought back another history
         if is_ours is None and not is_closed:
             # The records show nothing of a commit whose keys have all been written since.
             is_ours = not self._ancestry.has_skipped(head.position) and await self._has_records_of(url, head)

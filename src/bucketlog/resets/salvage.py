@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import DamagedObject, Missing
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
@@ -18,13 +18,13 @@ from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frame
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
-from bucketlog.protocol.places import Forward, forward_in, is_end_mark
+from bucketlog.protocol.places import Forward, forward_in, is_end_mark, unsaved_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
 from bucketlog.resets.head_status import sound_head
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
-from bucketlog.resets.waivers import Waivers
+from bucketlog.resets.waivers import Waivers, unread
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
@@ -57,7 +57,7 @@ class Salvage:
         self._client = checkout.client
         self._spans: list[_Span] = []
         self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
-        self._listed: dict[str, float] = {}  # with their dates
+        self._listed: dict[str, Listed] = {}
         self._surveyed: dict[tuple[str, str], Container[str]] = {}  # by URL and endpoint: the keys of its last run
         self._unread: dict[int, Unavailable] = {}  # by the round that the object might have led to
         self.ancestry = Ancestry(checkout)
@@ -87,7 +87,9 @@ class Salvage:
 
         def may_have_news(key: str) -> bool:
             """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
-            is_newer = not is_sound and self._listed[key] + _DATE_ROUNDING_S >= held.time
+            if unsaved_notice(named[key], key) in heads:
+                return False
+            is_newer = not is_sound and self._listed[key].modified + _DATE_ROUNDING_S >= held.time
             may_be_rival = named[key] == held.round and ("/heads/" in key or _is_segment(key))
             return named[key] > held.round or is_newer or may_be_rival
 
@@ -115,24 +117,33 @@ class Salvage:
     async def trace_back(self, round: int, head: Head | None) -> None:
         """Learn how the local copy came from that round, as far as this place's segments and trail show."""
         stretches = [stretch_of(head.frames)] if head and head.frames else []
+        needless: set[str] = set()  # the spares of the rounds that it has read
 
         async def note(key: str) -> None:
             with suppress(Missing, DamagedObject):
-                if frames := await self._read(key):
+                if key not in needless and (frames := await self._read(key)):
                     stretches.append(stretch_of(frames))
+                    needless.update(names.spare(f.lineage, f.round, by) for f in frames for by in (f.previous, f.chain))
 
         with suppress(Unavailable):  # it only spares a refusal
-            keys = [key for key in await self._stored_keys() if _is_segment(key) and (names.round_of(key) or 0) > round]
-            await run_each(keys, note)
+            stored = await self._stored_keys()
+            keys = [key for key in stored if _is_segment(key) and (names.round_of(key) or 0) > round]
+            await run_each(sorted(keys, key=lambda key: -stored[key].size), note)
             stretches += await read_stretches(self._client, self._checkout.store_id)
         for stretch in sorted(stretches, key=lambda stretch: -stretch.last_round):
             self.ancestry.link(stretch)
 
-    async def _stored_keys(self) -> dict[str, float]:
+    async def _stored_keys(self) -> dict[str, Listed]:
         """Every store has an anchor, so a listing that hides one which can be read is no listing of this place."""
         client = self._client
-        self._listed = {entry.key: entry.modified for entry in await client.whole_listing(names.LINEAGES)}
-        if names.ANCHOR not in self._listed and await client.listed(names.ANCHOR):
+        self._listed = {entry.key: entry for entry in await client.whole_listing(names.LINEAGES)}
+        if names.ANCHOR in self._listed or self._waivers.covers(name := f"{client.bucket.url}/{names.ANCHOR}"):
+            return self._listed
+        try:
+            is_hidden = await client.listed(names.ANCHOR)
+        except Unavailable as error:
+            raise unread([name], error) from error
+        if is_hidden:
             raise client.unavailable(f"list all of {client.bucket.url}/{names.LINEAGES}")
         return self._listed
 
@@ -190,7 +201,8 @@ class Salvage:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.tables) == manifest.position.digest:  # or it is of an import or a rewind
             self._bridges.append(head := self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
-            self.snapshots.append(FoundSnapshot(head, self._listed.get(key, 0) + _DATE_ROUNDING_S))
+            stored_at = entry.modified if (entry := self._listed.get(key)) else 0
+            self.snapshots.append(FoundSnapshot(head, stored_at + _DATE_ROUNDING_S))
 
     def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
@@ -252,7 +264,9 @@ class Salvage:
         for bridge in sorted(bridges, key=lambda it: (self._may_be_unfinished(it.position), -it.position.round)):
             held = self._checkout.position
             if self._may_be_of_use(bridge.position, held):
-                index = replace(bridge.index, lineages=[of_unknown_origin(held.lineage)])
+                stated = self.origins.ancestors_of([bridge.position.lineage])  # whose forks lead back through the trail
+                known = (each for each in stated if held.lineage in [lineage.id for lineage in each])
+                index = replace(bridge.index, lineages=next(known, [of_unknown_origin(held.lineage)]))
                 async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
                     if await self._leap_to(replace(bridge, index=index)):
                         return True

@@ -12,7 +12,7 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Listed, Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap_first, wrap
@@ -61,8 +61,23 @@ async def raise_anchor(
         except Unavailable:
             if was_cleared or stated:
                 raise
-            await client.swap(names.ANCHOR, _CLEARED, WHATEVER)  # MinIO tests no condition on a rotted object
+            await _clear(client)
             replaces, was_cleared = await _anchor_version(client), True
+
+
+async def provide_anchor(client: BucketClient) -> None:
+    """Unless the place has one."""
+    if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
+        try:
+            await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
+        except Unavailable:
+            if client.was_denied or await client.look_up(names.ANCHOR) is not None:
+                raise
+            await _clear(client)
+
+
+async def _clear(client: BucketClient) -> None:
+    await client.swap(names.ANCHOR, _CLEARED, WHATEVER)  # MinIO tests no condition on a rotted object
 
 
 async def _anchor_version(client: BucketClient) -> str:
@@ -91,6 +106,13 @@ def _decode(data: bytes, store_id: bytes) -> Reached:
     if data == FIRST_ANCHOR or (envelope := unwrap_first(Kind.CENSUS, data)).store_id != store_id:
         return Reached()
     return unpack(envelope.payload, Reached)
+
+
+async def last_stated_round(client: BucketClient, last: Position) -> int:
+    """How far the log had come at its last collection, or 0. A recovery's jump past `last` does not count."""
+    stated = await read_anchor(client, last.store_id)
+    rounds = [stated.round] if stated else await read_collected_rounds(client, last.store_id)
+    return max((round for round in rounds if round < last.round + RECOVERY_GAP), default=0)
 
 
 async def find_reached(client: BucketClient, at: Position, stated: Reached | None) -> Reached:

@@ -1,0 +1,90 @@
+"""What a recovery reads, and what it takes for proof."""
+
+import asyncio
+
+import pytest
+from copies.places import HOME, recover_to
+from copies.test_left_out import idle
+from upkeep_helpers import ON_REQUEST, joined_records
+
+from bucketlog import Diverged, Unavailable
+from bucketlog.bucket.interface import WHATEVER
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World(tuning=ON_REQUEST) as world:
+        yield world
+
+
+@pytest.mark.parametrize("is_other_history", [True, False])
+@virtual
+async def test_a_live_head_is_known_by_its_chain_and_not_by_its_records(world, is_other_history):
+    a, b = await idle(world, "a", "b")
+    await b.db.put("balance", 0)
+    earlier = dict(world.bucket.objects)
+    if is_other_history:
+        await a.db.add("balance", 1000)
+    await asyncio.sleep(1)
+    rolled_back, world.bucket.objects = world.bucket.objects, earlier
+    for _ in range(300):
+        await b.db.add("balance", 1)
+    await asyncio.sleep(5)
+    world.bucket.objects = rolled_back
+    if is_other_history:
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(b, None)
+    assert await recover_to(b, None, discard=is_other_history)
+
+
+@virtual
+async def test_it_reads_no_spare_of_a_round_that_a_segment_has_given(world):
+    [a] = await idle(world, "a")
+    for number in range(600):
+        await a.db.put("k", number)
+    world.bucket.delete("head")
+    before = world.bucket.count("GET", names.LINEAGES)
+    await recover_to(a, None)
+    assert world.bucket.count("GET", names.LINEAGES) - before < 300
+
+
+@pytest.mark.parametrize("erases", [False, True])
+@virtual
+async def test_a_checkout_that_slept_through_a_recovery_recovers_and_keeps_no_copy(world, erases):
+    a, old = await idle(world, "a", "old")
+    await a.db.put("k", 1)
+    await old.db.put("token", 1)
+    await a.db.put("before", 1)
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    await a.db.delete("token")
+    if erases:
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+    world.bucket.delete("head")
+    await recover_to(old, None)
+    assert not list(old.machine.path.glob(".bucketlog/kept/*"))
+    assert set(await joined_records(world)) == {"k", "before"}
+
+
+@virtual
+async def test_it_can_do_without_an_anchor_that_the_server_neither_lists_nor_reads(world, monkeypatch):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    for key in names.HEAD, names.ANCHOR:
+        world.bucket.delete(key)
+    rot, put = [world.bucket.inject("internal", method, names.ANCHOR) for method in ("GET", "PUT")], a.bucket.put
+
+    async def put_as_minio_does(key, body, *, replaces, **options):
+        while rot and (key, replaces) == (names.ANCHOR, WHATEVER):
+            world.bucket.heal(rot.pop())
+        return await put(key, body, replaces=replaces, **options)
+
+    monkeypatch.setattr(a.bucket, "put", put_as_minio_does)
+    with pytest.raises(Unavailable, match=f"--without {HOME}/{names.ANCHOR}"):
+        await recover_to(a, None)
+    await recover_to(a, None, without=[f"{HOME}/{names.ANCHOR}"])
+    assert set(await joined_records(world)) == {"k"}
