@@ -1,6 +1,6 @@
 # buoy-01: a `head` from before a move back takes a write
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,9 +10,9 @@ one key. So too after an emptied prefix was recovered.
 Cause: The earlier spares are gone, and the anchor states no floor until an `upgrade`, or a collection that deletes a
 segment.
 
-Fix: None was tried. A move could state the floor at its target before it closes the old place. A recovery that creates
-the anchor could put the round that it holds in it.
+Fix: A move raises the anchor at its target before it deletes anything there. A recovery raises it to its checkout's
+round before the swap, and to its own afterwards. In case either is killed, so does whoever builds on its round.
 
-Cost: None.
+Cost: Three requests for a move, up to six for a recovery, and up to three more trips for the next write.
 
-Test: `tests/known_issues/test_open_spare_waits.py`.
+Test: `tests/copies/test_heads_without_spares.py`.

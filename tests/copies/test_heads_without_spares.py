@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from copies.places import recover_to
+from copies.places import HOME, NEW, recover_to
 from copies.test_head_from_before_a_collection import go_on, require_no_write_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, fill, joined_records
@@ -31,6 +31,15 @@ async def test_a_head_from_before_the_recovery_of_an_emptied_prefix_takes_no_wri
     world.bucket.on_write = lambda key, _: is_killed and key == "head" and ahead.machine.reboot()
     await asyncio.wait([asyncio.ensure_future(recover_to(ahead, None))], timeout=60)
     world.bucket.on_write = None
+    await require_no_write_on(world, head, behind)
+
+
+@virtual
+async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    for place in NEW, HOME:
+        await ahead.db.move(place)
     await require_no_write_on(world, head, behind)
 
 

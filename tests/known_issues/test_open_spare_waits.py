@@ -1,31 +1,14 @@
 """Open bugs of the wait for spares."""
 
 import asyncio
-from contextlib import suppress
 
-from copies.places import NEW, recover_to
+from copies.places import recover_to
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_rival_rounds import in_step
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect_no, open_bug
 
-from bucketlog import Diverged, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
-
-
-async def expect_no_write_on(world, head, node):
-    world.bucket.write("head", head)
-    with suppress(OutcomeUnknown, Unavailable):
-        expect(not await node.db.put("owner", "second", if_absent=True), "two writers won one key")
-
-
-@open_bug("buoy-01")
-@virtual
-async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
-    (behind, ahead), head = await in_step(world, "behind", "ahead")
-    await go_on(ahead)
-    for place in NEW, (await ahead.db.status()).url:
-        await ahead.db.move(place)
-    await expect_no_write_on(world, head, behind)
 
 
 @open_bug("buoy-09")

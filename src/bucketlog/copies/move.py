@@ -58,7 +58,7 @@ from bucketlog.resets.head_status import (
 )
 from bucketlog.resets.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
-from bucketlog.stored_log.anchor import Reached, read_anchor
+from bucketlog.stored_log.anchor import Reached, raise_anchor, read_anchor
 from bucketlog.stored_log.end_marks import has_round_after
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.trail import read_collected_rounds
@@ -248,7 +248,10 @@ class _Mover:
     async def _back_up(self) -> Handover | None:
         """None, unless another run of this move has closed the old place meanwhile."""
         try:
-            await self._copier.prune(first := await self._copier.back_up(reopens=True))
+            first = await self._copier.back_up(reopens=True)
+            opens_at = replace(Reached.by(first), round=first.position.round + 1)  # at the earliest
+            await raise_anchor(self._to, first.position.store_id, opens_at)  # before the spares of an earlier stay go
+            await self._copier.prune(first)
         except Missing:  # the checkout may have followed the store, to objects that the old place never had
             if handover := await self._handover():
                 return handover

@@ -6,7 +6,7 @@ from contextlib import aclosing, contextmanager
 from pathlib import Path
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Listed
 from bucketlog.errors import Corrupt, NeedsUpgrade, NotLive, Unavailable
 from bucketlog.places.aliases import is_alias
 from bucketlog.places.whereabouts import forget_alias, is_at, listed_name, note_whereabouts, recall_whereabouts
@@ -14,9 +14,8 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.places import Home, show_endpoint
+from bucketlog.protocol.places import CLEARED_ANCHOR, FIRST_ANCHOR, Home, show_endpoint
 from bucketlog.protocol.position import Position
-from bucketlog.stored_log.anchor import provide_anchor
 
 
 async def has_remains(client: BucketClient) -> bool:
@@ -32,7 +31,13 @@ async def has_remains(client: BucketClient) -> bool:
 
 async def new_home(client: BucketClient, endpoints: Sequence[str] = ()) -> Home:
     """The client's place, ready to be named in `head`, with these names for its server or else the client's own."""
-    await provide_anchor(client)
+    if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
+        try:
+            await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
+        except Unavailable:
+            if client.was_denied or await client.look_up(names.ANCHOR) is not None:
+                raise
+            await client.swap(names.ANCHOR, CLEARED_ANCHOR, WHATEVER)  # MinIO hides one whose metadata has rotted
     id = -client.clock.fine_time()  # older releases take a place whose anchor has this date for the home
     return Home(client.bucket.url, "", id).listing(endpoints or [client.bucket.endpoint])
 

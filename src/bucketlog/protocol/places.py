@@ -19,6 +19,7 @@ STOP_NOTICE: Final = b"bucketlog: round "  # how the line starts that stands in 
 RECOVERING_NOTICE: Final = STOP_NOTICE + b"0 is missing, and is being recovered by "
 OVERTAKEN: Final = "was a recovery's, which a write overtook"  # a cause in a stop notice
 FIRST_ANCHOR: Final = b"bucketlog: every store has this object\n"  # until a collection replaces it
+CLEARED_ANCHOR: Final = b"bucketlog: this anchor had rotted\n"  # it reads as damaged, so is harmless if it lands late
 FORWARD_BYTES: Final = 4096  # this much of a closed place's `head` holds its forwarding address
 HOME_KEY: Final = SYSTEM + b"home"  # the record that has a copy of the home
 AMAZON: Final = "AWS"  # how the empty endpoint is shown and given

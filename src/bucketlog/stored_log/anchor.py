@@ -12,12 +12,12 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Listed, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap_first, wrap
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import FIRST_ANCHOR, STOP_NOTICE, forward_in
+from bucketlog.protocol.places import CLEARED_ANCHOR, FIRST_ANCHOR, STOP_NOTICE, forward_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import stop
@@ -26,7 +26,6 @@ _MOST_BYTES: Final = 128
 _KEYS_TO_SKIP: Final = 900  # a page with fewer is probably the last
 _FAILURES_TO_SUSPECT_ROT: Final = 3
 _TIMEOUTS_TO_SUSPECT_A_HANG: Final = 2
-_CLEARED: Final = b"bucketlog: this anchor had rotted\n"  # it reads as damaged, so it lowers nothing if it lands late
 
 
 class Reached(Struct, frozen=True, array_like=True):
@@ -61,23 +60,8 @@ async def raise_anchor(
         except Unavailable:
             if was_cleared or stated:
                 raise
-            await _clear(client)
+            await client.swap(names.ANCHOR, CLEARED_ANCHOR, WHATEVER)  # MinIO tests no condition on a rotted object
             replaces, was_cleared = await _anchor_version(client), True
-
-
-async def provide_anchor(client: BucketClient) -> None:
-    """Unless the place has one."""
-    if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
-        try:
-            await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
-        except Unavailable:
-            if client.was_denied or await client.look_up(names.ANCHOR) is not None:
-                raise
-            await _clear(client)
-
-
-async def _clear(client: BucketClient) -> None:
-    await client.swap(names.ANCHOR, _CLEARED, WHATEVER)  # MinIO tests no condition on a rotted object
 
 
 async def _anchor_version(client: BucketClient) -> str:
