@@ -78,16 +78,17 @@ async def test_a_follower_of_a_copy_does_no_upkeep_there():
 
 
 @virtual
-async def test_another_name_for_the_same_server_is_no_copy_and_is_examined_once():
+async def test_another_name_for_the_same_server_is_no_copy_and_is_examined_once_by_each_process():
     with World() as world:
         a = await world.start("a")
         world.bucket.place(HOME, FAR).objects = world.bucket.objects
         await (await world.start("b", follow=False)).db.close()
         for value in range(3):
             b = await start_at(world, "b", HOME, FAR, follow=False)
-            await b.db.put("k", value)
+            for key in "j", "k":
+                await b.db.put(key, value)
         assert (await records(a.db))["k"][0] == 2
-        assert sum(world.bucket.count("DELETE", client=node.name) for node in b.machine.nodes) == 1  # the test's object
+        assert sum(world.bucket.count("DELETE", client=node.name) for node in b.machine.nodes) == 3  # the test's object
 
 
 @virtual
