@@ -44,11 +44,11 @@ The five tests that passed by a thin margin before these fixes have not been loo
 
 ## Leads
 
-- Since sweep-02's fix, every runner reads the sweepers' seats every 2 s while any lease is open. By arithmetic, that is 700 GETs a second for 1,400 runners, and 3,500 for the large fleet, of the bucket's 5,500. It is outside the poll budget.
+- The beacon of [sweep-03](bugs/sweep-03-seats-outside-the-budget.md) has run only on the virtual bucket, with 120 runners.
 - 0.3.0 has been run beside this release for reads, writes, moves, takeovers and breaks, but not against a grant with `first_generation`. Its `log` hides the commit of a move by this release.
 - quay-08 remains for a lazy iterable that is no iterator.
 - A recovery on another server that is killed just after it opens the store leaves the old mirror full.
-- On MinIO, a renewal and a deletion between a break's read and its swap may leave a stale `stands_for`. Swaps outside leases were not checked for that server's trait.
+- MinIO accepts `If-Match` for a missing key. Swaps outside leases were not checked for that.
 - A runner on demand whose result needs a lost file may keep its job for ever. `Forejudgement` keeps only the last of two expectations of one key.
 - Once, just after a recovery, a commit on demand gave `OutcomeUnknown` on a healthy bucket. 45 more recoveries did not repeat it.
 - From reading: a new limit does not count an ended job's thread that runs on, and nothing holds back an old slot that is retried while a newer one runs.

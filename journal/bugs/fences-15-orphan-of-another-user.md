@@ -14,6 +14,8 @@ Cost: Another user of the machine can have an orphan's writes refused, by making
 
 Test: `test_another_users_file_counts_unless_a_living_holder_shows_it_to_be_forged` in `tests/leases/test_unlabelled_programs.py`.
 
-Still open: A stranger's file in a dead holder's name has its orphans' writes refused. Nothing more was tried. The
-holder's user could be part of the trace that they inherit. The test of this is in
+Still open: A stranger's file in a dead ancestor's name has its orphans' writes refused. Since rows-02, a holder's own file
+keeps that name taken for the programs that it started under leases. For the rest, the ancestor's user could be part of the
+variable. That was not built: a holder may change its user after it has started a program, which would then ignore a true file.
+The test of this is in
 `tests/known_issues/test_open_untraced_work.py`.

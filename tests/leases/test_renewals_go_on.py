@@ -29,6 +29,17 @@ async def test_an_unexpected_error_with_one_heartbeat_leaves_the_others_renewed(
         assert not healthy.is_lost
 
 
+@virtual
+async def test_renewals_start_again_after_an_unexpected_error():
+    with World() as world:
+        renewal = (lease := await take(await world.start("holder"))).heartbeat._renewal
+        with mock.patch.object(renewal, "_renew", side_effect=MemoryError) as failing:
+            while not failing.called:
+                await asyncio.sleep(1)
+        await asyncio.sleep(100)
+        assert not lease.is_lost
+
+
 def test_an_unexpected_error_with_one_command_leaves_the_others_their_deadlines(tmp_path):
     table = DeadlineTable(tmp_path)
     failing, healthy = (mock.Mock(due_in_s=lambda: 0.01) for _ in range(2))

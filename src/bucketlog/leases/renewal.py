@@ -94,8 +94,12 @@ class Renewal:
                 due_s = self._env.random.uniform(self._timing.soonest_renewal_s, self._timing.renewal_s)
                 while (wait_s := due_s - self.lead_s - self._env.age_s(deadline.renewed_at)) > 0.001:
                     await self._side.overslept.wait(wait_s)
-                with self._side.hurrying(), self._side.bucket.needing_keys_within(self._timing.login_pause_s):
-                    await self._renew()
+                try:
+                    with self._side.hurrying(), self._side.bucket.needing_keys_within(self._timing.login_pause_s):
+                        await self._renew()
+                except Exception as error:  # a holder starts this only once
+                    self._side.note_failure("renew a lease", Unknown(Hint.FAILED, repr(error)))
+                    await asyncio.sleep(self._timing.longest_retry_s)
         finally:
             for task in self._tries:
                 task.cancel()
