@@ -8,6 +8,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import LeaseHeld
+from bucketlog.api.database import checkout_of
 from bucketlog.cli.rpc.channels import Input
 from bucketlog.cli.rpc.messages import MOST_BYTES
 from bucketlog.cli.rpc.methods import METHODS
@@ -456,3 +457,38 @@ async def test_a_write_that_has_not_yet_been_read_passes_no_rewind(is_backed_up,
         assert not any(["result" in await client.lines.get() for _ in ids])
         assert ("result" in await client.lines.get()) is not is_backed_up
         assert await client.call("put", key="k", value="new") != "Conflict"
+
+
+@with_a_client
+async def test_a_neighbour_does_not_cancel_the_slow_write_of_a_living_client(client, node, other):
+    neighbour = await (world := node.machine.world).start("server")
+    slow = world.bucket.inject("hold", "PUT", client="server")
+    client.send("add", key="n")
+    await slow.reached(1)
+    async with asyncio.timeout(0.5):
+        await checkout_of(neighbour.db).settle_abandoned_writes()
+
+
+@with_a_client
+async def test_a_stopped_servers_write_holds_up_only_the_first_process_after_it(client, node, other):
+    held = (world := node.machine.world).bucket.inject("hold", "PUT", "head", client="server", count=1)
+    client.send("add", key="n")
+    await held.reached(1)
+    node.pause()
+    await (await world.start("server")).db.add("n")
+    later = await world.start("server")
+    async with asyncio.timeout(1):
+        await later.db.add("n")
+    node.resume()
+
+
+@virtual
+async def test_reads_of_leases_wait_out_an_outage_together():
+    with World() as world:
+        client = Client(await world.start("server", timeout=3))
+        await client.call("sync")
+        world.bucket.inject("outage")
+        await asyncio.sleep(30)
+        async with asyncio.timeout(6):
+            for _ in [client.send("leases") for _ in range(5)]:
+                assert (await client.lines.get())["error"]["data"]["error"] == "Unavailable"

@@ -9,7 +9,7 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-@pytest.mark.parametrize("rounded_by_s", [-0.9, 0.5, 0.99])
+@pytest.mark.parametrize("rounded_by_s", [-0.9, 0.5, 0.99, 1.03])
 @virtual
 async def test_a_read_as_of_a_time_shows_the_write_just_before_it(rounded_by_s):
     with World() as world:

@@ -351,3 +351,14 @@ def test_the_table_of_dates_stays_small_and_errs_only_towards_youth():
     for commit in range(1, len(times), 7):
         made_by = min(time for last, time in dates if last >= commit)
         assert 0 <= made_by - times[commit] <= (now - times[commit]) / 40
+
+
+@virtual
+async def test_a_process_that_sees_both_dates_leap_expires_nothing_early():
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(a := await world.start("a", follow=False), {"t/": "20m"})
+        await a.db.put("t/a", 1)
+        world.bucket.clock_error_s = a.machine.clock.wall_error_s = 30 * 60
+        for wait_s, expired in (0, 0), (19 * 60, 0), (2 * 60, 1):
+            await asyncio.sleep(wait_s)
+            assert (await a.db.gc()).expired == expired

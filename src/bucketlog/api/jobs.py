@@ -159,7 +159,9 @@ class AsyncJobLedger:
         if timeout is not None:
             model.require_number(timeout, "timeout", 0, model.MAX_WAIT_S)
         left_s = checkout.env.wait(model.MAX_WAIT_S if timeout is None else timeout)
-        return await self._in_full(await self._wait_until(id, lambda job: job.has_ended, left_s))
+        async with checkout.keeping_to(timeout):
+            job = await self._wait_until(id, lambda job: job.has_ended, left_s)
+        return await self._in_full(job)
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""

@@ -19,6 +19,7 @@ from bucketlog.checkout import (
     naming_writes,
     note_callers_code,
     note_only_commit,
+    one_timeout,
 )
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
@@ -140,7 +141,10 @@ class AsyncWrites:
         """
         note_callers_code()
         # Its reads must wait out an outage for as long as its commit would.
-        with on_clock(slowest(fence.clock for fence in self._fences() if isinstance(fence, BorrowedFence))):
+        with (
+            on_clock(slowest(fence.clock for fence in self._fences() if isinstance(fence, BorrowedFence))),
+            one_timeout(),
+        ):
             return await TransactionRuns(self._checkout, self._save, message).run(function)
 
     async def outcome(self, id: str) -> Outcome:

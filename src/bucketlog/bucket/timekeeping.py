@@ -77,6 +77,7 @@ class Timekeeper:
         self._steady_since = math.inf  # when the run of replies that agree with the newest began
         self._stamp, self._stamp_heard_at = -math.inf, -math.inf
         self._disputed_until = -math.inf
+        self._offsets: list[tuple[float, float, float]] = []  # the bucket's and this machine's, with when they ended
 
     def note_reply(self) -> None:
         if (date := self.bucket.time()) is None:
@@ -85,6 +86,7 @@ class Timekeeper:
         offset_s = date - now
         if not _agree(offset_s, self._newest_offset_s):
             self._steady_since = now
+        self._note_offsets(now, offset_s, offset_s - error_s)
         self._newest_offset_s, steady_s = offset_s, now - self._steady_since
 
         is_borne_out = _agree(offset_s, self._trusted_offset_s) or _agree(error_s, self._wall_error_s)
@@ -99,6 +101,19 @@ class Timekeeper:
             self._trust = Trust.SETTLED if steady_s >= SETTLE_S else Trust.NONE
         self._used_offset_s = self._trusted_offset_s = offset_s
         self._wall_error_s = error_s
+
+    def _note_offsets(self, now: float, buckets_s: float, own_s: float) -> None:
+        if not self._offsets or not all(map(_agree, self._offsets[-1], (buckets_s, own_s))):
+            recent = [(buckets, own, min(end, now)) for buckets, own, end in self._offsets if end > now - PROOF_S]
+            self._offsets = [*recent, (buckets_s, own_s, math.inf)]
+
+    def leap_s(self, within_s: float) -> float:
+        """How far this process has seen both dates run ahead of its own count, in so many seconds or the last hour."""
+        now = self._env.now()
+        recent = [each for each in self._offsets if each[2] > now - min(within_s, PROOF_S)]
+        own_s = self._env.wall_time() - now
+        leap_s = max((min(self._newest_offset_s - buckets, own_s - own) for buckets, own, _ in recent), default=0.0)
+        return leap_s + _AGREEMENT_S if leap_s > _AGREEMENT_S else 0.0
 
     def note_stamp(self, stamp: float) -> None:
         """A time that the bucket has just given without rounding it. Its clock has reached that, whatever its dates."""
@@ -161,9 +176,9 @@ class Timekeeper:
         return min(self.earliest(), self._env.wall_time()) if is_disputed else self.earliest()
 
     def fine_time(self) -> float:
-        """Rounding puts `time` up to a second out, either way. This machine's clock serves if it agrees so far."""
+        """Rounding puts `time` up to a second out, either way. This machine's clock serves within that."""
         coarse, own = self.time(), self._env.wall_time()
-        return own if abs(own - coarse) <= _ROUNDING_S else coarse
+        return min(max(own, coarse - _ROUNDING_S), coarse + _ROUNDING_S) if _agree(own, coarse) else coarse
 
     def latest_likely(self) -> float:
         """It is no later than this, unless dates that have settled are wrong."""

@@ -3,6 +3,7 @@
 from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
+from bucketlog.checkout.limits import one_timeout as one_timeout
 from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED

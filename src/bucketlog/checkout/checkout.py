@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
@@ -13,6 +13,7 @@ from bucketlog.bucket.interface import Bucket
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.faces import LocalData, PollControl, Rebuilder
 from bucketlog.checkout.fetching import Fetching
+from bucketlog.checkout.limits import SILENCE_S, ended_by_silence, step
 from bucketlog.checkout.mark import Mark
 from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
@@ -188,6 +189,18 @@ class Checkout:
         """Whether its reads of `head` have just been failing or hanging."""
         return self._poller.schedule.was_troubled(self.env.now())
 
+    def ended_by_outage(self, after_s: float, silence_s: float = SILENCE_S) -> AbstractAsyncContextManager[None]:
+        """From `after_s` on, the block raises `Unavailable` once reads of `head` have failed for `silence_s`."""
+
+        def is_silent() -> bool:
+            return self.was_troubled() and self.env.now() - self._replica.known.confirmed_at >= silence_s
+
+        return ended_by_silence(self.client, after_s, is_silent)
+
+    def keeping_to(self, wait_s: float | None) -> AbstractAsyncContextManager[None]:
+        """For a wait for others. One of 0 is a single look, which has the whole timeout."""
+        return self.ended_by_outage(wait_s + SILENCE_S) if wait_s and wait_s < math.inf else nullcontext()
+
     def show_restores(self, progress: Progress) -> None:
         self._replica.catch_up.progress = progress
 
@@ -298,6 +311,10 @@ class Checkout:
 
     async def while_progressing(self, reading: Awaitable[T], what: str = "catch up with") -> T:
         """Raises `Unavailable` once a whole timeout passes in which no object arrives, and no slow one moves."""
+        with step(self.client, self.timeout_s) as timeout_s:
+            return await self._while_progressing(reading, what, timeout_s)
+
+    async def _while_progressing(self, reading: Awaitable[T], what: str, timeout_s: float) -> T:
         task = asyncio.ensure_future(reading)
         task.add_done_callback(retrieve_failure)
         self._readings[task] = None
@@ -306,14 +323,14 @@ class Checkout:
             while not self._is_closed:
                 progress, began_at = self.client.progress, self.env.now()
                 with suppress(TimeoutError):
-                    async with self.env.timeout(self.timeout_s):
+                    async with self.env.timeout(timeout_s):
                         await asyncio.wait([task])
                 if task.done():
                     if task.cancelled():
                         break
                     return task.result()
                 # As by Ctrl-Z. A job's timeout has allowed for that already.
-                was_frozen = self.env.now() - began_at > self.timeout_s + _FROZEN_S and not current_clock()
+                was_frozen = self.env.now() - began_at > timeout_s + _FROZEN_S and not current_clock()
                 if self.client.progress != progress:
                     headway = self.client.headway()
                 elif not (was_frozen or headway.was_made()):
@@ -441,7 +458,7 @@ class Checkout:
         if clocks:
             borrowing_writes[write] = fences
         try:
-            with on_clock(slowest(clocks)):
+            with on_clock(slowest(clocks)), step(self.client, timeout_s) as timeout_s:
                 if self._marks:
                     await self._after_marks(timeout_s)
                 return self._noted(await self._sequencer.commit(request, lineage, fences, timeout_s, large))
@@ -517,6 +534,10 @@ class Checkout:
     def mark_writes_as_served(self) -> None:
         """They are for clients that may die first, so the checkout's other processes must stay behind them."""
         self._unsettled.under_way.mark_as_served()
+
+    def vouch_for_clients(self) -> None:
+        """Each whose write is under way is alive, so the checkout's other processes need not stay behind those."""
+        self._unsettled.under_way.vouch()
 
     async def outcome(self, id: bytes) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""

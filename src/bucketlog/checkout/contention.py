@@ -12,6 +12,7 @@ from itertools import pairwise
 import msgspec
 
 from bucketlog.checkout.checkout import Checkout
+from bucketlog.checkout.limits import restart_timeout
 from bucketlog.checkout.tickets import TicketQueue, adding, removing
 from bucketlog.errors import Conflict, Error, Unavailable
 from bucketlog.local.copy import LocalView
@@ -93,6 +94,7 @@ class PlaceInQueue:
                 await ahead._has_waited.wait(math.inf)  # which watches the queue for both
                 if ahead._is_first:
                     self.left_s = env.patience(checkout.timeout_s)
+                    restart_timeout()
                 elif ahead._outage and not self.left_s():
                     raise ahead._outage
                 continue

@@ -146,11 +146,12 @@ async def acquire(
 ) -> HeldLease:
     """Wait for the lease, and take it over if its holder has stopped. Raises `LeaseHeld` only on evidence."""
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
-    await checkout.require_home()
     contender = _Contender(checkout, name, ttl_s, fences, on_wait)
     try:
-        with internal_writes():
-            return await contender.acquire(wait_s)
+        async with checkout.keeping_to(wait_s):
+            await checkout.require_home()
+            with internal_writes():
+                return await contender.acquire(wait_s)
     except (Error, asyncio.CancelledError):
         await contender.line.leave()
         raise

@@ -64,12 +64,12 @@ class Spares:
                     self._upload_soon(head)
             self._in_doubt = {chain: head for chain, head in self._in_doubt.items() if head.position.round > at.round}
 
-    async def wait_if_exit_will_not(self, round: int) -> None:
-        """For the caller of a write that is decided, so that neither its time limit nor other writes are involved."""
+    async def wait_if_exit_will_not(self, round: int, left_s: float) -> None:
+        """For the caller of a write that is decided, so that its time limit ends only the wait."""
         if not (upload := self._upload) or not is_too_late_to_hold_exit() or self._was_waited_for_in_vain:
             return
         self._hurry()
-        give_up_at = self._hurries_until
+        give_up_at = min(self._hurries_until, self._client.env.now() + left_s)
         while not upload.done() and self._spared_through < round:  # later rounds may keep the task going
             if self._client.env.now() >= give_up_at:
                 self._was_waited_for_in_vain = True

@@ -159,11 +159,18 @@ class Committer:
             raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
 
     async def _left_after_servers(self, ids: list[bytes], wait_s: float) -> list[bytes]:
-        """A `serve` gets a moment to end its own. If they are cancelled, it sends a living client's again."""
-        left_s = self._env.patience(wait_s)
-        while left_s() and not self._unsettled.served_elsewhere().isdisjoint(ids):
+        """A `serve` gets a moment to end its own, or to vouch for their clients. If they are cancelled, it sends a
+        living client's again.
+
+        Only its second vouch is sure to rest on a look that it took after this call began.
+        """
+        left_s, first = self._env.patience(wait_s), self._unsettled.served_elsewhere()
+        served, vouched = first, set[bytes]()
+        while left_s() and not (served.keys() - vouched).isdisjoint(ids):
             await asyncio.sleep(_SERVED_CHECK_S)
-        unsettled = set(self._unsettled.ids())
+            served = self._unsettled.served_elsewhere()
+            vouched |= {id for id, count in served.items() if (count - first.get(id, count)) % 256 > 1}
+        unsettled = set(self._unsettled.ids(vouched))
         return [id for id in ids if id in unsettled]
 
     def is_stuck(self, timeout_s: float) -> bool:

@@ -69,11 +69,12 @@ class Sequencer:
 
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
+        left_s = self._client.env.patience(timeout_s)
         with naming_to_awaiters():
             decision = await self._commit_through_outages(
                 partial(OpenCommit, request, lineage, fences, large), timeout_s
             )
-            await self._log.replica.spares.wait_if_exit_will_not(decision.round)
+            await self._log.replica.spares.wait_if_exit_will_not(decision.round, left_s())
             return decision
 
     async def behind_earlier_calls(self, timeout_s: float, may_follow: bool = False) -> Sequence[Write]:

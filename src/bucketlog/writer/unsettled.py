@@ -2,8 +2,9 @@
 
 import fcntl
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 from weakref import WeakSet
 
@@ -22,14 +23,14 @@ _SERVED = ".served"
 class UnsettledWrites:
     """The ids of this checkout's abandoned writes. Each is also an empty file, for a script's next command.
 
-    A write that another process has under way for a client counts too. That client may be dead, and the process paused.
+    A write that another process has under way for a client counts too, until that process vouches for the client.
     """
 
     def __init__(self, folder: Path) -> None:
         self.checkout_folder = folder
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
-        self._settled: set[bytes] = set()  # of those that other processes still have under way
+        self._settled = folder / "settled"  # flags of those that other processes still have under way
         self.under_way = _UnderWay(folder / "sending", self._folder)
 
     def add(self, id: bytes) -> bool:
@@ -43,23 +44,29 @@ class UnsettledWrites:
             self.under_way.let_go()  # so that others take its id from there, as if this process had died
         self.under_way.forget(write)
 
-    def ids(self) -> list[bytes]:
+    def ids(self, vouched: Container[bytes] = ()) -> list[bytes]:
         served = self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
-        self._settled.intersection_update(served)
-        ids = self._own | dict.fromkeys(id for id in served if id not in self._settled)
+        ids = self._own | dict.fromkeys(
+            id for id in served if id not in vouched and not os.access(self._settled / id.hex(), os.F_OK)
+        )
+        if not served:
+            with suppress(OSError):
+                for path in entries(self._settled):
+                    remove_flag(self._settled, path.name)
         with disk_errors(self._folder):
             for path in entries(self._folder):
                 with suppress(ValueError):
                     ids[bytes.fromhex(path.name)] = None
         return [id for id in ids if len(id) == ID_BYTES]
 
-    def served_elsewhere(self) -> set[bytes]:
-        return set(self.under_way.take_over(self.add))
+    def served_elsewhere(self) -> dict[bytes, int]:
+        """Each with how often its process has vouched for its clients."""
+        return self.under_way.take_over(self.add)
 
     def remove(self, id: bytes) -> None:
         with suppress(DiskError):
             if id in self.under_way.take_over(self.add):  # or a note that nobody holds would bring it back
-                self._settled.add(id)
+                add_flag(self._settled, id.hex())
         self._own.pop(id, None)
         remove_flag(self._folder, id.hex())
 
@@ -77,10 +84,13 @@ class _UnderWay:
         self._file_name = ""
         self._slots: dict[Write, int] = {}
         self._free: list[int] = []
+        self._unused = count()
         self._abandoned: list[int] = []  # slots that wait for their flags to be synced
         self._suffix = ""
         self._notes = self._synced_notes = 0
         self._synced_name = ""
+        self._vouches = 0
+        self._vouch_slot: int | None = None
 
     @property
     def writes(self) -> list[Write]:
@@ -98,9 +108,20 @@ class _UnderWay:
             self._file_name += _SERVED
         self._suffix = _SERVED
 
+    def vouch(self) -> None:
+        """Says that each client with a write under way has just been seen alive."""
+        if self._file:
+            self._vouch_slot = next(self._unused) if self._vouch_slot is None else self._vouch_slot
+            self._vouches = (self._vouches + 1) % 256  # one byte, so that no read is torn
+            with suppress(OSError):
+                os.pwrite(self._file.number, self._vouches.to_bytes(ID_BYTES), self._vouch_slot * ID_BYTES)
+
+    def _new_slot(self) -> int:
+        return self._free.pop() if self._free else next(self._unused)
+
     def note(self, write: Write, id: bytes) -> None:
         if write not in self._slots:
-            self._slots[write] = self._free.pop() if self._free else len(self._slots) + len(self._abandoned)
+            self._slots[write] = self._new_slot()
         self._notes += 1
         try:
             os.pwrite((self._file or self._create(id)).number, id, self._slots[write] * ID_BYTES)
@@ -148,24 +169,24 @@ class _UnderWay:
             with suppress(OSError):
                 os.pwrite(self._file.number, _NO_ID, slot * ID_BYTES)
 
-    def take_over(self, add: Callable[[bytes], bool]) -> list[bytes]:
+    def take_over(self, add: Callable[[bytes], bool]) -> dict[bytes, int]:
         """Hand over the ids of the processes that have died. Gives those that living ones have sent for clients."""
-        served = []
+        served: dict[bytes, int] = {}
         with disk_errors(self._folder), suppress(FileNotFoundError, NotADirectoryError):
             for name in os.listdir(self._name):
                 if name != self._file_name and not name.startswith("."):
                     with suppress(FileNotFoundError, IsADirectoryError):
-                        served += self._take_over_file(self._folder / name, add)
+                        served |= self._take_over_file(self._folder / name, add)
         return served
 
-    def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> list[bytes]:
+    def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> dict[bytes, int]:
         if not try_lock(path, shared=True):
-            return _ids_in(path) if path.suffix == _SERVED else []
+            return _ids_in(path) if path.suffix == _SERVED else {}
         if all([add(id) for id in _ids_in(path)]):  # noqa: C419
             with suppress(OSError):
                 _sync_with_parent(self._doubts)
                 path.unlink()
-        return []
+        return {}
 
     def close(self) -> None:
         self._free_abandoned()
@@ -199,9 +220,12 @@ def _sync_with_parent(folder: Path) -> None:
         sync(folder.parent)
 
 
-def _ids_in(path: Path) -> list[bytes]:
+def _ids_in(path: Path) -> dict[bytes, int]:
+    """Each with the count of vouches, which is the last byte of a slot that is otherwise empty."""
     data = path.read_bytes()
-    return sorted({data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)} - {_NO_ID})
+    slots = {data[at : at + ID_BYTES] for at in range(0, len(data), ID_BYTES)}
+    vouches = max((slot[-1] for slot in slots if not any(slot[:-1])), default=0)
+    return dict.fromkeys(sorted(slot for slot in slots if any(slot[:-1])), vouches)
 
 
 def _in_forked_child() -> None:

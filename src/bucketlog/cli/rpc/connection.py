@@ -31,6 +31,7 @@ _MOST_IN_BATCH: Final = 1000
 _MOST_HOLDERS_BYTES: Final = 8 * MOST_BYTES  # after which it refuses large calls, since it must still hear renewals
 _SMALL_BYTES: Final = MOST_BYTES // _MOST_CALLS
 _EVENTS_BETWEEN_PAUSES: Final = 64
+_LAST_CHANCE_S: Final = 0.02  # for a read that turns out to need no request
 
 _Turn = asyncio.Future[None]  # done once the calls that must follow it may begin
 _Earlier = dict[_Turn, bool]  # the turns that a call must follow, and whether each may write
@@ -159,9 +160,7 @@ class Connection:
     async def _reply_to(self, call: Call, earlier: _Earlier) -> bytes:
         failure = partial(error_reply, call.id)
         try:
-            if earlier:
-                await self._await_turn(call, earlier)
-            if not isinstance(result := await self._run(call), AsyncWatch):
+            if not isinstance(result := await self._run_in_turn(call, earlier), AsyncWatch):
                 return result_reply(call.id, result)
             async with aclosing(result) as feed:
                 self._send(result_reply(call.id, {"commit": (await feed).commit}))
@@ -179,6 +178,18 @@ class Connection:
             raise
         except Exception:
             return failure(Bug(f"This is a bug in bucketlog. A write may have been saved.\n{traceback.format_exc()}"))
+
+    async def _run_in_turn(self, call: Call, earlier: _Earlier) -> object:
+        """If an outage has held up those before it, that has used up a read's timeout too."""
+        if not earlier:
+            return await self._run(call)
+        checkout = checkout_of(self._client.db)
+        left_s = self._env.patience(checkout.timeout_s)
+        await self._await_turn(call, earlier)
+        if call.kind is not Kind.READ or call.reads_the_copy:
+            return await self._run(call)
+        async with checkout.ended_by_outage(left_s() + _LAST_CHANCE_S, checkout.timeout_s):
+            return await self._run(call)
 
     async def _await_turn(self, call: Call, earlier: _Earlier) -> None:
         """Reads wait for the bucket side by side, and take turns only at the local copy."""

@@ -54,6 +54,8 @@ class Expired:
         (now, _), believable = checkout.clock.widest_bounds(), latest_believable(head, checkout.clock)
         made_by = partial(commit_surely_made_by, checkout, head)
         if now <= believable or dated._horizon > await made_by(now - PROOF_S):  # made since the silence
+            believable = now
+        if (believable := min(believable, now - checkout.clock.leap_s(within_s=keep_s))) == now:
             return dated
         horizon = await made_by(believable - keep_s)
         return cls(checkout, rules, prefix, horizon, is_held_back=horizon < dated._horizon)

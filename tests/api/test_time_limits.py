@@ -1,0 +1,50 @@
+"""A call keeps to its time limit under faults, however many steps it has."""
+
+import asyncio
+
+import pytest
+from writer.test_starved_transactions import summing_up
+
+from bucketlog import Error, Unavailable
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+@virtual
+async def test_a_transaction_waits_for_the_bucket_for_one_timeout_in_all(world):
+    a = await world.start("a", follow=False, timeout=20)
+    world.bucket.inject("unsent", "PUT")
+    asyncio.get_running_loop().call_later(14, world.bucket.heal, world.bucket.inject("unsent", "GET"))
+    began_at = true_time()
+    with pytest.raises(Error):
+        await a.run(a.db.transact(summing_up(["n"], 0)))
+    assert true_time() - began_at < 23
+
+
+@virtual
+async def test_a_write_in_an_exit_handler_keeps_to_its_timeout(world, monkeypatch):
+    world.waits_for_spares = False
+    monkeypatch.setattr("bucketlog.replica.spares.is_too_late_to_hold_exit", lambda: True)
+    a = await world.start("a", follow=False, timeout=2)
+    world.bucket.inject("slow_down", "PUT", "lineages/")
+    began_at = true_time()
+    await a.run(a.db.put("k", 1))
+    assert true_time() - began_at < 3
+
+
+@pytest.mark.parametrize("fault", ["outage", "hold"])
+@pytest.mark.parametrize("wait", [lambda db: db.jobs.wait("one", 1), lambda db: db.lease("x", wait=1).__aenter__()])
+@virtual
+async def test_a_wait_keeps_to_its_limit_in_an_outage(world, wait, fault):
+    a = await world.start("a", follow=False)
+    world.bucket.inject(fault)
+    began_at = true_time()
+    with pytest.raises(Unavailable):
+        await a.run(wait(a.db))
+    assert true_time() - began_at < 6
