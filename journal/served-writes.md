@@ -13,5 +13,7 @@ client of `serve` holds no such lock, and `serve` outlives it ([loss-67](bugs/lo
 `serve` notes an id, then asks the kernel whether its client can still read, and only then sends. So every id that can land was on disk while its
 client lived, and a write that begins after the death finds it. A cancelled write gets a new id, which passes that test only for a living client.
 
+That alone starved a write that needs over 2 s (isle-02). So a running `serve` also vouches for its clients in its note, and only a silent one's writes are cancelled.
+
 A client whose input has ended is still there: that is how `echo ... | bucketlog serve --stdio` works. If the replies go to a file, a
 killed sender looks just the same, and its calls are run.

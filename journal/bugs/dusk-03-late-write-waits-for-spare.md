@@ -1,6 +1,6 @@
 # dusk-03: a confirmed write ends as `OutcomeUnknown` while it waits for its spare
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -17,5 +17,4 @@ Cost: Such a call may outlast its timeout by 5 s. As since scribe-02, each takes
 Test: `test_late_writes_are_saved_though_their_spare_outlasts_their_timeout_and_wait_only_once` and
 `test_a_late_write_whose_swap_has_no_reply_waits_for_its_spare`, in `tests/replica/test_spares.py`.
 
-Still open: That wait of 5 s is not bounded by the call's timeout. One deadline for the whole call was not tried. The
-test of this is in `tests/known_issues/test_open_overruns.py`.
+Second fix: The wait also ends with the call's timeout. The test is in `tests/api/test_time_limits.py`.

@@ -1,6 +1,6 @@
 # lead-16: a transaction can take about twice its timeout
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,10 @@ Showed: Under faults, a far checkout's `transact` took up to 1.9 times its timeo
 Cause: The read and the commit each get a whole timeout, which is what the test shows. The first sightings were not
 traced. A transaction that waits in line also starts its timeout again each time that the line moves.
 
-Tried: No fix.
+Fix: A transaction's reads and commits share one timeout, in `checkout/limits.py`. Only steps in which a request fails
+use it up, so contention alone cuts no commit short. A last step gets at least 3 s and twelve trips, or it could only
+end unknown. A line of the checkout's own transactions still starts the timeout again as it moves, as the manual says.
 
-Left to try: One deadline for each call.
+Cost: None known.
 
-Test: In `tests/known_issues/test_open_overruns.py`.
+Test: `tests/api/test_time_limits.py`.

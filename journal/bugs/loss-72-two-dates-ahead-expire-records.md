@@ -19,6 +19,11 @@ Cost: After a silence of over two hours, expiry can be an hour later, or wait fo
 Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` and the next, in
 `tests/maintenance/test_expiry.py`.
 
-Still open: Two dates that leap together by under two hours are believed at once, so a record can go that much early.
-Nothing more was tried. A tighter bound would narrow it, and make expiry late after shorter silences. The test of this
-is in `tests/known_issues/test_open_wrong_dates.py`.
+Second fix: A process that has itself seen both dates leap, by any amount, takes the leap off every age until the `keep`
+or an hour has passed. The test is `test_a_process_that_sees_both_dates_leap_expires_nothing_early`.
+
+Still open: A process that starts after a leap of under two hours believes it, so a record can go that much early. No
+fix exists. Take one run in which a store is silent for 90 minutes, and one in which both dates leap by 90 minutes. A
+new process finds the same bytes and the same dates in both. In the first, `gc` must delete a record that is kept for an
+hour, and so it does in the second. A smaller bound than two hours would only move the line, and break the promise that
+expiry is late by at most a tenth of the `keep`. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.

@@ -1,6 +1,6 @@
 # pier-02: `serve` runs reads of one key, and watches, one at a time
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -19,6 +19,7 @@ their turn, and later reads wait for them.
 
 Test: `test_ordered_reads_share_their_trips` and its neighbours in `tests/cli/test_rpc.py`.
 
-Still open: In an outage, each of those reads holds up the later ones for a whole timeout: five calls of `leases` with a
-timeout of 3 s took 15 s. Counting each call's timeout from its arrival was not tried. The test of this is in
-`tests/known_issues/test_open_overruns.py`.
+Second fix: In an outage, each of those reads held up the next for a whole timeout. Now their timeouts count from their
+arrival, if `head` could not be read in all that time.
+
+Test: `test_reads_of_leases_wait_out_an_outage_together`, in the same file.

@@ -1,6 +1,6 @@
 # stalls-01: in an outage, `job wait -w` and `lock -w` outlast their limit
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,8 +8,9 @@ Showed: With `-w 10`, `job wait` took 40 s and `lock` 34 s.
 
 Cause: A read that has begun gets the whole `--timeout`, whatever is left of `-w`.
 
-Tried: No fix.
+Fix: From 3 s after its limit, a wait ends with `Unavailable` if reads of `head` have failed for 3 s and no download is
+moving. A wait of 0 is one look, and has the whole timeout. So has the commit of a grant, if only writes fail.
 
-Left to try: One deadline for each call.
+Cost: An outage that ends between the limit and the timeout now fails the call.
 
-Test: In `tests/known_issues/test_open_overruns.py`.
+Test: `tests/api/test_time_limits.py`.
