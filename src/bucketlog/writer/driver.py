@@ -362,7 +362,7 @@ class Writer:
         outbox = outbox if outbox and outbox.open() else None
         if not outbox:  # or it may have others' posts in it
             self._own_posts.append(outgoing.key)
-        sent_at = self._env.now()
+        sent_at, size = self._env.now(), sum(write.size for write in writes)
 
         async def send() -> None:
             if outbox:
@@ -373,6 +373,8 @@ class Writer:
             took_s = (now := self._env.now()) - sent_at
             self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky)
             self.machine.lag.note_trip(took_s)
+            if outgoing.is_bulky and ending is RequestResult.DONE:
+                self.machine.note_upload(size, took_s - 2 * self._client.distance_s)  # its ring follows it
             if ending is not RequestResult.DONE:
                 self._seals_names &= not outgoing.is_name_refused
                 self._work.set()

@@ -142,6 +142,9 @@ class Machine:
         elif self.state is State.POSTING:
             self._note_success()
 
+    def note_upload(self, size: int, seconds: float) -> None:
+        self._posting.note_upload(size, seconds)
+
     def post_left(self, writes: Sequence[WaitingWrite], round: int, now: float) -> None:
         self._posting.note_left(writes, round, now)
 

@@ -44,6 +44,7 @@ class Write(WriteState, WaitingWrite):
     ) -> None:
         super().__init__()
         self.request = request  # None once it is being withdrawn
+        self.size = request.size() if request else 0
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
@@ -105,7 +106,7 @@ class Write(WriteState, WaitingWrite):
 
     def _entered(self) -> None:
         if self.stage is Stage.WITHDRAWING:
-            self.request = None
+            self.request, self.size = None, 0
         if self.stage in (Stage.WITHDRAWING, Stage.UNSENT):
             self.forget_posts()
         if self.has_ended:

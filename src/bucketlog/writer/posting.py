@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from random import Random
-from typing import Final
+from typing import Final, TypeVar
 
 from bucketlog.writer import timing
 from bucketlog.writer.timing import ROUND_S
@@ -20,12 +20,16 @@ _DEPUTYS_GAP_S: Final = ROUND_S / 2
 _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have died before it copied its last round
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
+_LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 1.0
+
+W = TypeVar("W", bound=WaitingWrite)
 
 
 class Posting:
     def __init__(self, random: Random) -> None:
         self._random = random
         self.rank = random.random()  # its place in line, among those who might take over
+        self.window_bytes: float = _LEAST_WINDOW_BYTES  # of undecided writes that it sends. More would arrive too late
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
         self.is_unfit = False  # it could not read the inbox lately, so it is last in line, behind far writers too
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
@@ -54,7 +58,7 @@ class Posting:
         gap_s = timing.post_gap_s(info.crowd, info.carried_percent, facts.pacing) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
-        due = [write for write in _first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
+        due = [write for write in self._first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
         if not due:
             return []
         if self._unanswered[0] != facts.known.round:
@@ -109,7 +113,7 @@ class Posting:
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S
         watch_at = self._watched_at + _DEPUTYS_GAP_S if self.is_deputy else math.inf
-        send_at = min([watch_at, *(self._send_at(write, facts) for write in _first_in_line(facts))])
+        send_at = min([watch_at, *(self._send_at(write, facts) for write in self._first_in_line(facts))])
         wake_at = min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf)
         self._wake_at = max(now, wake_at)
         return [*actions, Wait(wake_at)]
@@ -123,6 +127,15 @@ class Posting:
         since = facts.known.confirmed_at - _IGNORED_PATIENCES * patience_s - 10 * timing.turnaround_s(info.crowd)
         is_ignored = self._term[1] < since and any(write.first_sent_at < since for write in facts.writes)
         return is_ignored or facts.known.confirmed_at - self._waited_from(facts) > patience_s
+
+    def note_upload(self, size: int, seconds: float) -> None:
+        """A bulky post took that much longer than a round trip."""
+        self.window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
+
+    def _first_in_line(self, facts: Facts) -> list[WaitingWrite]:
+        """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""
+        most = min(timing.most_posted(facts.known.combining.crowd), len(fitting(facts.writes, self.window_bytes)))
+        return [write for place, write in enumerate(facts.writes) if place < most or write.first_sent_at < math.inf]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
@@ -164,7 +177,9 @@ class Posting:
         )
 
 
-def _first_in_line(facts: Facts) -> list[WaitingWrite]:
-    """With those posted before the crowd grew, which may have to be withdrawn."""
-    most = timing.most_posted(facts.known.combining.crowd)
-    return [write for place, write in enumerate(facts.writes) if place < most or write.first_sent_at < math.inf]
+def fitting(writes: Sequence[W], room: float) -> Sequence[W]:
+    """The first of them, through the one that fills that many bytes."""
+    for count, write in enumerate(writes, 1):
+        if (room := room - write.size) <= 0:
+            return writes[:count]
+    return writes

@@ -17,6 +17,7 @@ class WaitingWrite:
     may_be_at_mirror = False  # that post
     first_sent_at = math.inf
     sends = 0
+    size = 0  # of what it adds to a post
     left_in_round: int | None = None  # if its last post was left with a carrier, which may never send it
 
     @property
