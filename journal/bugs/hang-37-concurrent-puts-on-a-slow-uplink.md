@@ -1,6 +1,6 @@
 # hang-37: concurrent puts do not get through a slow uplink beside other writers
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,8 +10,10 @@ and 6 to 13 MB of uploads.
 Cause: By reading, `writer/posting.py` bounds a post by its count of writes and not by its bytes, so a large one is late
 and is sent again.
 
-Tried: No fix.
+Fix: A writer has at most a window of undecided bytes posted. That starts at 64 KiB, and becomes what the last bulky
+post's speed would carry in a second. Cancellations and small writes with preconditions do not wait for it. On real
+processes the 100 puts took 19 s and 3 MB.
 
-Left to try: Bound a post by the bytes that the link has been seen to carry in time.
+Cost: A process's first burst of over 64 KiB takes a round or two more.
 
-Test: In `tests/known_issues/test_open_slow_links.py`.
+Test: `tests/writer/test_stranded_writers.py`.

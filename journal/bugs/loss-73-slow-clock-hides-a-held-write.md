@@ -16,13 +16,14 @@ builder saw it. That closes the case as found, for an error that was there when 
 than the delay. The frame's doubt could not hold the lag: it also carries the previous round's delay, so the sum would
 grow with each round.
 
-Why it is open: If the bucket's clock steps back while the write is on its way, by no more than about the delay, the
-record still goes early by that step. The bucket then holds the same bytes and dates as after a quicker write, and the
-writer may be dead. Dating each round only by the next would close it, but the last write of a quiet store would then
-never expire at the first `gc`. An error under a second is lost in the rounding of dates in the same way.
-
 Cost: One more field in the index, of a byte while the clocks agree. Earlier releases ignore it, and drop it when they
 write.
 
 Test: `test_a_bucket_that_is_behind_hides_no_delay_of_a_round` in `tests/maintenance/test_expiry.py`. What is open:
 `test_a_bucket_whose_clock_goes_back_under_a_held_write_does_not_shorten_its_keep`.
+
+Why it is open: If the bucket's clock steps back while the write is on its way, by no more than about the delay, and is
+then put right, the record goes early by that step. No fix exists. Take one run in which a write is stored at once, and
+one in which it is held for 7 s while the bucket's clock is 7 s behind. Let the writer die as it sends. Both leave the
+same bytes and dates, so a later `gc` must do the same in both. In the first it must delete the record once its `keep`
+is over. Dating each round only by the next would never expire the last write of a quiet store.

@@ -1,6 +1,6 @@
 # tide-07: combiners on demand that cannot fetch one file keep a full checkout from writing
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,8 +10,9 @@ Showed: Four busy writers on demand could not fetch one file of the snapshot. A 
 Cause: By reading, a combiner leaves out a write whose old record it lacks, and its own rounds go on. It gives its role
 only to another process on demand, and the far writer loses each race for it.
 
-Tried: No fix.
+Fix: In a calm log, a combiner whose fetch has stalled for a second gives the writer a guest's turn. On the virtual
+bucket, 30 such puts each took under 3 s.
 
-Left to try: Give the writer a guest's turn when its write cannot be judged.
+Cost: A turn that is not used holds up others for 2 s. That combiner then gives none for 20 s.
 
-Test: In `tests/known_issues/test_open_overruns.py`.
+Test: `tests/writer/test_stranded_writers.py`.

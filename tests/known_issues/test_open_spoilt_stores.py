@@ -2,7 +2,6 @@
 
 from open_bugs import expect_no, open_bug
 
-from bucketlog import Corrupt
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.documents import build_request
 from bucketlog.tuning import Tuning
@@ -21,18 +20,3 @@ async def test_a_store_whose_large_commit_repeated_a_key_takes_a_snapshot(world)
     await db.put("k00007", "later")
     with expect_no(ValueError, "keys must be distinct"):
         await db.snapshot(full=True)
-
-
-@open_bug("core-01")
-@virtual
-async def test_a_store_with_a_prefix_delete_past_the_readers_bound_can_be_joined(world, monkeypatch):
-    world.tuning = Tuning(large_keys=20)
-    db = (await world.start("a", follow=False)).db
-    for number in range(100):
-        await db.put(f"old/{world.bucket.random.randbytes(2000).hex()}", number)
-    await db.commit(delete_prefix=["old/"])
-    await db.close()
-    for module in "encoding", "pages":  # in place of 256 MiB of keys
-        monkeypatch.setattr(f"bucketlog.protocol.{module}.MAX_EXPANDED_BYTES", 300_000)
-    with expect_no(Corrupt, "impossible size"):
-        await world.start("b")

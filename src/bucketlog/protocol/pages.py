@@ -14,6 +14,7 @@ from bucketlog.protocol.tables import POINTER, FilterBuilder, IndexPage
 
 _PAGE_BYTES: Final = 16 << 10  # before compression, on average
 _LEAST_PAGES: Final = 4
+_MOST_DOOMED_BYTES: Final = 4 << 30  # release 0.2.0 let a prefix delete a million keys of any length
 
 
 class Pages(Struct, array_like=True):
@@ -63,7 +64,7 @@ class Pages(Struct, array_like=True):
         return unpack(expand(self.pages[number]), Writes)
 
     def whole(self) -> Writes:
-        if self.expanded_bytes > MAX_EXPANDED_BYTES:
+        if self.expanded_bytes > MAX_EXPANDED_BYTES + _MOST_DOOMED_BYTES:
             raise Corrupt("an attachment claims an impossible size")
         writes = Writes()
         for page in map(self.page, range(len(self.pages))):

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from random import Random
-from typing import Final, TypeVar
+from typing import Final
 
 from bucketlog.writer import timing
 from bucketlog.writer.timing import ROUND_S
@@ -21,15 +21,14 @@ _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have 
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
 _LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 1.0
-
-W = TypeVar("W", bound=WaitingWrite)
+_SMALL_BYTES: Final = 2 << 10
 
 
 class Posting:
     def __init__(self, random: Random) -> None:
         self._random = random
         self.rank = random.random()  # its place in line, among those who might take over
-        self.window_bytes: float = _LEAST_WINDOW_BYTES  # of undecided writes that it sends. More would arrive too late
+        self._window_bytes: float = _LEAST_WINDOW_BYTES  # of undecided writes that it may post
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
         self.is_unfit = False  # it could not read the inbox lately, so it is last in line, behind far writers too
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
@@ -130,12 +129,16 @@ class Posting:
 
     def note_upload(self, size: int, seconds: float) -> None:
         """A bulky post took that much longer than a round trip."""
-        self.window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
+        self._window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
 
     def _first_in_line(self, facts: Facts) -> list[WaitingWrite]:
         """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""
-        most = min(timing.most_posted(facts.known.combining.crowd), len(fitting(facts.writes, self.window_bytes)))
-        return [write for place, write in enumerate(facts.writes) if place < most or write.first_sent_at < math.inf]
+        most, fit = timing.most_posted(facts.known.combining.crowd), _count_fitting(facts.writes, self._window_bytes)
+        return [
+            write
+            for place, write in enumerate(facts.writes)
+            if write.first_sent_at < math.inf or (place < most and (place < fit or _may_pass(write)))
+        ]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
         delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
@@ -177,9 +180,14 @@ class Posting:
         )
 
 
-def fitting(writes: Sequence[W], room: float) -> Sequence[W]:
-    """The first of them, through the one that fills that many bytes."""
+def _count_fitting(writes: Sequence[WaitingWrite], room: float) -> int:
+    """Through the one that fills so many bytes."""
     for count, write in enumerate(writes, 1):
         if (room := room - write.size) <= 0:
-            return writes[:count]
-    return writes
+            return count
+    return len(writes)
+
+
+def _may_pass(write: WaitingWrite) -> bool:
+    """A cancellation, a lease or a small transaction, for which those ahead may even be held back."""
+    return not write.size or (write.is_guarded and write.size < _SMALL_BYTES)

@@ -18,10 +18,13 @@ from bucketlog.replica.replica import ConfirmSwap
 from bucketlog.tasks import Flag
 from bucketlog.writer.pending import PendingWrites, SendGuard, SyncNotes, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
+from bucketlog.writer.timing import is_calm
 from bucketlog.writer.vocabulary import RequestResult, Swap
 
 _SEAL_WAIT_S = 0.5
 _FETCH_WAIT_S = 1.0
+_STRANDED_TURN_MS = 2000
+_UNUSED_TURN_REST_S = 20.0
 _CROWDED_SEAL_FACTOR = 8
 
 
@@ -48,6 +51,7 @@ class Rounds:
         self._pending, self._sync_notes = pending, sync_notes
         self.builder = RoundBuilder(client, local, log, work)
         self._large_round = -1  # the last that this process made for a large write
+        self._last_turn = b"", 0.0  # the stranded proposal that it was given to, and when
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self.large_round_s = 0.0  # how long the last large write's round took to build and send
 
@@ -91,6 +95,8 @@ class Rounds:
         if not (agenda.proposals or swap.even_if_empty):
             return SwapResult(RequestResult.HELD_BACK)
         info = _with_turn_for_unserved(_info(head, agenda, swap), head, posted, agenda)
+        if stranded := None if info.guest else self._stranded(posted, info):
+            info = replace(info, guest=stranded.writer, extra_ms=info.extra_ms + _STRANDED_TURN_MS)
         try:
             new_head, attachments = self.builder.build(head, view, agenda, recent, info)
         except Miss as miss:
@@ -121,6 +127,8 @@ class Rounds:
             self.large_round_s = self._env.now() - began_at
         if isinstance(reply, Stored):
             self._large_round = new_head.position.round if large_write else self._large_round
+            if stranded:
+                self._last_turn = stranded.id, self._env.now()
             return SwapResult(RequestResult.DONE, agenda.proposals)
         if reply.hint is Hint.UNSENT:
             send_guard.undo()
@@ -128,6 +136,17 @@ class Rounds:
         if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
             return SwapResult(RequestResult.CONTENDED)
         return SwapResult(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
+
+    def _stranded(self, posted: list[Proposal], info: CombinerInfo) -> Proposal | None:
+        """One whose old records this process cannot fetch. Its writer may hold them, so it gets a round of its own."""
+        old_records, now, (last_id, given_at) = self.builder.old_records, self._env.now(), self._last_turn
+        if not is_calm(info.crowd) or now < old_records.fetching_since + _FETCH_WAIT_S + 4 * self._client.latency_s:
+            return None
+        if now < given_at + _UNUSED_TURN_REST_S and any(proposal.id == last_id for proposal in posted):
+            return None  # each turn holds up everyone else
+        view = self._local.view()
+        unjudged = [each for each in posted if each.request and not old_records.are_held(view, each.request)]
+        return self._env.random.choice(unjudged) if unjudged else None
 
     def _agenda(self, head: Head, writes: list[Write], posted: list[Proposal]) -> tuple[Agenda, Write | None]:
         """With the large write that has the round to itself, if one does."""
