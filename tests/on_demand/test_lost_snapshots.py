@@ -96,3 +96,16 @@ async def test_a_read_fails_if_no_older_snapshot_will_serve(obstacle):
         if obstacle == "too much log":
             await runner.db.snapshot(full=True)
             assert await scanned(runner.db) == await scanned(full.db)
+
+
+@virtual
+async def test_an_open_view_on_demand_does_without_a_lost_layer():
+    with World(tuning=TUNING) as world:
+        full, files = await with_a_new_snapshot(world)
+        await full.db.commit(put={"k/0011": "in its tail"}, delete=["k/0012"])
+        world.bucket.delete(next(key for key in files if "/parts/" in key))
+        expected = [(it.key, it.value, it.version) async for it in full.db.scan("k/")]
+        view = await (await on_demand(world)).db.view()
+        await full.db.commit(put={"k/0010": "after the view"}, delete=["k/0013"])
+        await view.fetch(prefix="k/")
+        assert [(it.key, it.value, it.version) for it in view.scan("k/")] == expected

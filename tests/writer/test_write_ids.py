@@ -1,11 +1,17 @@
 """`write_ids` names every write whose ending its caller has not heard, whatever exception it hears instead."""
 
 import asyncio
+import queue
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
+import bucketlog
 from bucketlog import Conflict, OutcomeUnknown, write_ids
+from bucketlog.replica.replica import Replica
 from bucketlog.writer.naming import naming_writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -184,3 +190,28 @@ async def test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named():
             async with asyncio.timeout(10):
                 await asyncio.gather(asyncio.shield(a.db.add("n")), asyncio.sleep(60))
         assert await count_saved(world, a, write_ids(ended.value)) == 1
+
+
+def test_ctrl_c_as_a_blocking_call_is_handed_over_names_no_other_threads_write(url, tmp_path, monkeypatch):
+    async def held(*arguments, swap=Replica.swap):
+        loops.put(asyncio.get_running_loop())
+        await asyncio.to_thread(resumed.wait)
+        return await swap(*arguments)
+
+    bucketlog.init(url, tmp_path)
+    loops, resumed = queue.Queue(), threading.Event()
+    monkeypatch.setattr(Replica, "swap", held)
+    with bucketlog.open(tmp_path, follow=False) as db, ThreadPoolExecutor() as pool:
+        other, loop = pool.submit(db.put, "other", 1), loops.get()
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as interruption:
+            patch.setattr(loop, "_call_soon", partial(interrupt_main_thread, loop._call_soon))
+            loop.call_soon_threadsafe(int)
+        ids = write_ids(interruption.value)
+        resumed.set()
+        assert not ids and other.result()
+
+
+def interrupt_main_thread(function, *arguments):
+    if threading.current_thread() is threading.main_thread():
+        raise KeyboardInterrupt
+    return function(*arguments)

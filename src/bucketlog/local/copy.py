@@ -133,19 +133,34 @@ class LocalCopy:
         return view
 
     def renew_tables_of(self, view: LocalView) -> bool:
-        """Give an older view of a copy on demand the copy's tables, if they stand at one of the rounds of its tail."""
+        """Give a view of a copy on demand the copy's tables, unless they stand at a later round than it does.
 
-        def tables_for(state: CopyState) -> Tables | None:
-            if not (holding := view.tables.holding) or not holding.snapshot_round <= state.base.round <= at.round:
+        If they are older than its own, as when those are lost, it also gets the rounds since.
+        """
+
+        def renewal_for(state: CopyState) -> tuple[Tables, list[AnyLayer]] | None:
+            if not (holding := view.tables.holding) or state.base.round > at.round:
                 return None
-            frames = Rounds.joined(self.files.tail(state.base, state.position)).frames
-            is_in_log = at.chain == state.base.chain or any(frame.chain == at.chain for frame in frames)
-            return self.files.tables(state) if is_in_log and not (frames and frames[0].is_reset) else None
+            tail = Rounds.joined(self.files.tail(state.base, state.position))
+            is_in_log = at.chain == state.base.chain or any(frame.chain == at.chain for frame in tail.frames)
+            if not is_in_log or (
+                tail.frames and tail.frames[0].is_reset and holding.snapshot_round <= state.base.round
+            ):
+                return None
+            tables = self.files.tables(state)
+            if holding.snapshot_round <= state.base.round:
+                return tables, []
+            rounds = Rounds.of([frame for frame in tail.frames if frame.round <= at.round], tail.attachments)
+            return tables, _extended([], rounds, state, tables)
 
         at = view.position
-        if tables := self.files.consistently(tables_for):
-            view.tables, view.was_renewed = tables, True
-        return tables is not None
+        if renewal := self.files.consistently(renewal_for):
+            view.layers = [
+                *renewal[1],
+                *view.layers,
+            ]  # first, since they suit either tables, and threads may be reading
+            view.tables, view.was_renewed = renewal[0], True
+        return renewal is not None
 
     def _layers_for(self, state: CopyState) -> tuple[CopyState, Sequence[AnyLayer]] | None:
         """Layers stay true over runs that were made of their rounds. They go once what is left is cheap to index."""

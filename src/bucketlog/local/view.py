@@ -183,12 +183,13 @@ class LocalView:
         self, key: bytes, last_blocks: dict[Table, Changes] | None = None, among: Sequence[bytes] = ()
     ) -> Entry | None:
         """`among` are sorted keys that are being read with it, and are fetched with it."""
+        tables = self.tables  # before the layers, which a renewal changes first
         try:
             for layer in reversed(self.layers):
                 if change := layer.find(key):
                     value, version = change
                     return None if value is None else (value, version)
-            return self.tables.get(key, last_blocks)
+            return tables.get(key, last_blocks)
         except Miss as miss:
             at = bisect_left(among, key)
             if not self._wait_for(miss, Need(sorted({key, *among[at : at + _KEYS_PER_FETCH]})), (key, key + b"\0")):
@@ -252,8 +253,9 @@ class LocalView:
         return self._stream(start, end, reverse)
 
     def _stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
+        tables = self.tables  # as in `get`
         layers = (layer.stream(start, end, reverse) for layer in self.layers)
-        return without_deletions(merge([self.tables.stream(start, end, reverse), *layers], reverse))
+        return without_deletions(merge([tables.stream(start, end, reverse), *layers], reverse))
 
     def batches(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Columns]:
         """The records in [start, end), in the order asked for, as non-empty columns that the caller may keep."""

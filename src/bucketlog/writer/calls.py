@@ -73,6 +73,7 @@ class Call:
         self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
         self.is_one_commit = False  # it writes nothing after that
         self.runs_callers_code = False  # whose calls are new ones, though they share its place
+        self.rewound: tuple[bytes, bytes] | None = None  # from one lineage to another
         self.depth = 0  # of the blocks that are open in it, in any task
         self.past_senders: list[Sender] = []
 

@@ -375,6 +375,7 @@ class Writer:
             self.machine.lag.note_trip(took_s)
             if outgoing.is_bulky and ending is RequestResult.DONE:
                 self.machine.note_upload(size, took_s - 2 * self._client.distance_s)  # its ring follows it
+                self._work.set()
             if ending is not RequestResult.DONE:
                 self._seals_names &= not outgoing.is_name_refused
                 self._work.set()

@@ -39,6 +39,11 @@ class CallLineage:
         self._settled = self._settled or id
         return self._settled
 
+    def follow_rewind(self, old: bytes, new: bytes) -> None:
+        """One that its own caller made first, and that it has waited for, has not overtaken it."""
+        if (self._settled or self._held) == old:
+            self._settled = new
+
     async def to_send_in(self, client: BucketClient, log: Log, timeout_s: float) -> bytes:
         """It makes no request unless the store is known to have left the lineage that was held."""
         if self._held and not self._settled and self._first_read.lineage in (b"", self._held):

@@ -204,10 +204,10 @@ def _withdraw_calls_left_by(error: BaseException) -> None:
 
 def _runs_ended_by(error: BaseException) -> list[LoopRun]:
     """`run_until_complete` leaves its tasks as they were."""
-    ended, loops = [run for run in loop_runs() if not run.is_current], passed_through(error)
+    ended = [run for run in loop_runs() if run.thread == threading.get_ident() and not run.is_current]
     if any(frame.f_globals.get("__package__") == "uvloop" for frame, _ in walk_tb(error.__traceback__)):
-        return [run for run in ended if run.thread == threading.get_ident()]  # its frames do not say which loop
-    return [run for run in ended if run.loop in loops]
+        return ended  # its frames do not say which loop
+    return [run for run in ended if run.loop in passed_through(error)]
 
 
 def _is_from_asyncio(error: BaseException) -> bool:

@@ -20,7 +20,7 @@ _DEPUTYS_GAP_S: Final = ROUND_S / 2
 _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have died before it copied its last round
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
-_LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 1.0
+_LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 3.0
 _SMALL_BYTES: Final = 2 << 10
 
 
@@ -28,7 +28,7 @@ class Posting:
     def __init__(self, random: Random) -> None:
         self._random = random
         self.rank = random.random()  # its place in line, among those who might take over
-        self._window_bytes: float = _LEAST_WINDOW_BYTES  # of undecided writes that it may post
+        self._window_bytes: float = 4 * _LEAST_WINDOW_BYTES  # of undecided writes that it may post
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
         self.is_unfit = False  # it could not read the inbox lately, so it is last in line, behind far writers too
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf

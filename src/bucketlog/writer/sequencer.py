@@ -25,7 +25,16 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all
-from bucketlog.writer.calls import Call, Claim, OpenCommit, Sender, current_call, earlier_runs, forget_if_closed
+from bucketlog.writer.calls import (
+    Call,
+    Claim,
+    OpenCommit,
+    Sender,
+    current_call,
+    earlier_runs,
+    forget_if_closed,
+    lineage_of_current_call,
+)
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
@@ -74,6 +83,8 @@ class Sequencer:
             decision = await self._commit_through_outages(
                 partial(OpenCommit, request, lineage, fences, large), timeout_s
             )
+            if request.lineage and request.lineage != decision.lineage and (call := current_call()):
+                call.rewound = request.lineage, decision.lineage
             await self._log.replica.spares.wait_if_exit_will_not(decision.round, left_s())
             return decision
 
@@ -93,6 +104,7 @@ class Sequencer:
                 for run, calls in runs:
                     while any(call.is_running_here for call in calls):
                         await asyncio.sleep(CHECK_S)
+                    self._follow_rewinds(calls)
                     await self._overtake(calls, timeout_s)
                     forget_if_closed(run)
         except TimeoutError:
@@ -102,6 +114,11 @@ class Sequencer:
                 return await self.behind_earlier_calls(timeout_s, may_follow)
             raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
         return ()
+
+    def _follow_rewinds(self, calls: Sequence[Call]) -> None:
+        for call in calls:
+            if call.rewound and (lineage := lineage_of_current_call(call.run.folder)):
+                lineage.follow_rewind(*call.rewound)
 
     async def _last_writes(self, calls: Sequence[Call]) -> Sequence[Write]:
         """Those whose commits would show that all these calls have written their last. Empty if there are none such."""
