@@ -1,6 +1,6 @@
 # fetch-21: a lost table of the newest snapshot fails reads on demand
 
-State: partly fixed
+State: fixed
 
 Found by: its author, a model.
 
@@ -18,7 +18,7 @@ A join whose manifest has just been collected may also start from the older snap
 
 Limit: An import's, a rewind's or a recovery's own files are in no log. Only a full checkout or a backup can replace them.
 
-Why it is open: An open view lacks the rounds between the older snapshot and its own, so it cannot take the older tables. On real processes,
-`get`, `scan` and `export` went round the loss, but Python's first `db.scan()` or `view.get()` raised `Unavailable`. The checkout has moved by then, so a new view works.
+Second fix: An open view lacked the rounds between the older snapshot and its own, so it raised `Unavailable`. It now
+takes those from the copy's tail, with the older tables.
 
-Test: `tests/on_demand/test_lost_snapshots.py`. `test_an_open_view_on_demand_does_without_a_lost_layer` is expected to fail.
+Test: `tests/on_demand/test_lost_snapshots.py`.

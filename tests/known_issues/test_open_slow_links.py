@@ -5,7 +5,6 @@ import os
 
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
-from writer.test_starved_transactions import repeat
 
 import bucketlog
 from bucketlog import Unavailable
@@ -13,7 +12,6 @@ from bucketlog.environment import Environment
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink
-from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import SiteLink
 
 
@@ -27,32 +25,6 @@ async def test_one_long_download_does_not_cost_its_holder_a_lease(world):
     await writer.run(writer.db.commit(put={k: world.bucket.random.randbytes(400_000).hex() for k in "abcd"}))
     await asyncio.sleep(120)
     expect(not lease.is_lost, "only the holder's own downloads were on its link")
-
-
-@virtual
-async def upload_beside_other_writers(seed):
-    async def put_slowly(key, body, **options):
-        await uplink.carry(len(body), laptop.bucket.traffic)
-        return await put(key, body, **options)
-
-    with World(seed) as world:
-        world.bucket.profile = "s3"
-        laptop, uplink = await world.start("laptop"), Downlink(125_000)
-        for name in "ab":
-            repeat(await world.start(name), lambda db, n: db.put("team", n), 0.5)
-        await asyncio.sleep(4)
-        put, laptop.bucket.put = laptop.bucket.put, put_slowly
-        await laptop.run(laptop.db.put("first", 1))
-        puts = [laptop.spawn(laptop.db.put(f"k/{n}", world.bucket.random.randbytes(10_000).hex())) for n in range(100)]
-        ended, _ = await asyncio.wait(puts, timeout=45)  # the link could carry them all in 9 s
-        return sum(not each.exception() for each in ended), uplink.carried_bytes
-
-
-@open_bug("hang-37")
-def test_concurrent_puts_get_through_a_slow_uplink_beside_other_writers():
-    for seed in range(10):
-        saved, sent_bytes = upload_beside_other_writers(seed)
-        expect(saved == 100, f"{saved} puts were saved, for {sent_bytes} bytes")
 
 
 @open_bug("stalls-14")

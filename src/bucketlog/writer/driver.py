@@ -364,18 +364,19 @@ class Writer:
             self._own_posts.append(outgoing.key)
         sent_at, size = self._env.now(), sum(write.size for write in writes)
 
+        def on_uploaded() -> None:
+            self.machine.note_upload(size, self._env.now() - sent_at - self._client.distance_s)
+            self._work.set()
+
         async def send() -> None:
             if outbox:
                 gathering_s = GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s
                 self.machine.posts_gathered(await outgoing.gather_from(outbox, gathering_s))
-            ending = await outgoing.send()
+            ending = await outgoing.send(on_uploaded)
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at
             self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky)
             self.machine.lag.note_trip(took_s)
-            if outgoing.is_bulky and ending is RequestResult.DONE:
-                self.machine.note_upload(size, took_s - 2 * self._client.distance_s)  # its ring follows it
-                self._work.set()
             if ending is not RequestResult.DONE:
                 self._seals_names &= not outgoing.is_name_refused
                 self._work.set()

@@ -7,7 +7,7 @@ it seconds late, after an erasure.
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import TYPE_CHECKING
 
@@ -105,9 +105,12 @@ class OutgoingPost:
             self._send_by = self._made_at + _LONGEST_CARRY_S
         return len(intact_envelopes(Kind.POST, carried))
 
-    async def send(self) -> RequestResult:
+    async def send(self, on_uploaded: Callable[[], object] = bool) -> RequestResult:
+        """`on_uploaded` is called once a bulky post is stored."""
         if self.is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
-            replies = [await self._put(*put) for put in reversed(self._puts)][::-1]
+            if isinstance(posted := await self._put(*self._puts[-1]), Stored) and self.is_bulky:
+                on_uploaded()
+            replies = [*[await self._put(*ring) for ring in self._puts[:-1]], posted]
         else:
             replies = await asyncio.gather(*(self._put(*put) for put in self._puts))
         *rung, posted = replies
