@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
-from bucketlog import Unavailable
+from bucketlog import Unavailable, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -101,3 +101,24 @@ async def test_a_feed_opened_in_an_outage_skips_no_write_of_another_checkout(out
         await asyncio.sleep(10)
         await b.db.put("k", "second")
         assert (await anext(feed)).value == "first"
+
+
+@pytest.mark.parametrize("earlier", ["a date that is ahead", "a recovery"])
+@virtual
+async def test_a_feed_that_starts_late_gives_no_old_commit(earlier):
+    with World() as world:
+        world.machine("b").clock.wall_error_s = 120 * (earlier != "a recovery")
+        a, b = await world.start("a", max_staleness=0, follow=False), await world.start("b", follow=False)
+        await b.db.put("k", "old")
+        if earlier == "a recovery":
+            world.bucket.write("head", b"damaged")
+            await b.run(aio.recover(b.machine.path, environment=b.env, bucket=b.bucket))
+        else:
+            await asyncio.sleep(3)
+        world.bucket.inject("outage", client="a")
+        feed = a.db.watch()
+        await asyncio.sleep(2)
+        world.bucket.heal()
+        await feed
+        await b.db.put("k", "new")
+        assert (await anext(feed)).value == "new"

@@ -7,11 +7,12 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.results import Position
 from bucketlog.checkout.mark import Mark
-from bucketlog.errors import Error
+from bucketlog.errors import Error, HistoryGone
 from bucketlog.history.events import Event
 from bucketlog.history.footing import Footing
 from bucketlog.protocol.position import Position as LogPosition
@@ -114,15 +115,18 @@ class AsyncWatch(AsyncStream[Event]):
         return self._feed
 
     async def _place_of(self, mark: Mark) -> int | LogPosition:
-        """If the bucket was slow to answer, the feed goes back to the newest commit that is surely older than it."""
-        from bucketlog.history.dates import commit_surely_made_by
+        """If the bucket was slow to answer, the feed goes back to the newest commit that is dated before it."""
+        from bucketlog.history.dates import commit_at
 
         checkout, found = self._database._checkout, await mark.position()
         if mark.delay_s <= _PROMPT_S or found.commit <= self._known_commit:
             return found
-        head = await checkout.head()
-        older = await commit_surely_made_by(checkout, head, checkout.clock.time() - mark.age_s)
-        return found if older >= found.commit else max(older, self._known_commit)
+        for margin_s in _PROMPT_S, 0:
+            with suppress(HistoryGone):
+                called = datetime.fromtimestamp(checkout.clock.fine_time() - mark.age_s - margin_s, UTC)
+                older = await commit_at(checkout, called)
+                return found if older >= found.commit else max(older, self._known_commit)
+        return self._known_commit
 
     async def _next_batch(self) -> list[Event] | None:
         if (batch := await (await self._started()).next_batch()) is None:
