@@ -21,5 +21,6 @@ does it. The address left by an earlier release is emptied only by a `move` in a
 and says what to delete there. It warns if one does not answer in 5 s. `tests/maintenance/test_second_passes.py` shows it.
 
 Still open: Releases up to 0.3.0 recorded no departure. If one left a last `head` in its address, only an erasure in a
-checkout that saw the move finds it. The move's message in the log was not tried, since it goes with the history. The
+checkout that saw the move finds it. Nor does any reach another server, where a killed move must be run again.
+The move's message in the log was not tried, since it goes with the history. The
 test of this is in `tests/known_issues/test_open_erasures.py`.

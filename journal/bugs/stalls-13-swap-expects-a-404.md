@@ -1,6 +1,6 @@
 # stalls-13: an object that has gone is never overwritten on a server that answers 412
 
-State: open
+State: fixed
 
 Found by: a model, reading the code.
 
@@ -9,8 +9,8 @@ Showed: On a simulated server that refuses `If-Match` for a missing key with a 4
 
 Cause: `BucketClient.swap` turns to creating an object only after a 404 for its PUT.
 
-Tried: No fix.
+Fix: It does so too when the read after a 412 gives a 404. If that was false, the creation's own condition fails.
 
-Left to try: Do so too when the read after a 412 finds nothing.
+Cost: None.
 
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Test: `tests/bucket/test_overwriting.py`.

@@ -1,14 +1,11 @@
 """Open bugs in which a sound request is refused, or is answered a little wrongly."""
 
-import asyncio
-
 from bucket.conftest import front, serve  # noqa: F401
 from on_demand.on_demand_stores import TUNING, on_demand, varied_store
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect_no, open_bug
 
 import bucketlog
 from bucketlog import DiskError, Unavailable
-from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import virtual
 
 
@@ -30,13 +27,3 @@ async def test_a_sound_checkout_on_demand_can_be_verified_on_a_full_disk(world):
     node.machine.set_free_bytes(0)
     with expect_no(DiskError):
         await node.run(node.db.verify())
-
-
-@open_bug("stalls-13")
-@virtual
-async def test_an_object_that_has_gone_is_overwritten_on_a_server_that_answers_412(world):
-    world.bucket.refuses_missing_swap_as_raced = True
-    a = await world.start("a")
-    client = checkout_of(a.db).client
-    await asyncio.wait([a.spawn(client.overwrite("output/gone", b"new", '"its last ETag"'))], timeout=120)
-    expect(world.bucket.read("output/gone") == b"new", "it was never created")

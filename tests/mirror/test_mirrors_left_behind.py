@@ -1,7 +1,7 @@
 """A mirror that later erasures cannot reach is emptied, or the user is told."""
 
 import pytest
-from copies.places import FAR, NEW, recover_to
+from copies.places import FAR, NEW, recover_to, start_at
 from mirror.mirror_world import KEY, founder
 
 from bucketlog import Unfinished
@@ -54,6 +54,23 @@ async def test_a_checkout_that_never_saw_the_mirror_empties_it_when_it_finishes_
         with pytest.raises(Unfinished):
             await moving
         new.heal()
+        assert mirror.read(KEY)
+        await behind.run(behind.db.move(NEW, endpoint=FAR))
+        assert mirror.read(KEY) is None
+
+
+@virtual
+async def test_a_move_that_is_run_again_empties_a_mirror_that_the_store_has_forgotten_since():
+    with World() as world:
+        behind = await world.start("behind", follow=False)
+        owner, mirror = await founder(world, follow=False)
+        await owner.run(owner.db.put("secret", "hunter2"))
+        emptying = world.bucket.inject("hang", "DELETE", EXPRESS)
+        owner.spawn(owner.db.move(NEW, endpoint=FAR))
+        await emptying.reached()
+        owner.crash()
+        await (await start_at(world, "far", NEW, FAR)).db.remove_mirror(force=True)
+        world.bucket.heal()
         assert mirror.read(KEY)
         await behind.run(behind.db.move(NEW, endpoint=FAR))
         assert mirror.read(KEY) is None

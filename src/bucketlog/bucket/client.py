@@ -471,9 +471,11 @@ class BucketClient:
                 return None
             if reply.hint is Hint.MISSING and replaces != CREATE:
                 return CREATE
-            if reply.hint is Hint.RACED and isinstance(found := await self.get(key), Fetched):
+            if reply.hint is not Hint.RACED:
+                return reply
+            if isinstance(found := await self.get(key), Fetched):
                 return None if found.body == body else reply if found.etag == replaces else found.etag
-            return reply
+            return CREATE if found.hint is Hint.MISSING and replaces != CREATE else reply  # SeaweedFS gives no 404
 
         return await self._upload(key, body, replaces, judge)
 

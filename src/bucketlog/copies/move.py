@@ -45,7 +45,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.resets.erased import delete_left_behind
+from bucketlog.resets.erased import delete_left_behind, kept_by_move, rounds_below
 from bucketlog.resets.handovers import has_opened, shed_handover
 from bucketlog.resets.head_status import (
     HeadStatus,
@@ -283,10 +283,17 @@ class _Mover:
                 raise not_home(self._old.bucket, home)
             return handover
         if is_ours and (there := await examine(self._to)).head and has_opened(there, found.forward):
-            self._last_head = self._to, there.head
+            kept = await self._kept_head(found.forward)
+            self._last_head = (self._old, kept) if kept else (self._to, there.head)
             raise _Finished(there.head.position)
         cause = "move" if handover.head else "move or recovery"
         raise Conflict(f"A {cause} to {found.forward.url} has closed this place. Finish that first, or work there.")
+
+    async def _kept_head(self, forward: Forward) -> Head | None:
+        """It names the mirrors that stay on the old server, which the store may have forgotten since."""
+        if forward.endpoint is None:
+            return None
+        return await kept_by_move(self._old, forward, await rounds_below(self._old, forward.round + 1))
 
     async def _resume(self, last: Head) -> Home:
         await self._require_waiting(last.position.round)
