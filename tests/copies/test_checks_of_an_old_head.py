@@ -6,7 +6,7 @@ from copies.test_head_from_before_a_collection import go_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import joined_records
 
-from bucketlog import Diverged, Error, Unavailable
+from bucketlog import Conflict, Diverged, Error, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -44,3 +44,13 @@ async def test_one_from_before_a_collection_is_not_moved():
             await behind.db.move(NEW)
         await recover_to(ahead, None)
         assert set(await joined_records(world)) == {"first", "owner", "later"}
+
+
+@virtual
+async def test_a_recovery_says_where_the_store_went_from_one_that_predates_a_move():
+    with World() as world:
+        (behind, ahead), head = await in_step(world, "behind", "ahead")
+        await ahead.run(ahead.db.move(NEW))
+        world.bucket.write("head", head)
+        with pytest.raises(Conflict, match=f"moved to {NEW}"):
+            await recover_to(behind, None)

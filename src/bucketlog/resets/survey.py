@@ -25,7 +25,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.mirroring import Mirroring
-from bucketlog.protocol.places import STOP_NOTICE, Home, is_end_mark
+from bucketlog.protocol.places import STOP_NOTICE, Home, forward_in, is_end_mark
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
 from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, guess_at_head, is_same_address, occupied
@@ -443,6 +443,11 @@ class RecoverySurvey:
             return
         if not contradiction and await predates_a_collection(client, head):
             return
+        if forward := forward_in(contradiction):
+            raise Conflict(
+                f"The store has moved to {forward.url}, so nothing was changed. The head of {client.bucket.url} was "
+                "put back, and any write there closes it again."
+            )
         if contradiction.startswith(STOP_NOTICE):
             raise NotLive(
                 f"The head of {self._client.bucket.url} was put back after a recovery had begun, so the next write "

@@ -16,15 +16,16 @@ from bucketlog.cli.options import Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment
-from bucketlog.errors import CannotStart, Error, InvalidInput, NotRestored
+from bucketlog.errors import CannotStart, Error, InvalidInput, NeedsUpgrade, NotRestored
 from bucketlog.jobs.definitions import read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
 from bucketlog.operating_system import file_system_of
-from bucketlog.places.residence import describe_copy
+from bucketlog.places.residence import describe_copy, require_format
 from bucketlog.places.whereabouts import original_of
 from bucketlog.resets.head_status import examine
 from bucketlog.stored_log.put_back import PutBack, require_not_put_back
+from bucketlog.stored_log.spares import is_emptied
 
 _SHARED_FILE_SYSTEMS = (
     *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),
@@ -71,6 +72,12 @@ async def _examine_place(url: str, folder: Path | None, timeout_s: float) -> lis
             original = original_of(client.bucket, found.home, folder)
             if found.head and not original:
                 await require_not_put_back(client, found.head)
+                if await is_emptied(client, found.head):
+                    summary = f"The objects of {url} have been deleted, all but its `head`."
+                    return [Diagnosis("home", Severity.ERROR, summary, "Run `bucketlog recover`.")]
+                require_format(client.bucket, found.head)
+        except NeedsUpgrade as error:
+            return [Diagnosis("home", Severity.WARNING, "This release only reads the store's format.", error.advice)]
         except PutBack as error:
             return [Diagnosis("home", Severity.ERROR, f"{error.problem}.", error.advice)]
         except Error as error:
