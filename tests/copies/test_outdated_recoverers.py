@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
-from test_endpoints import OWN, alias, takes_writes
+from test_endpoints import OWN, THIRD_NAME, alias, takes_writes
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Conflict, NotLive
@@ -132,3 +132,22 @@ async def test_a_change_of_endpoints_since_a_move_is_kept(world, is_added):
     world.bucket.place(NEW).delete("head")
     await recover_to(op, NEW)
     assert await takes_writes(world, OWN, NEW) and await takes_writes(world, FAR, NEW) == is_added
+
+
+@pytest.mark.parametrize("has_followed", [False, True])
+@virtual
+async def test_another_servers_endpoints_are_not_taken_for_the_remembered_ones(world, has_followed):
+    a = await world.start("a", follow=False)
+    alias(world, THIRD_NAME)
+    await a.db.endpoints(add=[THIRD_NAME])
+    op = await closed_checkout(world)
+    far = world.bucket.place(NEW, FAR)
+    far.clock_error_s = -60 * has_followed
+    await a.run(a.db.move(NEW, endpoint=FAR))
+    there = await start_at(world, "there", NEW, FAR, follow=False)
+    if not has_followed:
+        world.bucket.place(NEW, other := "http://other.example").objects = far.objects
+        await there.db.endpoints(add=[other])
+    far.delete("head")
+    await (recover_to(there, None) if has_followed else recover_to(op, NEW, endpoint=FAR))
+    assert await takes_writes(world, FAR, NEW)

@@ -34,5 +34,7 @@ def remembered_home(checkout: Checkout) -> Home | None:
     """What stands in for the home that a lost `head` named."""
     known, entry = recall_whereabouts(checkout.folder), checkout.local.view().get(HOME_KEY)
     home, noted = known and known.home_for(checkout.bucket), entry and json.decode(entry[0], type=Home)
-    # A later home has a lower id. The record may be from after a move that the checkout has not followed.
-    return home.listing(noted.endpoints) if home and noted and noted.id <= home.id else home or None
+    # On one server, a later home has a lower id. The checkout may not have followed a move to the noted one.
+    if home and noted and (noted.id == home.id or (noted.id < home.id and any(map(home.lists, noted.endpoints)))):
+        return home.listing(noted.endpoints)
+    return home or None
