@@ -22,12 +22,26 @@ def orphan(first=":"):
     late = f"while [ -e /proc/{os.getpid()}/fd/0 ]; do sleep 0.05; done; {first}; exec {shlex.join(PUT)}"
     posix.system(shlex.join([*CLEARED, "setsid", "sh", "-c", late]) + " &")
 """
+BECOMES_A_HOLDER = """
+import contextvars
+if sys.argv[1:] == ["work"]:
+    with db, db.lease("own"): pass
+    os.close(2); os.open(os.devnull, os.O_WRONLY)
+    while os.path.exists(f"/proc/{os.environ['SCRIPT']}/fd/0"): os.system("sleep 0.05")
+    put()
+else:
+    with db.lease("x"):
+        os.environ["SCRIPT"] = str(os.getpid())
+        contextvars.Context().run(subprocess.Popen, [*PUT[:2], "work"], stderr=subprocess.PIPE).stderr.read()
+"""
 PROGRAMS = {
     "in a lost block": ("with lost_block(): os.unlink(path()); unlabelled()", "refused"),
     "after a loss": ("with lost_block(): pass\nos.unlink(path()); unlabelled()", "refused"),
     "an orphan of a lost block": ("with lost_block(): orphan(f'rm {path()}')", "refused"),
     "its file was emptied": ("with lost_block(): orphan(f': > {path()}')", "saved"),
     "its holder ended well": ("with db.lease('x'): orphan()", "saved"),
+    "it became a holder before its own ended well": (BECOMES_A_HOLDER, "saved"),
+    "its holder was of 0.3.0": ("holder_limit.set_limit('gone', 1); unlabelled()", "saved"),
     "labelled": ("with db.lease('x'): os.unlink(path()); subprocess.run(PUT)", "saved"),
     "unfenced": ("with lost_block(), db.unfenced(): os.unlink(path()); subprocess.run(PUT)", "saved"),
     "after a release": ("with db.lease('x'): pass\nos.unlink(path()); unlabelled()", "saved"),

@@ -17,7 +17,7 @@ from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
 from bucketlog.leases.holder_files import FOLDERS, Forgotten, Hold, LatestLoss, Line, Listed, Unlisted, read_listing
-from bucketlog.leases.holder_limit import set_limit
+from bucketlog.leases.holder_limit import FIRST_PERIOD, set_limit
 from bucketlog.leases.holders_above import announce, own_descent, publish
 from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
@@ -235,7 +235,7 @@ origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  #
 held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
 losses: dict[Scope, Losses] = {}
 
-_periods = itertools.count(1, 2)  # see `holder_limit`
+_periods = itertools.count(FIRST_PERIOD, 2)  # see `holder_limit`
 _left_by_exec: list[Line] | None = None  # once it has been read
 _changing = threading.RLock()
 
@@ -247,7 +247,7 @@ def resume_after_exec() -> None:
         return
     with _changing:
         if _left_by_exec is None and (listing := read_listing(own_id())):
-            _periods = itertools.count((own_descent().periods.get(own_id(), 0) + 1) | 1, 2)
+            _periods = itertools.count(max(FIRST_PERIOD, (own_descent().periods.get(own_id(), 0) + 1) | 1), 2)
             for loss in listing.losses.values():  # no thread is left that had their work in hand
                 losses[None, loss.store_id] = Losses(loss.number, loss.number, loss.name, loss.since)
             for lease in listing.leases.values():

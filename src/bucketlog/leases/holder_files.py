@@ -201,8 +201,17 @@ class HolderFile:
         """
         if self._pid != os.getpid() or not self._said.path or self._said.can_refuse or self._is_under_holder:
             return
-        if not any(it.names(self._holder) and is_under_leases(it.period) for it in others_limits()):
-            remove_note(Path(self._said.path))
+        with suppress(LeaseLost):
+            if not any(map(is_under_leases, _periods_of_descendants(self._holder))):
+                remove_note(Path(self._said.path))
+
+
+def _periods_of_descendants(holder: str) -> list[int]:
+    """Those in which it started the living ones. One that has become a holder itself has that in its own file."""
+    limits = others_limits()
+    named = {limit.holder_hash for limit in limits}
+    below = filter(None, (read_listing(other) for other in holders_with_files() if hash_of(other) in named))
+    return [*(it.period for it in limits if it.names(holder)), *(it.periods_above.get(holder, 0) for it in below)]
 
 
 def read_listing(holder: str) -> Listing | None:

@@ -21,6 +21,7 @@ _LIMITS: Final = range(1 << 61, 1 << 62)  # those of keepers' commands are highe
 _SOFT_LIMIT: Final = re.compile(rb"^Max file locks +([0-9]+)", re.MULTILINE)
 _MOST_LISTINGS: Final = 10
 
+FIRST_PERIOD: Final = 1 << (_PERIOD_BITS - 1) | 1  # release 0.3.0 counts from 0, and its odd ones mean nothing
 LAST_PERIOD: Final = (1 << _PERIOD_BITS) - 1  # in a limit, it stands for all later ones too
 
 
@@ -47,7 +48,7 @@ def limit_of(pid: int) -> HolderLimit | None:
 
 
 def is_under_leases(period: int) -> bool:
-    return period % 2 == 1
+    return period >= FIRST_PERIOD and period % 2 == 1
 
 
 def others_limits() -> set[HolderLimit]:
