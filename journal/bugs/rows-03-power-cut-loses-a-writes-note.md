@@ -10,7 +10,7 @@ put then landed.
 Cause: `writer/unsettled.py` never syncs the ids that are under way.
 
 Fix: A swap or a post waits until its ids are synced, on a thread, so that a slow disk holds up no renewal. An abandoned
-write's id leaves the note only once its flag is synced.
+write's id leaves the note only once it is settled.
 
 Cost: One sync for each swap or post that has a new id, and two of folders for a process's first.
 

@@ -7,8 +7,10 @@ from contextlib import suppress
 
 import pytest
 from copies.test_left_out import idle
+from writer.test_starved_transactions import repeat
 
 from bucketlog import Conflict, DiskError, Error, OutcomeUnknown
+from bucketlog.api.database import checkout_of
 from bucketlog.replica.reader import HeadRequests
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -78,17 +80,35 @@ async def test_a_combiner_that_was_paused_lands_no_write_that_has_expired(world,
 
 
 @virtual
-async def test_an_abandoned_write_leaves_its_note_only_for_a_flag_that_is_synced(world, monkeypatch):
+async def test_an_abandoned_write_stays_in_its_note_until_it_is_settled(world):
     [a] = await idle(world, "a")
     world.bucket.inject("hold", "PUT")
-    folder, synced = a.machine.path / ".bucketlog", set()
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
-        with pytest.raises(OutcomeUnknown):
-            await a.db.put("k", 1)
-        await asyncio.sleep(0.1)
-    assert (folder / "doubts").stat().st_ino in synced
-    assert not any(any(note.read_bytes()) for note in (folder / "sending").iterdir())
+    with pytest.raises(OutcomeUnknown) as doubt:
+        await a.db.put("k", 1)
+    await asyncio.sleep(0.1)
+    [note] = (a.machine.path / ".bucketlog" / "sending").iterdir()
+    assert doubt.value.id in note.read_bytes().hex()
+    world.bucket.heal()
+    await a.db.put("k", 2)
+    assert not any(note.read_bytes())
+
+
+@virtual
+async def test_a_combiners_slow_disk_holds_up_no_other_writer(world):
+    async def slowly(sync):
+        await asyncio.sleep(0.4)
+
+    world.bucket.profile = "s3"
+    nodes = [await world.start(name) for name in "abcdef"]
+    for node in nodes:
+        repeat(node, lambda db, _: db.add("n"))
+    await asyncio.sleep(5)
+    before = (await nodes[0].db.sync()).commit
+    await asyncio.sleep(5)
+    healthy = (await nodes[0].db.sync()).commit
+    next(node for node in nodes if checkout_of(node.db).health.has_role).env.wait_for_disk = slowly
+    await asyncio.sleep(5)
+    assert (await nodes[0].db.sync()).commit - healthy > 0.6 * (healthy - before)
 
 
 @virtual

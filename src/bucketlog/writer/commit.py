@@ -166,7 +166,8 @@ class Committer:
         """
         left_s, first = self._env.patience(wait_s), self._unsettled.served_elsewhere()
         served, vouched = first, set[bytes]()
-        while left_s() and not (served.keys() - vouched).isdisjoint(ids):
+        awaited = set(ids).difference(self._unsettled.ids(vouched=first)) if first else ()  # and not abandoned
+        while left_s() and not (served.keys() - vouched).isdisjoint(awaited):
             await asyncio.sleep(_SERVED_CHECK_S)
             served = self._unsettled.served_elsewhere()
             vouched |= {id for id, count in served.items() if (count - first.get(id, count)) % 256 > 1}

@@ -149,6 +149,7 @@ class Writer:
         finally:
             await self._children.close()
             await self._listening.close()
+            await self.rounds.syncs.close()
             await self.rounds.builder.close()
             await self._replica.spares.close()
 

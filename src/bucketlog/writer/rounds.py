@@ -15,7 +15,7 @@ from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Proposal
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import ConfirmSwap
-from bucketlog.tasks import Flag
+from bucketlog.tasks import Children, Flag
 from bucketlog.writer.pending import PendingWrites, SendGuard, SyncNotes, Write
 from bucketlog.writer.round_builder import Agenda, RoundBuilder
 from bucketlog.writer.timing import is_calm
@@ -23,6 +23,7 @@ from bucketlog.writer.vocabulary import RequestResult, Swap
 
 _SEAL_WAIT_S = 0.5
 _FETCH_WAIT_S = 1.0
+_SLOW_SYNC_S = 0.1
 _STRANDED_TURN_MS = 2000
 _UNUSED_TURN_REST_S = 20.0
 _CROWDED_SEAL_FACTOR = 8
@@ -51,6 +52,9 @@ class Rounds:
         self._pending, self._sync_notes = pending, sync_notes
         self.builder = RoundBuilder(client, local, log, work)
         self._large_round = -1  # the last that this process made for a large write
+        self._work, self.syncs = work, Children()
+        self._synced_ids: set[bytes] = set()
+        self._is_disk_slow = False
         self._last_turn = b"", 0.0  # the stranded proposal that it was given to, and when
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self.large_round_s = 0.0  # how long the last large write's round took to build and send
@@ -88,7 +92,9 @@ class Rounds:
     ) -> SwapResult:
         """Try for the round after `head`. `expires` is when the first of the `posted` does."""
         began_at, at, view = self._env.now(), head.position, self._local.view()
-        writes = self._pending.ready(at)
+        writes, syncs_aside = self._pending.ready(at), self._is_disk_slow and bool(posted or head.combining.combiner)
+        if syncs_aside:
+            writes = self._already_synced(writes)
         agenda, large_write = self._agenda(head, writes, posted)
         if view.position != at or (agenda.large and agenda.large.at != at):  # another process has moved the copy on
             return SwapResult(RequestResult.OUTDATED)
@@ -112,7 +118,8 @@ class Rounds:
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         send_guard = SendGuard([write for write in writes if write.id in ids], new_head.position.round)
         built = self._env.moment()
-        await send_guard.wait_for_notes(self._sync_notes)
+        if not syncs_aside:
+            await send_guard.wait_for_notes(self._sync)
 
         def may_send() -> bool:
             """It is asked once the request is signed. After a pause, its own writes may have been given up too."""
@@ -136,6 +143,26 @@ class Rounds:
         if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
             return SwapResult(RequestResult.CONTENDED)
         return SwapResult(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
+
+    def _already_synced(self, writes: list[Write]) -> list[Write]:
+        """The rest wait for a later round, so that a slow disk holds up no other writer."""
+        synced = [write for write in writes if write.id in self._synced_ids or not write.request]
+        if len(synced) < len(writes):
+            self.syncs.ensure(self._sync_aside)
+        return synced
+
+    async def _sync_aside(self) -> None:
+        try:
+            await self._sync()
+        except Error:
+            self._is_disk_slow = False  # so that the next round meets it
+        self._work.set()
+
+    async def _sync(self) -> None:
+        ids, began_at = {write.id for write in self._pending.waiting()}, self._env.now()
+        await self._sync_notes()
+        if not ids <= self._synced_ids:
+            self._synced_ids, self._is_disk_slow = ids, self._env.now() - began_at > _SLOW_SYNC_S
 
     def _stranded(self, posted: list[Proposal], info: CombinerInfo) -> Proposal | None:
         """One whose old records this process cannot fetch. Its writer may hold them, so it gets a round of its own."""

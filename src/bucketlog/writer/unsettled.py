@@ -13,7 +13,6 @@ from bucketlog.errors import DiskError
 from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, sync, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.write_state import Stage
-from bucketlog.tasks import call_on
 from bucketlog.writer.pending import Write
 
 _NO_ID = bytes(ID_BYTES)
@@ -31,7 +30,7 @@ class UnsettledWrites:
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
         self._settled = folder / "settled"  # flags of those that other processes still have under way
-        self.under_way = _UnderWay(folder / "sending", self._folder)
+        self.under_way = _UnderWay(folder / "sending")
 
     def add(self, id: bytes) -> bool:
         """False if the disk could not take it."""
@@ -68,24 +67,26 @@ class UnsettledWrites:
             if id in self.under_way.take_over(self.add):  # or a note that nobody holds would bring it back
                 add_flag(self._settled, id.hex())
         self._own.pop(id, None)
+        self.under_way.note_settled(id)
         remove_flag(self._folder, id.hex())
 
 
 class _UnderWay:
     """A process that is killed notes nothing, so each keeps the ids that it has sent in a file that it holds a lock on.
 
-    The file is a row of slots. A write is sent only once its id would outlast a power cut, and an id that may still
-    land leaves the file only once its flag in `doubts` would.
+    The file is a row of slots. A write is sent only once its id would outlast a power cut, and its id stays until it
+    can no longer land, since the flags in `doubts` are never synced.
     """
 
-    def __init__(self, folder: Path, doubts: Path) -> None:
-        self._folder, self._name, self._doubts = folder, str(folder), doubts
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._name = folder, str(folder)
         self._file: Descriptor | None = None
         self._file_name = ""
         self._slots: dict[Write, int] = {}
         self._free: list[int] = []
         self._unused = count()
-        self._abandoned: list[int] = []  # slots that wait for their flags to be synced
+        self._abandoned: dict[bytes, list[int]] = {}  # the slots of ids that are not yet settled
+        self._taken_over: dict[str, set[bytes]] = {}  # such ids of dead processes, by their files
         self._suffix = ""
         self._notes = self._synced_notes = 0
         self._synced_name = ""
@@ -137,7 +138,9 @@ class _UnderWay:
         def sync_all() -> None:
             sync(file)
             if name != self._synced_name:
-                _sync_with_parent(self._folder)
+                with suppress(FileNotFoundError):  # the checkout has been deleted
+                    sync(self._folder)
+                    sync(self._folder.parent)
 
         try:
             await env.wait_for_disk(sync_all)
@@ -153,15 +156,20 @@ class _UnderWay:
             return
         if write.stage is not Stage.UNKNOWN:
             return self._free_slot(slot)
-        self._abandoned.append(slot)
-        call_on(write.result.get_loop(), self._free_abandoned)  # thousands may end at once, and share one sync
+        self._abandoned.setdefault(write.id, []).append(slot)
 
-    def _free_abandoned(self) -> None:
-        if self._abandoned:
+    def note_settled(self, id: bytes) -> None:
+        for slot in self._abandoned.pop(id, ()):
+            self._free_slot(slot)
+        for name, ids in list(self._taken_over.items()):
+            ids.discard(id)
+            self._remove_if_settled(name)
+
+    def _remove_if_settled(self, name: str) -> None:
+        if not self._taken_over[name]:
+            del self._taken_over[name]
             with suppress(OSError):
-                _sync_with_parent(self._doubts)
-                while self._abandoned:
-                    self._free_slot(self._abandoned.pop())
+                (self._folder / name).unlink()
 
     def _free_slot(self, slot: int) -> None:
         self._free.append(slot)
@@ -174,7 +182,7 @@ class _UnderWay:
         served: dict[bytes, int] = {}
         with disk_errors(self._folder), suppress(FileNotFoundError, NotADirectoryError):
             for name in os.listdir(self._name):
-                if name != self._file_name and not name.startswith("."):
+                if name != self._file_name and name not in self._taken_over and not name.startswith("."):
                     with suppress(FileNotFoundError, IsADirectoryError):
                         served |= self._take_over_file(self._folder / name, add)
         return served
@@ -182,14 +190,13 @@ class _UnderWay:
     def _take_over_file(self, path: Path, add: Callable[[bytes], bool]) -> dict[bytes, int]:
         if not try_lock(path, shared=True):
             return _ids_in(path) if path.suffix == _SERVED else {}
-        if all([add(id) for id in _ids_in(path)]):  # noqa: C419
-            with suppress(OSError):
-                _sync_with_parent(self._doubts)
-                path.unlink()
+        ids = _ids_in(path)
+        if all([add(id) for id in ids]):  # noqa: C419
+            self._taken_over[path.name] = set(ids)
+            self._remove_if_settled(path.name)
         return {}
 
     def close(self) -> None:
-        self._free_abandoned()
         if self._file and not (self._slots or self._abandoned):
             with suppress(OSError):
                 (self._folder / self._file_name).unlink()
@@ -212,12 +219,6 @@ class _UnderWay:
         self._file, self._file_name = file, name
         _locking.add(self)
         return file
-
-
-def _sync_with_parent(folder: Path) -> None:
-    with suppress(FileNotFoundError):  # then nothing in it is left to keep
-        sync(folder)
-        sync(folder.parent)
 
 
 def _ids_in(path: Path) -> dict[bytes, int]:
