@@ -21,3 +21,5 @@ Test: `test_a_very_large_commit_keeps_the_last_value_of_a_key_that_its_mapping_r
 Still open: A store that has such a commit is not mended. The test makes the commit with this release's writer, after
 which a snapshot fails on the repeated key. Nothing more was tried. `upgrade` could detect such a store, and say how to
 export it. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.
+
+Checked: Stores in which 0.1.0 or 0.2.3 made such a commit upgrade, verify and take snapshots.
