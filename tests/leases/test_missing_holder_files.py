@@ -14,7 +14,6 @@ pytestmark = ON_LINUX
 # Deleting the file stands in for a sandbox with folders of its own.
 START = """
 from bucketlog.leases import ancestry, holder_files, holder_limit
-holder_limit.set_limit("no holder", 0)  # the test's own process may be one
 db = bucketlog.open()
 path = lambda: holder_files.read_listing(ancestry.own_id()).path
 
@@ -33,6 +32,8 @@ else:
     with db.lease("x"):
         os.environ["SCRIPT"] = str(os.getpid())
         contextvars.Context().run(subprocess.Popen, [*PUT[:2], "work"], stderr=subprocess.PIPE).stderr.read()
+    db.close()
+    while any(it.names(ancestry.own_id()) for it in holder_limit.others_limits()): pass  # its renewer is ending
 """
 PROGRAMS = {
     "in a lost block": ("with lost_block(): os.unlink(path()); unlabelled()", "refused"),
