@@ -83,6 +83,7 @@ async def test_later_commits_in_the_backup_that_is_named_for_output_are_not_pass
     roll_back(world.bucket, {})
     with pytest.raises(Conflict, match=f"--to {BACKUP}"):
         await recover_to(op, NEW, output_from=BACKUP)
+    assert "DISCARDED" in (await recover_to(op, NEW, output_from=BACKUP, discard=True, dry_run=True)).finding
     await recover_to(op, BACKUP)
     assert (await (await start_at(world, "new", BACKUP)).db.get("saved")).exists
 

@@ -39,14 +39,23 @@ class RecoveredOutputs:
     def __init__(self, checkout: Checkout, survey: RecoverySurvey, ledger: JobOutputs, source: Place | None) -> None:
         self._checkout, self._survey, self._ledger, self._source = checkout, survey, ledger, source
         self._places = [*survey.predecessors.places, *([source] if source else [])]
-        if source and (head := source.found.head) and head.position.commit > survey.held.commit:
-            raise Conflict(
-                f"{source.url} is at commit {head.position.commit}, and this recovery would go on from "
-                f"{survey.held.commit}, so nothing was changed. To keep those commits, recover `--to {source.url}`, "
-                "or in a checkout of it."
-            )
 
     async def finding(self) -> str:
+        return self._on_later_commits() + await self._on_lacking()
+
+    def _on_later_commits(self) -> str:
+        source, held = self._source, self._survey.held
+        if not (source and (head := source.found.head) and head.position.commit > held.commit):
+            return ""
+        finding = f"{source.url} has commits after {held.commit}, from which this recovery goes on"
+        if not self._survey.waivers.discard:
+            raise Conflict(
+                f"{finding}, so nothing was changed. To keep them, recover `--to {source.url}`, or in a checkout of "
+                "it. If they are unwanted, as a rehearsal's are, add --discard."
+            )
+        return f" {finding}. They will be DISCARDED."
+
+    async def _on_lacking(self) -> str:
         if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):
             return ""
         lacking.difference_update(await list_outputs(self._checkout.client))
