@@ -14,6 +14,8 @@ Now every store waits. `off` is an explicit choice, which says what it risks, an
 | A field of the index says that `off` was chosen | No. A writer of 0.3.0 would drop it. |
 | **A system record says so, and `upgrade` turns the wait on without one** | Chosen. An `off` under 0.3.0 counts as no choice, since that release advised it. |
 
+That left a `head` from before the `upgrade` free to take writes. So now [any round turns it on](bugs/buoy-02-head-from-before-the-wait.md) without that record.
+
 ## What it costs
 
 These are from the simulated bucket at S3's latency. Each test keeps its old limit with the wait off, and has a twin for the default.

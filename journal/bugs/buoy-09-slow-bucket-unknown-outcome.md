@@ -6,11 +6,11 @@ Found by: a tester, a model.
 
 Showed: `put` exited 8 after 31 s. With the wait off, as 0.3.0 had it on Amazon S3, it is saved in 22 s.
 
-Cause: From reading: the wait adds trips, and the first try at each spare and anchor has a short timeout, and is thrown
-away.
+Cause: A trace shows two polls thrown away after 2 s and 3.8 s, while the timeout grows. Five trips follow: `head`, the
+last round's spare, the swap, its spare, and `head` again, since that spare was late. No try at a spare or the anchor is
+lost.
 
-Fix: None was tried. The first try could be left open too.
-
-Cost: None.
+Fix: None was tried. A poll that times out could be left open, or a new process could ask for its copy's last spare
+beside its first poll.
 
 Test: `tests/known_issues/test_open_spare_waits.py`.

@@ -22,5 +22,6 @@ Test: `test_a_swap_that_the_server_applies_over_later_ones_loses_no_saved_write`
 `tests/replica/test_spares_on_minio.py` a proxy applies the swap late, since no real stall has done it again.
 
 Still open: A server that ignores the conditions of both a swap and its spare lets two writers win. Only the virtual
-bucket has been made to do that. No fix in the client is known, since each proof rests on a conditional write. The test
-of this is in `tests/known_issues/test_open_second_stores.py`.
+bucket has been made to do that. If its listings are still true, each maker could store a second spare under a name of
+its own, and then list that round: of two rivals, at least one would see the other. That was not built, since it adds a
+PUT and then a LIST to every round. The test is in `tests/known_issues/test_open_second_stores.py`.

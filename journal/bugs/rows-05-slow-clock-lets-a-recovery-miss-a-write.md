@@ -1,6 +1,6 @@
 # rows-05: a recovery can miss a saved write of a machine whose clocks run slow
 
-State: open
+State: fixed
 
 Found by: a model, by reading the manual. A test then showed it.
 
@@ -9,7 +9,9 @@ went on without the write, which was then called saved.
 
 Cause: Without the mark, a recovery rests on a [time bound](../waiting-for-spares.md#a-time-bound-in-place-of-the-mark).
 
-Fix: Nothing was tried. It could refuse until the mark is stored, which would block it where that name cannot be written
-(closer-01).
+Fix: A recovery does not finish until the mark is stored, or `--without` names it. A second run stores the marks that
+the first could not, and keeps a write that came meanwhile.
 
-Test: `tests/known_issues/test_open_rollbacks.py`.
+Cost: While that name cannot be written, `recover` exits 7 or 8, and the store takes no write.
+
+Test: `tests/copies/test_recovery_evidence.py`.

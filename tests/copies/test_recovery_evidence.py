@@ -1,16 +1,19 @@
 """What a recovery reads, and what it takes for proof."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
-from copies.places import HOME, recover_to
+from copies.places import HOME, NEW, recover_to, start_at
+from copies.test_late_spares import lose_head_during_a_write
 from copies.test_left_out import idle
-from upkeep_helpers import ON_REQUEST, joined_records
+from copies.test_rival_rounds import in_step
+from upkeep_helpers import ON_REQUEST, joined_records, records
 
-from bucketlog import Diverged, Unavailable
+from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.bucket.interface import WHATEVER
 from bucketlog.protocol import names
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 
@@ -88,3 +91,50 @@ async def test_it_can_do_without_an_anchor_that_the_server_neither_lists_nor_rea
         await recover_to(a, None)
     await recover_to(a, None, without=[f"{HOME}/{names.ANCHOR}"])
     assert set(await joined_records(world)) == {"k"}
+
+
+@pytest.mark.parametrize("to", [None, NEW])
+@virtual
+async def test_it_misses_no_write_of_a_slow_clock_while_it_can_store_no_end_mark(world, to):
+    slow = world.machine("a", clock_rate=0.01)
+    _, b, writing, spare = await lose_head_during_a_write(world, after_s=0)
+    throttled = world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
+    began_at = true_time()
+    with pytest.raises((OutcomeUnknown, Unavailable), match="--without"):
+        await recover_to(b, to, timeout=2)
+    slow.clock.wall_error_s = began_at - true_time()  # its date lags as well
+    world.bucket.heal(spare)
+    await writing
+    world.bucket.heal(throttled)
+    await recover_to(b, to)
+    assert "late" in await records((await start_at(world, "c", to or HOME)).db)
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+@virtual
+async def test_it_keeps_a_write_whose_spare_was_collected_while_its_swap_was_held(world, gives_up):
+    world.bucket.is_behind_proxy = True
+    (saver, operator), head = await in_step(world, "saver", "operator")
+    world.bucket.delete("head")
+    swap = world.bucket.inject("hold", "PUT", "head", client="operator")
+    recovering = asyncio.ensure_future(recover_to(operator, None))
+    await swap.reached()
+    if not gives_up:
+        operator.machine.nodes[-1].pause()
+    world.bucket.write("head", head)
+    await saver.db.put("saved", 1)
+    await saver.db.snapshot()
+    with suppress(Unfinished):  # it spares the recovery's upload
+        await saver.db.gc(keep_history=0)
+    if gives_up:
+        await asyncio.wait([recovering])
+    world.bucket.delete("head")
+    world.bucket.heal(swap)
+    await asyncio.sleep(0.5)
+    assert world.bucket.read("head")
+    operator.machine.nodes[-1].resume()
+    try:
+        await recovering
+    except Conflict:
+        await recover_to(operator, None)
+    assert set(await joined_records(world)) == {"first", "saved"}

@@ -2,20 +2,18 @@
 
 from contextlib import suppress
 
-from copies.places import recover_to
 from copies.test_head_from_before_a_collection import go_on
-from copies.test_late_spares import lose_head_during_a_write
 from copies.test_left_out import idle
 from copies.test_recovery_numbers import recover_and_write
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
-from upkeep_helpers import ON_REQUEST, joined_records
+from upkeep_helpers import ON_REQUEST
 
 from bucketlog import HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog.resets import recovery
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation import virtual
 
 
 @open_bug("loss-79")
@@ -44,18 +42,3 @@ async def test_a_wait_for_a_bare_number_fails_if_that_commit_was_lost_with_two_r
     assert await recover_and_write(world, b) == lost.commit
     with suppress(HistoryGone):
         expect(not await b.db.sync(lost.commit), "the wait for a lost write succeeded")
-
-
-@open_bug("rows-05")
-@virtual
-async def test_a_recovery_that_can_store_no_end_mark_misses_no_write_of_a_machine_with_a_slow_clock(world):
-    slow = world.machine("a", clock_rate=0.01)
-    _, b, writing, spare = await lose_head_during_a_write(world, after_s=0)
-    world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
-    began_at = true_time()
-    await recover_to(b, None, timeout=2)
-    slow.clock.wall_error_s = began_at - true_time()  # its date lags as well
-    world.bucket.heal(spare)
-    with suppress(OutcomeUnknown):
-        await writing
-        expect("late" in await joined_records(world), "a saved write is missing")

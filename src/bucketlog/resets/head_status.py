@@ -128,10 +128,16 @@ async def contradiction_of(client: BucketClient, head: Head) -> bytes:
     return await rival_of_last(client, head)
 
 
-async def replace_head(client: BucketClient, replaces: str, body: bytes, fences: Sequence[Fence] = ()) -> str | None:
+async def replace_head(
+    client: BucketClient,
+    replaces: str,
+    body: bytes,
+    fences: Sequence[Fence] = (),
+    unanswered: list[Unknown] | None = None,
+) -> str | None:
     """One try, which gives the new ETag. None proves nothing, so examine the place again.
 
-    It raises `LeaseLost` only if this try was not sent.
+    It raises `LeaseLost` only if this try was not sent. One that may yet land is added to `unanswered`.
     """
     lost: list[LeaseLost] = []
 
@@ -148,6 +154,8 @@ async def replace_head(client: BucketClient, replaces: str, body: bytes, fences:
         raise lost[0]
     if isinstance(reply, Unknown):
         client.note_failure("replace head", reply)
+        if unanswered is not None and reply.hint not in (Hint.RACED, Hint.MISSING, Hint.DENIED, Hint.UNSENT):
+            unanswered.append(reply)
     return reply.etag if isinstance(reply, Stored) else None
 
 

@@ -6,15 +6,15 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
-from bucketlog.bucket.interface import CREATE, WHATEVER
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.places.departures import note_departure, recording
 from bucketlog.places.residence import new_home
-from bucketlog.places.whereabouts import listed_name, note_whereabouts
+from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
@@ -44,7 +44,7 @@ from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
 from bucketlog.stored_log.anchor import Reached, raise_anchor
-from bucketlog.stored_log.end_marks import has_round_after, mark_end
+from bucketlog.stored_log.end_marks import has_round_after, is_overtaken, settle_recovery
 from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 
 _LONGEST_PAUSE_S = 0.3
@@ -77,6 +77,9 @@ async def recover(
         await require_another_server(checkout.client, to, waivers.force, dry_run)
     source = None if output_from is None else await output_source(checkout, to or checkout.client, output_from)
 
+    if not dry_run:
+        await _finish_earlier_try(checkout, to or checkout.client, waivers)
+
     async def attempt() -> Recovery:
         async with (
             scratch_checkout(checkout) if dry_run else nullcontext(checkout) as surveyor,
@@ -99,6 +102,27 @@ async def recover(
     return await attempt()
 
 
+async def _finish_earlier_try(checkout: Checkout, client: BucketClient, waivers: Waivers) -> None:
+    """It may have ended between its swap and its end mark. One look, since the next writer would store that too."""
+    if isinstance(reply := await client.get(names.HEAD, client.short_timeout_s(HEAD_TIMEOUT_S)), Fetched):
+        with suppress(Corrupt):
+            head = HeadBytes(reply.body).whole()
+            is_copy = original_of(client.bucket, head.index.home, checkout.folder)
+            if head.position.store_id == checkout.store_id and not is_copy:
+                await _mark_fork(client, head, waivers)
+
+
+async def _mark_fork(client: BucketClient, head: Head, waivers: Waivers) -> None:
+    """Only the end mark shuts out a write that is under way, since its machine's clock may run slow."""
+    if head.needs_end_mark and (fork := head.recovered_end):
+        try:
+            await settle_recovery(client, head)
+        except Unavailable as error:
+            if not await is_overtaken(client, head):
+                waivers.do_without(client, names.spare_after(fork), error)
+                await state_opening(client, fork.store_id, Opening(head.index.lineages, head.position))
+
+
 class _Recovery:
     """Uploads the records that a survey has left in the local copy, closes the earlier places, and swaps `head`."""
 
@@ -107,6 +131,7 @@ class _Recovery:
     ) -> None:
         self._checkout, self._client, self._origin = checkout, checkout.client, origin
         self._survey, self._outputs = survey, outputs
+        self._unanswered: list[Unknown] = []  # swaps that may yet land
 
     async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
@@ -197,12 +222,14 @@ class _Recovery:
                 for fence in fences:  # no log is left to judge them
                     fence.check()
                 if not self._survey.waivers.force:
-                    await self._survey.predecessors.keep_addresses(held)
+                    await self._survey.predecessors.finish_closings(
+                        held, waited, self._survey.waivers, self._require_no_late_round
+                    )
                 for earlier in reversed(self._survey.to_close):  # the last is the one that may take writes
                     async with aclosing(earlier.client()) as old:
                         await self._require_no_late_round(old, earlier.found, held)
                         await self._survey.predecessors.close(
-                            earlier, held, start.round, self._before_replacing, waited, fences
+                            earlier, held, start.round, self._before_replacing, waited, fences, self._survey.waivers
                         )
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
                 if not self._survey.is_elsewhere or self._survey.predecessors.has_met_target:
@@ -210,11 +237,10 @@ class _Recovery:
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
                 report, landed = await self._swap(found, kept, new_head, id, fences)
-            await mark_ends(client, held, waited, found, mark)
-            if is_end_free and fork != held:
-                await mark_end(client, fork, mark)
             with _unknown_if_unavailable(id):
+                await _mark_fork(client, landed, self._survey.waivers)
                 await self._survey.stop_if_overtaken(landed)
+                await mark_ends(client, held, waited, found, mark, self._survey.waivers)
                 await raise_anchor(client, held.store_id, Reached.by(landed))
             write.decide(frame.decision_on(id))
             await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
@@ -236,7 +262,7 @@ class _Recovery:
     async def _require_no_late_round(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
 
-        True if it found the name of the next round's spare free, in a store that waits.
+        True if it found the name of the next round's spare free, in a store that waits, and no sign that it was ever taken.
         """
         by_name = self._survey.next_writer.may_wait and not self._survey.salvage.has_met(
             client.bucket, names.spare_after(last)
@@ -247,9 +273,14 @@ class _Recovery:
         except Unavailable as error:
             self._survey.waivers.do_without(client, names.spare_after(last), error)
             is_late = by_name = False
+        # A collection may have deleted that spare since.
+        stated = await self._survey.salvage.stated_round(client, last.round + RECOVERY_GAP)
+        is_late |= stated > max(
+            last.round, self._survey.salvage.stated_rounds[client.bucket.url, client.bucket.endpoint]
+        )
         if is_late or (by_listing and await self._has_new_remains(client, last)):
             raise Conflict(late_write_message(client.bucket.url))
-        return by_name
+        return by_name and stated <= last.round
 
     async def _has_new_remains(self, client: BucketClient, last: Position) -> bool:
         """Of later rounds, in a store that does not wait: there a spare's name cannot be foretold."""
@@ -286,7 +317,8 @@ class _Recovery:
             yield
         except (Conflict, Diverged, LeaseLost, NotLive):
             with suppress(Unavailable):
-                if not (await examine(self._client)).forward:  # or this one may have landed, and been moved since
+                # After a forwarding address, this one may have landed, and been moved since.
+                if not (self._unanswered or (await examine(self._client)).forward):
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
                     await self._client.delete([names.origin(names.lineage_of(uploaded.key))])
             raise
@@ -300,7 +332,7 @@ class _Recovery:
 
         async def send(replaces: str, body: bytes) -> str | None:
             try:
-                return await replace_head(client, replaces, body, fences)
+                return await replace_head(client, replaces, body, fences, None if body == notice else self._unanswered)
             except LeaseLost as error:
                 if retry.failures:  # an earlier try may yet land
                     raise _unknown(id, error) from error

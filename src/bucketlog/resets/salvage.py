@@ -1,5 +1,6 @@
 """Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
+import math
 from collections.abc import AsyncIterator, Container
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -7,7 +8,7 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import DamagedObject, Missing
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
@@ -26,6 +27,7 @@ from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
 from bucketlog.resets.waivers import Waivers, unread
 from bucketlog.snapshots.folding import in_thread
+from bucketlog.stored_log.anchor import last_stated_round
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
 
@@ -67,6 +69,7 @@ class Salvage:
         self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
         self.snapshots: list[FoundSnapshot] = []  # at the place of the last run
         self.left_by: dict[tuple[str, str], Forward] = {}  # by URL and endpoint: the newest forwarding address there
+        self.stated_rounds: dict[tuple[str, str], int] = {}  # likewise: the anchor's, from before the last run
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
     async def reach(self, head: Head) -> bool:
@@ -78,8 +81,10 @@ class Salvage:
     async def run(self, heads: list[bytes], *, is_sound: bool, may_skip: bool) -> None:
         """With `may_skip`, a snapshot can bridge rounds that are gone."""
         held, self._spans, self._bridges, self.snapshots = self._checkout.position, [], [], []
+        address = self._client.bucket.url, self._client.bucket.endpoint
+        self.stated_rounds[address] = await self.stated_round(self._client)
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
-        self._surveyed[self._client.bucket.url, self._client.bucket.endpoint] = named
+        self._surveyed[address] = named
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
             lineage = names.lineage_of(key)
@@ -103,6 +108,13 @@ class Salvage:
         await self._follow_spans()
         while may_skip and await self._cross(self._bridges):
             await self._follow_spans()
+
+    async def stated_round(self, client: BucketClient, below: float = math.inf) -> int:
+        try:
+            return await last_stated_round(client, self._checkout.store_id, below)
+        except Unavailable as error:
+            self._waivers.do_without(client, names.TRAIL, error)
+            return 0
 
     def has_met(self, bucket: Bucket, key: str) -> bool:
         return key in self._surveyed.get((bucket.url, bucket.endpoint), ())

@@ -16,6 +16,7 @@ from bucketlog.protocol.places import Forward, Handover, Home, closed_head
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
 from bucketlog.resets.noted_home import remembered_home
+from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import mark_end
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
@@ -204,6 +205,7 @@ class Predecessors:
         before_replacing: Replacing,
         waits: bool,
         fences: Sequence[Fence],
+        waivers: Waivers,
     ) -> None:
         """Give it a forwarding address. `waits` is the store's setting at `held`."""
         async with aclosing(place.client()) as old:
@@ -221,15 +223,24 @@ class Predecessors:
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
-            await mark_ends(old, held, waits, found if found.head else place.found, body)
+            await mark_ends(old, held, waits, found if found.head else place.found, body, waivers)
             await _keep_address(old, held, forward)
 
-    async def keep_addresses(self, held: Position) -> None:
+    async def finish_closings(
+        self,
+        held: Position,
+        waits: bool,
+        waivers: Waivers,
+        require_no_late_round: Callable[[BucketClient, HeadStatus, Position], Awaitable[object]],
+    ) -> None:
         """Of the places that an earlier try has closed, which may have died just afterwards."""
         for place in self.places:
             if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
                 async with aclosing(place.client()) as old:
+                    mark = closed_head(held.store_id, forward, Handover())
+                    await mark_ends(old, held, waits, place.found, mark, waivers)
                     await _keep_address(old, held, forward)
+                    await require_no_late_round(old, place.found, held)
 
 
 async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> None:
@@ -237,12 +248,17 @@ async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> 
     await old.create(names.new_object("heads", held, old.env.random), closed_head(held.store_id, forward, Handover()))
 
 
-async def mark_ends(client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes) -> None:
+async def mark_ends(
+    client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes, waivers: Waivers
+) -> None:
     """A `head` that was lost was probably at the local copy's round."""
     ends = {held: waits} | ({head.position: head.index.waits_for_spares} if (head := replaced.head) else {})
     for last, is_waited_for in ends.items():
         if is_waited_for:
-            await mark_end(client, last, mark)
+            try:
+                await mark_end(client, last, mark)
+            except Unavailable as error:
+                waivers.do_without(client, names.spare_after(last), error)
 
 
 def is_same_state(before: HeadStatus, now: HeadStatus) -> bool:

@@ -92,11 +92,11 @@ def _decode(data: bytes, store_id: bytes) -> Reached:
     return unpack(envelope.payload, Reached)
 
 
-async def last_stated_round(client: BucketClient, last: Position) -> int:
-    """How far the log had come at its last collection, or 0. A recovery's jump past `last` does not count."""
-    stated = await read_anchor(client, last.store_id)
-    rounds = [stated.round] if stated else await read_collected_rounds(client, last.store_id)
-    return max((round for round in rounds if round < last.round + RECOVERY_GAP), default=0)
+async def last_stated_round(client: BucketClient, store_id: bytes, below: float) -> int:
+    """How far the log had come at its last collection, or 0. `below` leaves out a recovery's jump."""
+    stated = await read_anchor(client, store_id)
+    rounds = [stated.round] if stated else await read_collected_rounds(client, store_id)
+    return max((round for round in rounds if round < below), default=0)
 
 
 async def find_reached(client: BucketClient, at: Position, stated: Reached | None) -> Reached:

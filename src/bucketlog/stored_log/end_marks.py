@@ -4,17 +4,16 @@ A recovery stores it after its swap, which may have been held up while such a wr
 between them: a recovery's round counts only once the mark has that name, or the recovery has said that it opened.
 """
 
-import asyncio
 from typing import Final
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject
 from bucketlog.bucket.interface import CREATE, Fetched
-from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
-from bucketlog.protocol.position import Position
+from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.stored_log.anchor import last_stated_round
 
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
@@ -22,11 +21,7 @@ LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
 
 async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
     """Once `head` is replaced. When it returns, a saved round that follows `last` has its spare, or never will."""
-    settled_at = client.env.now() + LATE_SPARE_WAIT_S
-    try:
-        await client.swap(names.spare_after(last), mark, CREATE)
-    except Unavailable:
-        await asyncio.sleep(settled_at - client.env.now())
+    await client.swap(names.spare_after(last), mark, CREATE)
 
 
 async def has_round_after(client: BucketClient, last: Position) -> bool:
@@ -46,7 +41,11 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
         (fork := head.recovered_end)
         and head.needs_end_mark
         and not await client.listed(names.opened(head.position.lineage))
-        and await has_round_after(client, fork)
+        # The anchor is read last: a collection raises it before it deletes any spare.
+        and (
+            await has_round_after(client, fork)
+            or await last_stated_round(client, fork.store_id, fork.round + RECOVERY_GAP) > fork.round
+        )
     )
 
 
@@ -57,7 +56,8 @@ async def settle_recovery(client: BucketClient, head: Head) -> bool:
     at = head.position
     key, mark = names.spare_after(fork), recovery_mark(at.round - 1)
     if head.needs_end_mark and not isinstance(await client.get_start(names.opened(at.lineage), 1), Fetched):
-        return await client.swap(key, mark, CREATE) is None or not await is_overtaken(client, head)
+        await mark_end(client, fork, mark)
+        return not await is_overtaken(client, head)
     # One try, since the recovery may have done without that very object.
     await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
     return True
