@@ -1,6 +1,7 @@
 """A recovery's swap is held up, while `head` is put back, takes a saved write and is lost again."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from copies.places import HOME, NEW, recover_to, start_at
@@ -58,7 +59,8 @@ async def test_the_recovery_keeps_the_write(world, discard, can_mark):
     if not can_mark:
         world.bucket.inject("slow_down", "PUT", client="operator", when=is_spare)
     world.bucket.heal(swap)
-    await recovering
+    with nullcontext() if can_mark else pytest.raises(OutcomeUnknown, match="--without"):
+        await recovering
     await saver.db.put("later", 1)
     assert set(await joined_records(world)) == {"first", "saved", "later"}
 
@@ -118,7 +120,7 @@ async def test_a_spare_that_comes_after_a_finished_recovery_does_not_stop_the_st
     await spare.reached()
     world.bucket.delete("head")
     world.bucket.inject("slow_down", "PUT", client="operator", when=is_spare)
-    await recover_to(operator, None, timeout=2)
+    await recover_to(operator, None, timeout=2, without=[f"{HOME}/lineages/"])
     world.bucket.heal()
     with pytest.raises(OutcomeUnknown):
         await writing

@@ -115,9 +115,13 @@ async def test_a_write_that_is_called_saved_is_recovered_whenever_its_spare_land
             world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
         asyncio.get_running_loop().call_later(lands_s, world.bucket.heal, spare)
         for _ in range(2):
-            with suppress(Conflict):
+            with suppress(Conflict, *(OutcomeUnknown, Unavailable) * is_throttled):
                 await recover_to(b, to, discard=is_throttled, timeout=2 if is_throttled else 30)
         [ending] = await asyncio.gather(writing, return_exceptions=True)
+        if is_throttled:  # it finishes only with its end mark
+            world.bucket.heal()
+            with suppress(Conflict):
+                await recover_to(b, to)
         kept = await records((await start_at(world, "c", to or HOME)).db)
         assert "late" in kept or isinstance(ending, OutcomeUnknown)
         assert lands_s > 1.5 or not isinstance(ending, Error)
@@ -238,7 +242,7 @@ async def test_a_second_try_shuts_a_late_write_out_of_the_place_that_the_first_c
         _, b, writing, spare = await lose_head_during_a_write(world)
         marks = world.bucket.inject("slow_down", "PUT", "lineages/", client="b", when=lambda key: "/segments/" in key)
         opening = world.bucket.inject("internal", "PUT", "head", when=lambda _: world.bucket.read("head") is not None)
-        with pytest.raises(OutcomeUnknown):
+        with pytest.raises(Unavailable, match="--without"):
             await recover_to(b, NEW, timeout=2)
         world.bucket.heal(marks, opening)
         await recover_to(b, NEW)
@@ -289,7 +293,8 @@ async def test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_
         world.bucket.is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world)
         world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
-        await recover_to(b, None, discard=True, timeout=2)
+        with pytest.raises(OutcomeUnknown, match="--without"):
+            await recover_to(b, None, discard=True, timeout=2)
         world.bucket.heal(spare)
         with pytest.raises(OutcomeUnknown):
             await writing

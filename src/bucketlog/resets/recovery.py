@@ -39,7 +39,7 @@ from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.resets.second_names import note_own_alias, require_another_server
 from bucketlog.resets.succession import is_same_state, mark_ends
 from bucketlog.resets.survey import RecoveryOvertaken, RecoverySurvey, late_write_message
-from bucketlog.resets.waivers import Waivers
+from bucketlog.resets.waivers import NOTHING_RECOVERED, Waivers
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
@@ -232,7 +232,7 @@ class _Recovery:
                             earlier, held, start.round, self._before_replacing, waited, fences, self._survey.waivers
                         )
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
-                if not self._survey.is_elsewhere or self._survey.predecessors.has_met_target:
+                if was_here := not self._survey.is_elsewhere or self._survey.predecessors.has_met_target:
                     is_end_free = await self._require_no_late_round(client, found, fork)
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
@@ -240,7 +240,8 @@ class _Recovery:
             with _unknown_if_unavailable(id):
                 await _mark_fork(client, landed, self._survey.waivers)
                 await self._survey.stop_if_overtaken(landed)
-                await mark_ends(client, held, waited, found, mark, self._survey.waivers)
+                with nullcontext() if was_here else suppress(Unavailable):  # where no write can be under way
+                    await mark_ends(client, held, waited, found, mark, self._survey.waivers)
                 await raise_anchor(client, held.store_id, Reached.by(landed))
             write.decide(frame.decision_on(id))
             await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
@@ -262,7 +263,7 @@ class _Recovery:
     async def _require_no_late_round(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
 
-        True if it found the name of the next round's spare free, in a store that waits, and no sign that it was ever taken.
+        True if it found the name of the next round's spare free, and not by a collection, in a store that waits.
         """
         by_name = self._survey.next_writer.may_wait and not self._survey.salvage.has_met(
             client.bucket, names.spare_after(last)
@@ -443,4 +444,5 @@ def _unknown_if_unavailable(id: bytes) -> Iterator[None]:
 
 def _unknown(id: bytes, cause: Error) -> OutcomeUnknown:
     advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
-    return OutcomeUnknown(f"The recovery may or may not be saved. {advice} {cause}", id.hex())
+    reason = str(cause).removeprefix(NOTHING_RECOVERED)
+    return OutcomeUnknown(f"The recovery may or may not be saved. {advice} {reason}", id.hex())

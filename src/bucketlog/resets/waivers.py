@@ -9,6 +9,8 @@ from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.snapshots.reports import Recovery
 
+NOTHING_RECOVERED = "Nothing was recovered. "
+
 
 class Waivers(Struct, frozen=True):
     force: bool = False  # the earlier places are neither checked nor closed
@@ -48,7 +50,7 @@ class Unread(Unavailable):
 
 def unread(names: Iterable[str], error: Unavailable) -> Unread:
     advice = f"Try again. If that is lost for good, add {options_for(names)}."
-    return Unread(f"Nothing was recovered. {error.problem}", advice=advice)
+    return Unread(NOTHING_RECOVERED + error.problem, advice=advice)
 
 
 def options_for(names: Iterable[str]) -> str:
