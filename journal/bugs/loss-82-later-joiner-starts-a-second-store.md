@@ -16,6 +16,9 @@ Cost: One small record for each move. Older releases carry it like any other.
 
 Test: `test_a_checkout_that_joined_later_knows_where_the_store_has_been`, in `tests/copies/test_departures.py`.
 
-Still open: A move by 0.3.0 or earlier left no record, so a later joiner can still start a second store. Nothing more
-was tried. A checkout that has its own note of such a move could write the record. The test of this is in
-`tests/known_issues/test_open_second_stores.py`.
+Later: `upgrade` writes the record from its checkout's own note, for a move by an older release. The test is in
+`tests/copies/test_recovery_evidence.py`.
+
+Still open: Until `upgrade` has run in a checkout that followed such a move, a later joiner can still start a second
+store. The move's commit names the old place in its message, but only while that history is kept. After that, nothing
+that the joiner can read names it. The test of this is in `tests/known_issues/test_open_second_stores.py`.

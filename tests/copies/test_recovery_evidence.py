@@ -10,7 +10,7 @@ from copies.test_left_out import idle
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, joined_records, records
 
-from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog import Conflict, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.bucket.interface import WHATEVER
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import true_time, virtual
@@ -138,3 +138,20 @@ async def test_it_keeps_a_write_whose_spare_was_collected_while_its_swap_was_hel
     except Conflict:
         await recover_to(operator, None)
     assert set(await joined_records(world)) == {"first", "saved"}
+
+
+@virtual
+async def test_an_upgrade_tells_later_joiners_of_a_move_by_an_older_release(world, monkeypatch):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    earlier = dict(world.bucket.objects)
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+        await a.run(a.db.move(NEW))
+    await a.db.upgrade()
+    joiner = await start_at(world, "joiner", NEW, follow=False)
+    await asyncio.sleep(1)
+    world.bucket.objects = earlier
+    world.bucket.place(NEW).objects.clear()
+    with pytest.raises(NotLive, match="takes writes again"):
+        await recover_to(joiner, None)

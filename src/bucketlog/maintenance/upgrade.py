@@ -4,7 +4,7 @@
 2. Swap `head` for a new one, one commit further on. Older releases refuse it, and their swaps name another ETag.
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
-4. Note a history setting among the records, where a recovery finds it.
+4. Note a history setting and former places among the records, where a recovery finds them.
 5. State in the anchor how far older releases have collected.
 """
 
@@ -25,6 +25,7 @@ from bucketlog.leases.heartbeat import outdating
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.floor import state_floor
+from bucketlog.places.departures import recording_noted
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
@@ -103,6 +104,7 @@ class Upgrader:
             head = await self._checkout.head()  # an older release may have changed its index during the wait
             await self._checkout.confirm(head)
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
+            await self._checkout.update(lambda view: recording_noted(view, self._checkout.folder), max_staleness_s=None)
             await self._state_older_floor(head)
         except Unavailable as error:
             if not self._may_have_landed:

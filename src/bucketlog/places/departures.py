@@ -16,7 +16,7 @@ from bucketlog.local.disk import replace_file
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Forward, is_same_endpoint
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.protocol.proposals import RangeCheck
+from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
 DEPARTURES: Final = SYSTEM + b"left/"
@@ -65,6 +65,13 @@ def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> N
     """Only for a place that was closed. One that a rehearsal left is still the store's."""
     with suppress(OSError):
         replace_file(folder / _NOTE, json.encode(_recall(folder) | {left: went_to}), str(env.process_id()))
+
+
+def recording_noted(state: State, folder: Path) -> Request | None:
+    """For the moves of older releases that this checkout has seen, so that those who join later know them too."""
+    recorded = {each.url for each in _recorded(state)}
+    noted = [Departure(left, went_to, 0, b"") for left, went_to in _recall(folder).items() if left not in recorded]
+    return Request(recording(noted), message="note the places that the store has left") if noted else None
 
 
 def places_before(state: State, folder: Path, urls: Collection[str], endpoints: set[str]) -> list[str]:
