@@ -50,6 +50,7 @@ from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 _LONGEST_PAUSE_S = 0.3
 _RACES_BEFORE_A_TURN = 2
 _TURN_S = 5.0
+_ERASE_AGAIN = " Then run `bucketlog gc --keep-history 0`, since this place may still hold ERASED values."
 
 
 async def recover(
@@ -237,7 +238,7 @@ class _Recovery:
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
                 report, landed = await self._swap(found, kept, new_head, id, fences)
-            with _unknown_if_unavailable(id):
+            with _unknown_if_unavailable(id, _ERASE_AGAIN * bool(self._survey.purge)):
                 await _mark_fork(client, landed, self._survey.waivers)
                 await self._survey.stop_if_overtaken(landed)
                 with nullcontext() if was_here else suppress(Unavailable):  # where no write can be under way
@@ -435,14 +436,14 @@ async def _ask_for_a_turn(client: BucketClient, at: Position) -> None:
 
 
 @contextmanager
-def _unknown_if_unavailable(id: bytes) -> Iterator[None]:
+def _unknown_if_unavailable(id: bytes, more_advice: str = "") -> Iterator[None]:
     try:
         yield
     except Unavailable as error:
-        raise _unknown(id, error) from error
+        raise _unknown(id, error, more_advice) from error
 
 
-def _unknown(id: bytes, cause: Error) -> OutcomeUnknown:
+def _unknown(id: bytes, cause: Error, more_advice: str = "") -> OutcomeUnknown:
     advice = "Run `bucketlog recover` again: it refuses if the store is healthy."
     reason = str(cause).removeprefix(NOTHING_RECOVERED)
-    return OutcomeUnknown(f"The recovery may or may not be saved. {advice} {reason}", id.hex())
+    return OutcomeUnknown(f"The recovery may or may not be saved. {advice}{more_advice} {reason}", id.hex())
