@@ -124,3 +124,20 @@ async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(w
     behind.crash()
     await recover_to(ahead, None)
     assert (await joined_records(world))["owner"][0] == "first"
+
+
+@virtual
+async def test_the_anchor_of_a_recovery_that_was_given_up_stops_no_store_that_moves_there(world):
+    (behind, ahead), _ = await in_step(world, "behind", "ahead")
+    earlier = dict(world.bucket.objects)
+    for number in range(20):
+        await ahead.db.put("lost", number)
+    world.bucket.objects = earlier
+    closing = world.bucket.inject("hang", "PUT", client="ahead", when=lambda key: "/heads/" in key)
+    recovering = asyncio.ensure_future(recover_to(ahead, NEW))
+    await closing.reached()
+    ahead.machine.reboot()
+    recovering.cancel()
+    await asyncio.sleep(3600)
+    await behind.db.move(NEW)
+    assert await behind.db.put("k", 1)

@@ -180,7 +180,7 @@ class _Recovery:
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
         if not found.head:  # one that comes back before the swap must not find a new anchor that says nothing
-            await raise_anchor(client, held.store_id, Reached(held.round))
+            await raise_anchor(client, held.store_id, Reached(held.round, -client.clock.fine_time()))  # as a new home
         home = await new_home(client, self._endpoints())
         recent, noted = checkout.local.recent_frames(), last_noted_in(view)
         waited = self._survey.next_writer.may_wait
