@@ -1,6 +1,6 @@
 # gale-02: a backup lacks the output of a job that is deleted while it runs
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -13,5 +13,7 @@ to a newer `head`.
 
 Cost: A checkout that is on demand, or has already passed that `head`, fetches the jobs' records through a scratch one.
 
-Test: `test_a_backup_has_the_output_of_all_its_jobs_though_one_is_deleted_as_it_runs`, in
-`tests/copies/test_job_output.py`.
+Test: `tests/copies/test_job_output.py`.
+
+Still open: If a job ends and is deleted during each of four passes, the backup warns, and lacks that output. Trying
+without end hung it (holm-06). The test of this is in `tests/known_issues/test_open_bugs_of_copies.py`.

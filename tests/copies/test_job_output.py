@@ -5,11 +5,12 @@ import asyncio
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
 from copies.test_left_out import lose_footprints
-from upkeep_helpers import ON_REQUEST
+from upkeep_helpers import ON_REQUEST, until
 
 from bucketlog import Diverged, InvalidInput, JobDefinition, Unavailable, Unfinished
 from bucketlog.bucket.interface import Page
 from bucketlog.history.outputs import wrap_chunk
+from bucketlog.jobs.output.output import folder_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -310,3 +311,43 @@ async def test_a_recovery_in_place_deletes_erased_output_that_a_rollback_brought
         world.bucket.objects = earlier
         await recover_to(a, None)
         assert outputs(world.bucket) == kept
+
+
+@virtual
+async def test_a_recovery_in_place_lands_though_it_may_not_delete_erased_output(caplog):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await run_job(world, "erased")
+        earlier = dict(world.bucket.objects)
+        await a.db.jobs.delete("erased")
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        world.bucket.inject("denied", "DELETE", "output/")
+        await recover_to(a, None)
+        assert "output stays" in caplog.text
+
+
+async def back_up_beside_deleted_jobs(world):
+    """A job is deleted, and another ends, each time that it begins to copy output. Gives how often that was."""
+    a, b = await world.start("a", follow=False, timeout=300), await world.start("b", follow=False)
+    await run_job(world, "0")
+    copying = a.spawn(a.db.backup(BACKUP))
+    for number in range(12):
+        look = world.bucket.inject("hold", "GET", folder_of(str(number)), client="a")
+        await until(lambda look=look: look.fired or copying.done())
+        if copying.done():
+            break
+        await run_job(world, str(number + 1))
+        await b.db.jobs.delete(str(number))
+        world.bucket.heal(look)
+    await copying
+    return number
+
+
+@virtual
+async def test_a_backup_ends_though_jobs_keep_being_deleted(caplog):
+    with World(tuning=ON_REQUEST) as world:
+        assert await back_up_beside_deleted_jobs(world) < 6
+        assert "lacks the output" in caplog.text

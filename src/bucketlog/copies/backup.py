@@ -56,6 +56,7 @@ from bucketlog.tasks import Progress, run_all, run_each, unreported
 T = TypeVar("T")
 
 _VAIN_PASSES = 8
+_MOST_OUTPUT_RACES = 4
 _SMALL_AT_ONCE = 64
 _SMALL_BYTES = 1 << 20
 
@@ -115,6 +116,8 @@ class Copier:
         self._uploads: set[str] = set()  # the keys that it may have stored
         self._outputs: dict[str, Listed] = {}  # that the store lists
         self._unneeded_outputs: list[str] = []  # at the target, of jobs that have left the ledger
+        self._sought_outputs: set[str] = set()  # the last object of each
+        self._output_races = 0  # passes in which a job was deleted before its output was copied
         self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
@@ -144,6 +147,7 @@ class Copier:
             found = await self._reserve(reopens)
             self._reserved = found.replaces
             await self.survey()
+            self._sought_outputs, self._output_races = set(), 0
             head = await self._on_newest(self._copy_with_outputs)
             body = self.as_backup(head)
             if body == found.body and (now := await examine(to)).is_missing:  # no swap would notice
@@ -171,14 +175,26 @@ class Copier:
             raise Missing(error.problem) from error
         await self.copy(head)
         self.outputs_commit = head.position.commit
-        await self.copy_outputs([names.OUTPUTS], shared)
+        if self._output_races:  # a whole listing would take long enough to lose again
+            new = sorted(set(shared) - self._sought_outputs)
+            await self.copy_outputs([f"{dirname(end)}/" for end in new], new)
+        else:
+            await self.copy_outputs([names.OUTPUTS], shared)
+        self._sought_outputs.update(shared)
+        if self._unread is not None:  # a move goes on to a later `head` anyway
+            await self._require_outputs(shared)
+        return head
+
+    async def _require_outputs(self, shared: list[str]) -> None:
         attempts = set(map(dirname, shared))
         needed = {*shared, *(key for key in self._outputs if dirname(key) in attempts)}
         if lacking := needed.difference(self.outputs_at_target()):
             await self._checkout.sync()
             if deleted := await of_pruned_jobs(self._checkout, lacking):
-                raise Missing(f"{deleted[0]} was deleted with its job during the copy", advice="Try again.")
-        return head
+                self._output_races += 1
+                if self._output_races < _MOST_OUTPUT_RACES:
+                    raise Missing(f"{deleted[0]} was deleted with its job during the copy", advice="Try again.")
+                logger.warning("The backup lacks the output of jobs that were deleted as it ran, as `verify` will say.")
 
     def as_backup(self, head: Head) -> bytes:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)

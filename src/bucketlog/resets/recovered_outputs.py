@@ -6,7 +6,7 @@ from functools import partial
 from posixpath import dirname
 from typing import NamedTuple
 
-from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
@@ -87,7 +87,10 @@ class RecoveredOutputs:
                     survey.waivers.do_without(old, names.OUTPUTS, error)
         if there and survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
             find = partial(self._ledger.pruned, self._checkout.local.view(), sorted(there))
-            await client.delete(await client.env.offload(find))
+            try:
+                await client.delete(await client.env.offload(find))
+            except Unavailable as error:  # which must not keep the store down
+                logger.warning("Deleted jobs' output stays until `bucketlog gc --keep-history 0` is run: %s", error)
 
     async def _shared(self) -> list[str]:
         return await self._checkout.env.offload(partial(self._ledger.shared, self._checkout.local.view()))

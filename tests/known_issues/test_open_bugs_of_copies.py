@@ -1,0 +1,30 @@
+"""Open bugs of backups and moves beside other work."""
+
+from copies.places import BACKUP, FAR, NEW, start_at
+from copies.test_erasure_after_recovery import erase
+from copies.test_job_output import back_up_beside_deleted_jobs
+from mirror.mirror_world import founder
+from open_bugs import expect_no, open_bug
+
+from bucketlog import Corrupt, Unfinished
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.bucket import EXPRESS
+
+
+@open_bug("gale-02")
+@virtual
+async def test_a_backup_is_sound_though_jobs_are_deleted_during_each_pass(world):
+    await back_up_beside_deleted_jobs(world)
+    with expect_no(Corrupt, "the output of job"):
+        await (await start_at(world, "c", BACKUP)).db.verify(bucket=True)
+
+
+@open_bug("holm-02")
+@virtual
+async def test_a_mirror_that_was_removed_before_a_move_to_another_server_stops_no_erasure(world):
+    a, _ = await founder(world)
+    await a.run(a.db.remove_mirror())
+    await a.run(a.db.move(NEW, endpoint=FAR))
+    world.bucket.inject("denied", "DELETE", EXPRESS)
+    with expect_no(Unfinished, "the mirror"):
+        await erase((await start_at(world, "b", NEW, FAR)).db)
