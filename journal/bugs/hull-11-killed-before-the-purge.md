@@ -1,6 +1,6 @@
 # hull-11: a recovery that is killed as it opens the store leaves erased values
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -8,7 +8,9 @@ Showed: `recover --to BACKUP` was killed after its swap. The rerun exited 4, and
 
 Cause: The purge comes last, and nothing records that it is owed.
 
-Fix: None tried yet. The opening round could record it, for the next collection to finish.
+Fix: The recovery's own round states the purge as a [second pass](../second-passes.md), which the next collection
+finishes. It names the home, so it deletes nothing elsewhere, and it spares a late spare, which may hold a saved write.
 
-Test: `test_a_recovery_that_is_killed_and_run_again_drops_erased_history`, in
-`tests/known_issues/test_open_bugs_of_places.py`.
+Cost: After such a recovery, upkeep makes one more collection and one commit, even if nobody was killed.
+
+Test: `tests/maintenance/test_second_passes.py`.

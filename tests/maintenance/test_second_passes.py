@@ -3,13 +3,14 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, HOME, NEW, open_places, recover_to, start_at
+from copies.places import BACKUP, FAR, HOME, NEW, open_places, recover_to, start_at
 from copies.test_erasure_after_recovery import backed_up, erase, holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
 from mirror.mirror_world import founder
+from upkeep_helpers import until
 
-from bucketlog import Unfinished
+from bucketlog import Conflict, Unfinished, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.mirroring import Mirroring
 from bucketlog_lab.simulation import virtual
@@ -52,6 +53,56 @@ async def test_upkeep_deletes_what_a_killed_process_sent_before_an_erasure(world
         await c.db.keep_up(only_if_overdue=True)
     assert not holding(world.bucket)
     assert (await (await world.start("d")).db.status()).second_pass_at is None
+
+
+async def killed_as_it_recovers_onto_the_backup(world):
+    a, backup = await backed_up(world)
+    await a.run(erase(a.db))
+    world.bucket.delete("head")
+    first = a.machine.new_node()
+    backup.on_write = lambda *_: open_places(world) and first.crash()
+    first.spawn(aio.recover(a.machine.path, to=BACKUP, environment=first.env, bucket=first.bucket))
+    await until(lambda: first.crashed)
+    backup.on_write = None
+    assert holding(backup)
+    return backup
+
+
+@pytest.mark.parametrize("is_asked_for", [True, False])
+@virtual
+async def test_a_collection_finishes_the_purge_of_a_recovery_that_was_killed(world, is_asked_for):
+    backup = await killed_as_it_recovers_onto_the_backup(world)
+    c = await start_at(world, "c", BACKUP)
+    await (c.db.gc() if is_asked_for else asyncio.sleep(3600))
+    assert not holding(backup)
+    assert bool((await c.db.status()).second_pass_at) == is_asked_for  # the erasure's own is not due yet
+    await c.db.verify(bucket=True)
+
+
+@virtual
+async def test_a_stated_purge_deletes_nothing_at_another_home_with_the_same_url(world):
+    backup = await killed_as_it_recovers_onto_the_backup(world)
+    await (await start_at(world, "c", BACKUP, follow=False)).db.move(BACKUP, endpoint=FAR)
+    far, key = world.bucket.place(BACKUP, FAR), holding(backup)[0]
+    far.write(key, backup.read(key))
+    await (await start_at(world, "d", BACKUP, FAR)).db.gc()
+    assert far.read(key)
+
+
+@virtual
+async def test_a_recovery_that_was_overtaken_takes_back_the_head_that_it_kept(world):
+    a, backup = await backed_up(world)
+    [b] = await idle(world, "b")
+    world.bucket.delete("head")
+    keeping = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/heads/" in key)
+    slow = asyncio.ensure_future(recover_to(b, BACKUP, timeout=300))
+    await keeping.reached()
+    await recover_to(a, BACKUP)
+    await erase((await start_at(world, "c", BACKUP)).db)
+    world.bucket.heal()
+    with pytest.raises(Conflict):
+        await slow
+    assert not holding(backup)
 
 
 @virtual

@@ -132,6 +132,7 @@ class _Recovery:
     ) -> None:
         self._checkout, self._client, self._origin = checkout, checkout.client, origin
         self._survey, self._outputs = survey, outputs
+        self._kept_here: list[str] = []  # copies of each `head` that its own is to replace
         self._unanswered: list[Unknown] = []  # swaps that may yet land
 
     async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
@@ -193,6 +194,8 @@ class _Recovery:
             started = Lineage(start.lineage, fork, "recover", commit, held.commit, beyond_trail(disputed, recent))
             lineages = [*(opening.lineages if opening else ancestors(noted, salvage, held, disputed)), started]
             final = records.with_writes(noting(lineages), commit)
+            if (purge := self._survey.purge) and self._survey.left_out.commit is None:
+                final = final.with_writes(purge.stating(time, home.id, held.round, start.round), commit)
             draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
             decide_reset(draft, id, Note(env.author(), message), uploaded)
             frame, index = (
@@ -315,12 +318,15 @@ class _Recovery:
     @asynccontextmanager
     async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
         """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
+        self._kept_here.clear()  # a `head` that it has stopped already is nowhere else
         try:
             yield
         except (Conflict, Diverged, LeaseLost, NotLive):
             with suppress(Unavailable):
                 # After a forwarding address, this one may have landed, and been moved since.
-                if not (self._unanswered or (await examine(self._client)).forward):
+                if not (self._unanswered or (found := await examine(self._client)).forward):
+                    if found.head and found.head.index.history_round >= self._survey.held.round:
+                        await self._client.delete(self._kept_here)  # they may have come after an erasure
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
                     await self._client.delete([names.origin(names.lineage_of(uploaded.key))])
             raise
@@ -407,7 +413,9 @@ class _Recovery:
 
     async def _before_replacing(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> str | None:
         self._account_for(client, surveyed, found)
-        return await self._keep_head(client, found)
+        if (key := await self._keep_head(client, found)) and client is self._client:
+            self._kept_here.append(key)
+        return key
 
     def _account_for(self, client: BucketClient, surveyed: HeadStatus, found: HeadStatus) -> None:
         if found.head:
