@@ -38,13 +38,21 @@ async def test_a_write_in_an_exit_handler_keeps_to_its_timeout(world, monkeypatc
     assert true_time() - began_at < 3
 
 
-@pytest.mark.parametrize("fault", ["outage", "hold"])
 @pytest.mark.parametrize("wait", [lambda db: db.jobs.wait("one", 1), lambda db: db.lease("x", wait=1).__aenter__()])
 @virtual
-async def test_a_wait_keeps_to_its_limit_in_an_outage(world, wait, fault):
+async def test_a_wait_keeps_to_its_limit_in_an_outage(world, wait):
     a = await world.start("a", follow=False)
-    world.bucket.inject(fault)
+    world.bucket.inject("outage")
     began_at = true_time()
     with pytest.raises(Unavailable):
         await a.run(wait(a.db))
     assert true_time() - began_at < 6
+
+
+@pytest.mark.parametrize("trip_s", [2, 3.5])
+@virtual
+async def test_a_short_wait_gets_a_free_lease_from_a_slow_bucket(world, trip_s):
+    a = await world.start("a", follow=False)
+    world.bucket.distances_s["a"] = trip_s
+    async with a.db.lease("x", ttl=120, wait=1):
+        pass

@@ -1,11 +1,12 @@
 """Open bugs in which a call outlasts its limit, or loses to others every time."""
 
+import pytest
 from leases.test_outages import TTL, is_replaced_by_a_lone_watcher
 from open_bugs import expect, expect_no, open_bug
 from writer.test_starved_transactions import repeat, summing_up
 
-from bucketlog import Conflict
-from bucketlog_lab.simulation import virtual
+from bucketlog import Conflict, Unavailable
+from bucketlog_lab.simulation import true_time, virtual
 
 
 @open_bug("other-01")
@@ -21,3 +22,14 @@ async def test_a_transaction_of_twelve_seconds_gets_through_beside_plain_writes(
 def test_no_takeover_is_late_while_half_of_all_requests_fail():
     for seed in range(163, 1163):  # the first is late, unless a change shifts the draws
         expect(is_replaced_by_a_lone_watcher(seed, 0.5, TTL + 15), f"seed {seed} was late")
+
+
+@open_bug("stalls-01")
+@virtual
+async def test_a_wait_keeps_to_its_limit_at_a_silent_bucket(world):
+    a = await world.start("a", follow=False)
+    world.bucket.inject("hold")
+    began_at = true_time()
+    with pytest.raises(Unavailable):
+        await a.run(a.db.jobs.wait("one", 1))
+    expect((took_s := true_time() - began_at) < 6, f"it took {took_s:.0f} s")

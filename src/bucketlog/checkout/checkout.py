@@ -56,6 +56,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _FROZEN_S = 2.0
+_QUICK_S = 0.5  # for a reply
 
 borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this process's checkouts, with their fences
 
@@ -189,7 +190,7 @@ class Checkout:
         """Whether its reads of `head` have just been failing or hanging."""
         return self._poller.schedule.was_troubled(self.env.now())
 
-    def ended_by_outage(self, after_s: float, silence_s: float = SILENCE_S) -> AbstractAsyncContextManager[None]:
+    def ended_by_outage(self, after_s: float, silence_s: float) -> AbstractAsyncContextManager[None]:
         """From `after_s` on, the block raises `Unavailable` once reads of `head` have failed for `silence_s`."""
 
         def is_silent() -> bool:
@@ -198,8 +199,17 @@ class Checkout:
         return ended_by_silence(self.client, after_s, is_silent)
 
     def keeping_to(self, wait_s: float | None) -> AbstractAsyncContextManager[None]:
-        """For a wait for others. One of 0 is a single look, which has the whole timeout."""
-        return self.ended_by_outage(wait_s + SILENCE_S) if wait_s and wait_s < math.inf else nullcontext()
+        """For a wait for others. One of 0 is a single look, and has the whole timeout, as a slow bucket does."""
+        client, failures = self.client, self.client.failures
+
+        def is_refusing() -> bool:
+            is_slow = client.last_failure is None or client.last_failure.is_timeout or client.latency_s > _QUICK_S
+            is_unconfirmed = self.env.now() - self._replica.known.confirmed_at >= SILENCE_S
+            return is_unconfirmed and not is_slow and client.failures > failures + 2 and self.was_troubled()
+
+        if not wait_s or wait_s == math.inf:
+            return nullcontext()
+        return ended_by_silence(client, wait_s + SILENCE_S, is_refusing)
 
     def show_restores(self, progress: Progress) -> None:
         self._replica.catch_up.progress = progress
