@@ -138,6 +138,16 @@ async def test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished(wor
     assert (await db.jobs.show(id)).state == "done"
 
 
+@pytest.mark.parametrize("groups", [(1, 1.0), ({"a": [0, 10**23]}, {"a": [-0.0, 1e23]})])
+@virtual
+async def test_a_limit_takes_equal_numbers_for_one_group(world, starts, groups):
+    db = (await apply_and_start(world, "a", starts.definition(limit=1, limit_by="shard"), concurrency=4)).db
+    for id, shard in enumerate([*groups, 1.5, True]):
+        await db.jobs.submit("job", str(id), {"shard": shard, "seconds": 100})
+    await asyncio.sleep(50)
+    assert starts.ids == ["0", "2", "3"]
+
+
 @virtual
 async def test_a_new_limit_counts_code_that_runs_on(world, starts):
     db, stubborn = (await world.start("user", max_staleness=0)).db, Stubborn()

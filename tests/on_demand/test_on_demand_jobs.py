@@ -1,18 +1,22 @@
 """A runner on demand holds no job's record until it needs it."""
 
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
 from on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows
 from upkeep_helpers import bulk_import
 
+import bucketlog
 from bucketlog import JobDefinition
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.runner.board import Board
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
+from bucketlog_lab.store import Fault
 
 LARGE_LEDGER = replace(TUNING, layer_log_bytes=10_000, job_prune_interval_s=600)
 
@@ -178,6 +182,28 @@ async def test_a_brief_runner_prunes_a_large_ledger_once_nobody_else_has_come():
         await asyncio.sleep(LARGE_LEDGER.job_prune_interval_s + 5)
         await work(await on_demand(world, name="second"), max_jobs=1)
         assert "prune the job ledger" in await messages(full.db, commit)
+
+
+def test_an_outage_fails_no_job_whose_pool_reads_on_demand(store, url, tmp_path):
+    bucketlog.init(url, tmp_path / "full")
+    with bucketlog.open(tmp_path / "full", follow=False) as db:
+        db.commit(put=rows("k/", range(9000)), submit=[{"name": "job", "id": "one"}])
+        db.snapshot(full=True)
+    bucketlog.join(url, tmp_path / "runner", on_demand=True)
+
+    def job(_):
+        store.set_faults([Fault("outage")])
+        (healing := threading.Timer(20, store.clear_faults)).start()
+        try:
+            with ThreadPoolExecutor() as pool:
+                pool.submit(db.get, "k/5000").result()
+        finally:
+            healing.cancel()
+            store.clear_faults()
+
+    with bucketlog.open(tmp_path / "runner", timeout=8) as db:
+        db.work({"job": job}, max_jobs=1)
+        assert db.jobs.show("one").state == "done"
 
 
 @pytest.mark.parametrize("way_out", ["mended", "cancelled"])

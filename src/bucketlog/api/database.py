@@ -45,6 +45,7 @@ from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Un
 from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import (
     ambient_fences,
+    borrowed_clock,
     forget_lost_leases,
     own_fences,
     running_jobs,
@@ -96,6 +97,7 @@ class AsyncDatabase(AsyncAdministration):
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
         self._keeper: Callable[[], object] = weakref.ref(self)  # it closes once nothing refers to that
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
+        checkout.fetching.borrow_clock = borrowed_clock
         if follow:
             checkout.follow()
         else:

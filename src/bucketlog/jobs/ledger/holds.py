@@ -14,6 +14,7 @@ that must not overlap it starts until `rely_on_stop` has ruled that out.
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from decimal import Decimal
 from heapq import merge
 from itertools import chain, islice
 from typing import Final
@@ -51,7 +52,7 @@ class Limit(Struct, frozen=True, omit_defaults=True):
             return f"{job.name}\x01"
         args = decode_value(job.args)
         group = args.get(self.by) if isinstance(args, dict) else None
-        spelled = msgspec.json.encode(group, order="sorted", enc_hook=float)  # for an `ExactFloat`
+        spelled = msgspec.json.encode(_with_whole_numbers(group), order="sorted", enc_hook=float)  # for an `ExactFloat`
         return f"{job.name}\x01{xxh3_128_hexdigest(spelled)}"
 
 
@@ -430,6 +431,15 @@ class HoldsEdit:
             if key in written:
                 return None if (value := written[key]) is None else (value, 0)
         return self._view.get(key)
+
+
+def _with_whole_numbers(value: object) -> object:
+    """So that 1.0 is spelled as 1 is."""
+    if isinstance(value, dict):
+        return {name: _with_whole_numbers(item) for name, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_with_whole_numbers, value))
+    return int(Decimal(repr(value))) if isinstance(value, float) and value.is_integer() else value
 
 
 def _objection(id: str, job: JobRecord | None, when: str) -> str | None:
