@@ -72,4 +72,21 @@ async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(
     for prefix in "head", "inbox/":
         world.bucket.inject("outage", "PUT", prefix, client="slow")
     await start_runner(world, "quick", starts.definition(), ttl=TTL)
-    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["lost", "done"]
+    assert outcomes(await db.jobs.wait("one", timeout=120)) == ["done"]
+
+
+@virtual
+async def test_a_claim_that_never_started_spends_no_attempt_though_its_runner_cannot_commit(world, starts):
+    world.waits_for_spares = False  # with the wait, so slow a runner would send no claim
+    db = (await world.start("director", max_staleness=0)).db
+    await start_runner(world, "slow", starts.definition(attempts=1), ttl=3)
+    slowness = world.bucket.inject("latency", "GET,PUT", "head", client="slow", seconds=4)
+    await db.jobs.submit("job", "one")
+    while (await db.jobs.show("one")).state != "running":
+        await asyncio.sleep(0.1)
+    world.bucket.heal(slowness)
+    for prefix in "head", "inbox/":
+        world.bucket.inject("outage", "PUT", prefix, client="slow")
+    await start_runner(world, "quick", starts.definition(attempts=1), ttl=3)
+    await asyncio.sleep(200)
+    assert (outcomes(await db.jobs.show("one")), starts.ids) == (["done"], ["one"])

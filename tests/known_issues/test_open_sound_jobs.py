@@ -79,24 +79,6 @@ async def test_a_job_does_not_start_beside_its_code_that_cannot_be_stopped(world
     expect(starts[1] >= starts[0] + 200, "two starts of one job ran at once")
 
 
-@open_bug("large-03")
-@virtual
-async def test_a_claim_that_never_started_spends_no_attempt_though_its_runner_cannot_commit(world):
-    world.waits_for_spares = False  # with the wait, so slow a runner would send no claim
-    db, starts = (await world.start("director", max_staleness=0)).db, Starts()
-    await start_runner(world, "slow", starts.definition(attempts=1), ttl=3)
-    slowness = world.bucket.inject("latency", "GET,PUT", "head", client="slow", seconds=4)
-    await db.jobs.submit("job", "one")
-    while (await db.jobs.show("one")).state != "running":
-        await asyncio.sleep(0.1)
-    world.bucket.heal(slowness)
-    for prefix in "head", "inbox/":
-        world.bucket.inject("outage", "PUT", prefix, client="slow")
-    await start_runner(world, "quick", starts.definition(attempts=1), ttl=3)
-    await asyncio.sleep(200)
-    expect(starts, f"the job is {(await db.jobs.show('one')).state}, and never ran")
-
-
 @open_bug("hang-15")
 @virtual
 async def test_a_job_that_has_ended_on_a_full_disk_is_not_started_again(world, monkeypatch):

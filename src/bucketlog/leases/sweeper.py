@@ -221,6 +221,9 @@ class Sweeper:
             self._deleting = asyncio.create_task(self._delete(found.dead))  # sweeps must go on while writes fail
         return min(wait_s for wait_s in waits_s if wait_s > 0)
 
+    def was_unused(self, grant: Grant) -> bool:
+        return (exclusion := self._observations.of(grant).exclusion) is not None and exclusion.is_unused
+
     def _left_s(self, grant: Grant, seems_revoked: bool, reprieve: Reprieve) -> float:
         left_s = 0.0 if seems_revoked else self._observations.time_left_s(grant)
         if grant.may_be_regained:  # an outage may have ended just before this sweeper began

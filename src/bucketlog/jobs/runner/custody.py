@@ -186,10 +186,12 @@ class Custody:
         """Renewals need no commit either. An empty round tells that from a result that is only slow to save."""
         checkout, failures = self._checkout, 0
         await asyncio.sleep(_SAVING_PATIENCE_S)
-        logger.warning("The end of the job %r is not saved yet. %s", self.id, checkout.client.unavailable("commit to"))
+        cause = f" The last failure: {failure.detail}." if (failure := checkout.client.last_failure) is not None else ""
+        logger.warning("The end of the job %r is not saved yet.%s", self.id, cause)
         while True:
             lease = self.lease
             try:
+                lease.check()  # otherwise the rounds would only slow its return from an outage
                 await checkout.outcome(new_id((await checkout.sync()).round, 1, checkout.env.random))
                 failures = 0
             except Error:

@@ -119,6 +119,8 @@ async def work(
 
     def on_expiry(view: LocalView, grant: Grant) -> Request | None:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
+        if entry and entry.claim and sweeper.was_unused(grant):
+            return ledger.transition(entry, entry.stored, f"job {entry.id}: not started")
         return ledger.taking_back(entry, checkout.clock.latest())
 
     async def introduce() -> None:
