@@ -15,8 +15,7 @@ one after those ten TTLs, its stand-in completes the attempt, by the same code a
 Rejected: Only keeping the lease. The job would be `running` for as long as the runner hangs.
 
 Cost: One more file for each command. Its output is shared only once the runner wakes. If the runner's secrets have
-changed since its renewer started, a failure's reason is left out. If a lease around the runner has changed, the result
-waits for the runner.
+changed since its renewer started, a failure's reason is left out. See also dune-03.
 
 Test: `test_commands_that_have_ended_in_a_runner_that_hangs_are_saved_and_start_no_more` in
 `tests/cli/test_cli_blocked_runners.py`.

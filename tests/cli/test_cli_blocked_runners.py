@@ -123,6 +123,33 @@ async def main():
 os.environ["MY_TOKEN"] = "swordfish"
 asyncio.run(main())
 """
+# A block starts its thread, and ends once `hog` has blocked the loop. Then its command ends.
+HUNG_IN_A_BLOCKS_THREAD = """
+import asyncio, contextlib, os, sys, threading, time
+import bucketlog
+
+is_hung = threading.Event()
+
+async def hog(job):
+    while not os.path.exists("started"):
+        await asyncio.sleep(0.05)
+    is_hung.set()
+    time.sleep(600)
+
+async def main():
+    small = bucketlog.JobDefinition(command=["sh", "-c", "touch started; until [ -e left ]; do sleep 0.05; done"])
+    async with bucketlog.aio.open() as db:
+        await db.work({"hog": hog, "small": small}, ttl=4, concurrency=2)
+
+with bucketlog.open() as db:
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease("startup"):
+        threading.Thread(target=lambda: asyncio.run(main())).start()
+        is_hung.wait()
+        if sys.argv[1] == "lost":
+            db.break_lease("startup")
+    open("left", "w").close()
+    time.sleep(600)
+"""
 # Its job `victim` needs only one more turn of the loop when `culprit` blocks that.
 CROWDED_LOOP = """
 import asyncio, sys
@@ -437,6 +464,16 @@ def test_commands_that_have_ended_in_a_runner_that_hangs_are_saved_and_start_no_
     unblock(cli)
     assert b"done=2, failed=2, lost=0" in runner.communicate(timeout=PATIENCE_S)[0]
     assert teammate.get("total").value == 1 and not (cli.folder / "again").exists()
+
+
+@pytest.mark.parametrize(("ending", "expected"), [("held", ["done"]), ("lost", ["lost", "done"])])
+def test_a_hung_runners_result_is_saved_unless_the_block_that_started_it_was_lost(cli, teammate, ending, expected):
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("hog", "small")])
+    cli.start(command=[sys.executable, "-c", HUNG_IN_A_BLOCKS_THREAD, ending])
+    until((cli.folder / "left").exists)
+    define(cli, small=script("true"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == expected
 
 
 def start_timed_out_under_a_limit(cli, teammate):

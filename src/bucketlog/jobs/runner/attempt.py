@@ -382,7 +382,7 @@ class LiveAttempt:
             self._runner.executor.block_watch.note(call, lease.grant.heartbeat, left_s)
         elif not callable(job.function):
             secrets = list(job.secrets), self._transcript.secrets.fingerprint
-            child = Child(self.id, generation, self._retry_delay_s(), *secrets, self._custody.enclosing_grants())
+            child = Child(self.id, generation, self._retry_delay_s(), *secrets, *self._custody.enclosing_leases())
             self._runner.executor.block_watch.note_child(child, lease.grant)
 
     def _retry_delay_s(self) -> float | None:

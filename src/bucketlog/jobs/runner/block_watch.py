@@ -20,6 +20,7 @@ from msgspec import Struct
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.output.result_file import ResultFile
 from bucketlog.leases.grants import Grant
+from bucketlog.leases.parents import ParentLease
 from bucketlog.supervisor.renewer.handle import Renewer
 from bucketlog.supervisor.renewer.shared_file import Alarm, Command, StandIn
 from bucketlog.tasks import call_on
@@ -46,7 +47,8 @@ class Child(Struct, frozen=True, tag=True):
     retry_delay_s: float | None
     secret_names: list[str]
     secrets_fingerprint: int
-    fences: list[tuple[bytes, int]]  # that the runner itself is under
+    parents: list[ParentLease]  # that the runner itself is under
+    fences: list[tuple[bytes, int]]  # any other grants that it is under
 
 
 class Overdue(Struct, frozen=True):

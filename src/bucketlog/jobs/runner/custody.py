@@ -26,12 +26,14 @@ from bucketlog.jobs.runner.completion import is_refusal
 from bucketlog.jobs.runner.giving_up import give_up_openly
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
+from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.deadline import Timing
-from bucketlog.leases.fences import borrowers, enclosing_fences
+from bucketlog.leases.fences import borrowers, enclosing_fences, parent_leases
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request, new_id
@@ -224,9 +226,10 @@ class Custody:
             )
         raise RunnerFenced
 
-    def enclosing_grants(self) -> list[tuple[bytes, int]]:
-        """For another process to fence the result by."""
-        return [(fence.key, fence.generation) for fence in self._enclosing]
+    def enclosing_leases(self) -> tuple[list[ParentLease], list[tuple[bytes, int]]]:
+        """For another process to fence the result by: those that can be handed on, and its ancestors' grants."""
+        grants = [(fence.key, fence.generation) for fence in self._enclosing if isinstance(fence, HoldersFence)]
+        return [*parent_leases(self._checkout), *blocks_as_parents()], grants
 
     def is_mine(self, attempt: Attempt) -> bool:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""

@@ -17,6 +17,7 @@ from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import Call, Child
 from bucketlog.jobs.runner.completion import Verdict, consequences, is_refusal, record_after, short, verdict_on
 from bucketlog.jobs.runner.execution import Ending, take_result
+from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
@@ -86,7 +87,7 @@ async def _verdict(checkout: Checkout, result_file: ResultFile, ending: Ending) 
 
 
 async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: Verdict) -> None:
-    """Raises `LeaseLost` if a lease around the runner has changed: only the runner can tell whether that was a loss."""
+    """Raises `LeaseLost` if a lease around the runner is lost, or may be."""
     if verdict.error and ending.transcript.secrets.fingerprint != child.secrets_fingerprint:
         verdict = verdict._replace(error="Its runner was blocked, so the reason could not be masked, and is left out.")
     refused: Request | None = None
@@ -99,7 +100,8 @@ async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: V
         holds = await checkout.read(partial(consequences, checkout, entry=entry, stored=stored, jobs=jobs), None)
         request = ledger.joined(saved, holds, ledger.transition(entry, stored, f"job {child.id}: {outcome}"))
         try:
-            await checkout.commit(closing(grant, replace(request, fences=child.fences if result else [])))
+            grants, parents = (child.fences, child.parents) if result else ([], [])
+            await checkout.commit(closing(grant, replace(request, fences=grants)), inherited_fences(checkout, parents))
         except Conflict as conflict:
             if is_refusal(conflict, request, refused):
                 raise

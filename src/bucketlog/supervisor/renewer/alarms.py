@@ -1,6 +1,7 @@
 """When a blocked runner's callables are timed out from outside, and its commands let go. No safety rests on it."""
 
 import subprocess
+from collections import Counter
 from contextlib import suppress
 from typing import Final
 
@@ -9,6 +10,7 @@ from bucketlog.supervisor.renewer.runner_process import RunnerProcess
 from bucketlog.supervisor.renewer.shared_file import Alarm, Pulse, SharedFile, StandIn, command_for
 
 _PATIENCE_TTLS: Final = 10  # with a kept GIL: any thread may have it, and the job may need only one more turn
+_MOST_FAILURES: Final = 3
 
 
 class Stall:
@@ -53,6 +55,7 @@ class StandIns:
     def __init__(self, file: SharedFile, runner: RunnerProcess) -> None:
         self._file, self._runner = file, runner
         self._started: dict[StandIn, tuple[subprocess.Popen[bytes], float]] = {}  # with the time for another try
+        self._failures: Counter[StandIn] = Counter()
 
     def ensure(self, stand_in: StandIn, pause_s: float) -> None:
         if stand_in not in self._started:
@@ -66,3 +69,9 @@ class StandIns:
         for stand_in, (process, again_at) in list(self._started.items()):
             if process.poll() is not None and uptime_s() > again_at:
                 del self._started[stand_in]
+                self._failures.update([stand_in] if process.returncode else [])
+
+    def keeps_failing(self, stand_in: StandIn, is_bucket_up: bool) -> bool:
+        if not is_bucket_up:
+            del self._failures[stand_in]
+        return self._failures[stand_in] >= _MOST_FAILURES

@@ -190,9 +190,11 @@ class Server:
         self._stall.count(seconds if is_running else 0.0, pulse)
         for command in commands:
             if (its := self._heartbeats.get(command.heartbeat)) and self._stall.is_hang(its.deadline.timing.ttl_s):
-                if read_exit(command.exit_file):
-                    self._stand_ins.ensure(command.stand_in, its.deadline.timing.ttl_s)
-                else:
+                ttl_s, has_ended = its.deadline.timing.ttl_s, read_exit(command.exit_file) is not None
+                is_renewed = self._env.age_s(its.deadline.renewed_at) < ttl_s
+                if has_ended:
+                    self._stand_ins.ensure(command.stand_in, ttl_s)
+                if not has_ended or self._stand_ins.keeps_failing(command.stand_in, is_renewed):
                     its.give_up(command.token)
         for id, alarm in alarms.items():
             if id not in self._countdowns:
