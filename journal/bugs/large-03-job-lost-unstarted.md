@@ -1,6 +1,6 @@
 # large-03: a job ends `lost` without ever running, though its runner lives
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, a model, in the simulation's seeds 701306 and 702063, and then on real processes. Seed 4516 had shown it before.
 
@@ -20,6 +20,6 @@ do better. The real case passed 20 of 20 runs, where c3f3903 failed 4 of 16 besi
 
 **Test.** `tests/jobs/test_job_late_claims.py`.
 
-Still open: If its runner cannot commit for a minute, a job that never started still spends an attempt. Nothing more was
-tried. The heartbeat could state whether the job has started, for the sweeper to go by. The test of this is in
-`tests/known_issues/test_open_sound_jobs.py`.
+Second fix: After that minute the runner excludes the grant from its heartbeat, and states there that it was never used.
+Whoever takes the job back then records no attempt, unless it is of 0.3.0. A runner that dies, or can write no
+heartbeat, between its claim and the start still costs one: nothing tells that from a job that has started.
