@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from namespaces import in_namespaces
 from shell import PATIENCE_S, until
 from test_cli_runners import define, outcomes, script
 
+from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog_lab.store import Fault
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
@@ -496,6 +498,36 @@ def test_a_job_that_was_timed_out_from_outside_keeps_its_turn_though_the_renewer
 def test_a_job_that_was_timed_out_from_outside_keeps_no_turn_for_a_paused_or_dead_runner(cli, teammate, number):
     start_timed_out_under_a_limit(cli, teammate).send_signal(number)
     assert teammate.jobs.wait("two", PATIENCE_S).state == "done"
+
+
+def test_a_job_that_was_timed_out_from_outside_is_marked_again_after_a_pause(cli, teammate):
+    runner = start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1, limit=1)
+    assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
+    runner.send_signal(signal.SIGSTOP)
+    until(lambda: not teammate.leases())
+    runner.send_signal(signal.SIGCONT)
+    until(lambda: [lease.name for lease in teammate.leases()] == ["code of job one"])
+    until(lambda: "count the code of job one" in [commit.message for commit in teammate.log(system=True)])
+    teammate.jobs.submit("task", "two")
+    assert teammate.jobs.wait("two", 5).state == "pending" and starts(cli) == ["blocking"]
+    unblock(cli)
+    until(lambda: len(starts(cli)) == 2)
+
+
+def test_a_signal_to_a_hung_runners_whole_service_fails_no_command(cli, teammate):
+    os.mkfifo(cli.folder / "gate")
+    teammate.commit(submit=[{"name": name, "id": name} for name in ("hog", "small")])
+    service = [cli.start(command=[sys.executable, "-c", HUNG_RUNNER, "CDLL"]).pid]
+    until((cli.folder / "hogging").exists)
+    processes = list(filter(None, (read_process(int(path.name)) for path in Path("/proc").glob("[0-9]*"))))
+    for pid in service:
+        service += [process.pid for process in processes if process.parent == pid]
+    for pid in service[1:]:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+    define(cli, small=script("true"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("small", PATIENCE_S)) == ["stopped", "done"]
 
 
 def test_a_thread_that_was_timed_out_from_outside_keeps_its_turn_once_work_has_returned(cli, teammate):

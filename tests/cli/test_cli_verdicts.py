@@ -330,7 +330,7 @@ def test_a_runner_that_is_stopped_marks_what_a_stalled_reader_misses(cli, teamma
     [
         f"find .bucketlog/results -type d -empty -delete; {RESULT}",
         "find .bucketlog/results -exec touch -t 202001010000 {} +",
-        "find .bucketlog/results -exec touch {} ';' -exec sleep 0.02 ';'",
+        "find .bucketlog/results -type f -exec touch {} +",
     ],
 )
 def test_a_job_may_prune_empty_folders_and_set_dates(cli, teammate, tidying):
@@ -350,3 +350,11 @@ def test_a_stop_that_ends_a_filter_after_its_job_is_marked(cli, teammate):
     runner.terminate()
     assert runner.wait(PATIENCE_S) == 0
     assert "[processes that the job left" in "".join(part.text for part in teammate.jobs.logs("one"))
+
+
+def test_a_touch_of_every_file_hides_no_deleted_result(cli, teammate):
+    touching = "find .bucketlog/results -type f -exec touch -t 202001010000 {} +"
+    define(cli, task=script(f'{RESULT}; rm "$BUCKETLOG_RESULT"; {touching}'))
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert teammate.jobs.show("one").state == "failed"

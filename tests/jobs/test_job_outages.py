@@ -340,16 +340,22 @@ async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync
     assert ended
 
 
+@pytest.mark.parametrize("writes", [1, 150], ids=["quiet store", "busy store"])
 @virtual
-async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(world, starts):
+async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(world, starts, writes):
     db = (await world.start("director", max_staleness=0)).db
     await db.jobs.submit("job", "one", {"seconds": 20})
     await start_runner(world, "holder", starts.definition())
     await until(lambda: starts)
     await start_runner(world, "other", starts.definition())
     world.bucket.inject("internal", None, "lineages/", client="holder")
-    await db.put("k", 1)
-    assert outcomes(await db.jobs.wait("one", 400)) == ["lost", "done"]
+    if writes > 1:
+        for prefix in "head", "inbox/":
+            world.bucket.inject("internal", "PUT", prefix, client="holder")
+    for number in range(writes):
+        await db.put("k", number)
+        await asyncio.sleep(2)
+    assert outcomes(await db.jobs.wait("one", 302 - 2 * writes)) == ["lost", "done"]
 
 
 @pytest.mark.parametrize("outage_s", [141, 173, 305])

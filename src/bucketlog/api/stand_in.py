@@ -9,6 +9,7 @@ import msgspec
 
 from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import open_async
+from bucketlog.jobs.ledger.stragglers import StragglerMark
 from bucketlog.jobs.runner.block_watch import Child, Overdue
 from bucketlog.jobs.runner.overdue import save_end, time_out
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess
@@ -23,21 +24,30 @@ async def _run(file: SharedFile, place: int, runner: RunnerProcess, overdue: Ove
         if isinstance(overdue.job, Child):
             await save_end(checkout_of(db), overdue.job)
         else:
-            has_ended = asyncio.Event()
-            timing_out = time_out(checkout_of(db), overdue.job, overdue.ttl_s, has_ended)
-            await asyncio.gather(_watch_call(file, runner, overdue, has_ended), timing_out)
+            mark = StragglerMark(checkout_of(db), overdue.job.id, overdue.ttl_s)
+            while _is_calling(file, runner, overdue):
+                if runner.is_running:
+                    has_ended = asyncio.Event()
+                    timing_out = time_out(checkout_of(db), overdue.job, mark, overdue.ttl_s, has_ended)
+                    await asyncio.gather(_watch_call(file, runner, overdue, has_ended), timing_out)
+                await asyncio.sleep(_LOOK_S)
 
 
 async def _watch_call(file: SharedFile, runner: RunnerProcess, overdue: Overdue, has_ended: asyncio.Event) -> None:
-    """A pause of a TTL counts as its end, since that would end any lease that the runner held itself."""
+    """A pause of a TTL counts as its end for now, since that would end any lease that the runner held itself."""
     paused_s = 0.0
-    while paused_s < overdue.ttl_s and runner.is_alive and not runner.has_closed(overdue.descriptor, file.descriptor):
-        with suppress(OSError):
-            if not any(isinstance(it, Alarm) and it.id == overdue.job.generation for _, it in file.all_orders()):
-                break
+    while paused_s < overdue.ttl_s and _is_calling(file, runner, overdue):
         await asyncio.sleep(_LOOK_S)
         paused_s = 0.0 if runner.is_running else paused_s + _LOOK_S
     has_ended.set()
+
+
+def _is_calling(file: SharedFile, runner: RunnerProcess, overdue: Overdue) -> bool:
+    if not runner.is_alive or runner.has_closed(overdue.descriptor, file.descriptor):
+        return False
+    with suppress(OSError):
+        return any(isinstance(it, Alarm) and it.id == overdue.job.generation for _, it in file.all_orders())
+    return True
 
 
 def main(file: str, place: str, pid: str, started_at: str, overdue: str) -> None:

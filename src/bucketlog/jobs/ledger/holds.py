@@ -206,12 +206,17 @@ class HoldsEdit:
                 self._give_permit(entry.id, limit.gate(entry.stored))
         marks = self._view.scan(keys.STRAGGLERS, prefix_end(keys.STRAGGLERS))
         for id in (key.removeprefix(keys.STRAGGLERS).decode() for key, _, _ in marks):
-            if (job := self.find(id)) and job.name == name and not self._held_job(id):
-                self._return_permit(id)
-                self._give_permit(id, limit.gate(job))
-                if self._has_ended(id, job) and keys.job_key(id) not in self._assumed:
-                    self._store(id, job)  # runners look at an ended job's ties when its record changes
+            if (job := self.find(id)) and job.name == name:
+                self.count_straggler(id)
         return True
+
+    def count_straggler(self, id: str) -> None:
+        """Give a permit, room or not, to a job whose code runs on."""
+        if (job := self.find(id)) and (limit := self._limit(job.name)) and not self._held_job(id):
+            self._return_permit(id)
+            self._give_permit(id, limit.gate(job))
+            if self._has_ended(id, job) and keys.job_key(id) not in self._assumed:
+                self._store(id, job)  # runners look at an ended job's ties when its record changes
 
     def leave_to(self, move: Move, id: str, job: JobRecord) -> list[Expectation] | None:
         """What a claim must expect, so that every gate is open when it lands. None if the job must be recalled.

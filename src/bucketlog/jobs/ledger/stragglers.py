@@ -42,6 +42,11 @@ class StragglerMark:
         self._lease: HeldLease | None = None
         self._is_broken = False
 
+    @property
+    def is_owed(self) -> bool:
+        """Whether it has been taken before, and nobody has broken it."""
+        return self._lease is not None and not self._is_broken
+
     async def take(self) -> bool:
         """One try."""
         checkout = self._checkout

@@ -25,7 +25,7 @@ class ResultFile:
     """In a folder of one attempt's own, which also has a file with the job's id.
 
     The result is in a backdated subfolder, whose date tells one that was deleted from one that was never written. A
-    hidden file there keeps that from being pruned as empty, and shows if all dates have been set, as `touch` can do.
+    hidden file there keeps that from being pruned as empty, and shows if everything has been given one date.
     """
 
     def __init__(self, checkout: Checkout, generation: int) -> None:
@@ -34,6 +34,7 @@ class ResultFile:
         self.path = self.folder / "result" / "result.json"
         self._witness = self.path.with_name(".date")
         self.exit = self.folder / "exit"  # from its keeper. While that is there, nothing else has been removed.
+        self.bystander = self.folder / "bystander"  # the id of a process that only a signal to the whole service ends
         self.unstarted = self.folder / "unstarted"  # there until a function has been loaded
 
     def prepare(self, id: str) -> None:
@@ -68,7 +69,7 @@ class ResultFile:
     def _seems_unused(self) -> bool:
         with suppress(FileNotFoundError, NotADirectoryError, ValueError):
             date = int(self._witness.read_text())
-            return self.path.parent.stat().st_mtime == date or self._witness.stat().st_mtime != date
+            return self.path.parent.stat().st_mtime in (date, self._witness.stat().st_mtime)
         return False
 
     def _read(self) -> Any:

@@ -36,7 +36,7 @@ from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.view import LocalView
-from bucketlog.protocol.proposals import Expectation, Request, new_id
+from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of
 
 T = TypeVar("T")
@@ -50,7 +50,7 @@ _MOST_LATE_CLAIMS: Final = 2  # then another runner may do better
 _DISK_PATIENCE_S: Final = 30.0
 _DISK_LOOK_S: Final = 1.0
 _SAVING_PATIENCE_S: Final = 30.0
-_MOST_FAILED_ROUNDS: Final = 2
+_MOST_FAILED_TRIALS: Final = 2
 
 
 class _TryAgain(Exception):
@@ -185,20 +185,21 @@ class Custody:
         return _beside(self._let_go_if(lambda: isinstance(self._checkout.health.error, DiskError)))
 
     async def _let_go_if_commits_fail(self) -> None:
-        """Renewals need no commit either. An empty round tells that from a result that is only slow to save."""
+        """Renewals need no commit either. An idle one tells that from a result that is only slow to save."""
         checkout, failures = self._checkout, 0
+        trial = Request(ledger.writes_of({keys.slot_key(self.claim.runner, -1): None}), message="runner tries a commit")
         await asyncio.sleep(_SAVING_PATIENCE_S)
         cause = f" The last failure: {failure.detail}." if (failure := checkout.client.last_failure) is not None else ""
         logger.warning("The end of the job %r is not saved yet.%s", self.id, cause)
         while True:
             lease = self.lease
             try:
-                lease.check()  # otherwise the rounds would only slow its return from an outage
-                await checkout.outcome(new_id((await checkout.sync()).round, 1, checkout.env.random))
+                lease.check()  # otherwise the trials would only slow its return from an outage
+                await checkout.commit(trial)
                 failures = 0
             except Error:
                 failures = 0 if lease.is_lost else failures + 1
-            if failures >= _MOST_FAILED_ROUNDS:
+            if failures >= _MOST_FAILED_TRIALS:
                 await give_up_openly(checkout, lease)
             await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
 

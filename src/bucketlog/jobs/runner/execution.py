@@ -114,6 +114,7 @@ class Executor:
             if definition.function:
                 result_file.unstarted.touch()
             bystander = self._living_bystander()
+            result_file.bystander.write_text(str(bystander.pid))
             relay = Relay(ending.transcript, self.echo)
         except OSError as error:
             raise CannotStart(f"Could not prepare its process: {error}.") from error

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Error, InvalidInput
-from bucketlog.jobs.ledger import ledger
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry
 from bucketlog.jobs.ledger.stragglers import StragglerMark
 from bucketlog.jobs.output.result_file import ResultFile
@@ -21,12 +22,13 @@ from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
+from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog.supervisor.watchdog.messages import read_exit
 
 _RETRY_S: Final = 0.25
 
 
-async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyncio.Event) -> None:
+async def time_out(checkout: Checkout, call: Call, mark: StragglerMark, ttl_s: float, has_ended: asyncio.Event) -> None:
     """Ends the attempt, which refuses its writes, and keeps a straggler's mark until the code `has_ended`."""
     id, clock = call.id, checkout.clock
 
@@ -42,17 +44,26 @@ async def time_out(checkout: Checkout, call: Call, ttl_s: float, has_ended: asyn
         stored = record_after(checkout, entry.stored, claim, attempt, call.retry_delay_s)
         return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
 
+    def counting(view: LocalView) -> Request | None:
+        """Its permit was taken back if its mark was gone for a while."""
+        edit = HoldsEdit(view, clock.latest())
+        if not view.get(keys.permit_key(id)):
+            edit.count_straggler(id)
+        return ledger.in_one_commit([edit.request(admits=False)], f"count the code of job {id}")
+
     async def end_and_outlast() -> None:
         while not has_ended.is_set():
             with suppress(Error):
                 await checkout.update(ending)
+                await checkout.update(counting)
                 break
             await asyncio.sleep(_RETRY_S)
         await has_ended.wait()
 
     while not has_ended.is_set():
         with suppress(Error):
-            if await checkout.read(ending, 0) and await (mark := StragglerMark(checkout, id, ttl_s)).take():
+            is_claimed = await checkout.read(ending, 0) is not None
+            if (is_claimed or mark.is_owed) and await mark.take():
                 await mark.keep_until(end_and_outlast)
         with suppress(TimeoutError):
             await asyncio.wait_for(has_ended.wait(), ttl_s / 3)
@@ -79,6 +90,8 @@ async def _verdict(checkout: Checkout, result_file: ResultFile, ending: Ending) 
         return Verdict("stopped", "Its runner could not load its function.")
     await take_result(result_file, ending, asyncio.Event())
     if not ending.succeeded and ending.result is None:
+        if (bystander := read_process(int(result_file.bystander.read_text()))) is None or bystander.state == b"Z":
+            return Verdict("stopped", "It was told to stop along with its runner.")
         return Verdict("failed", ending.error)
     try:
         return verdict_on(checkout, ending.result, ending.transcript.secrets)
