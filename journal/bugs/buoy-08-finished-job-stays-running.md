@@ -10,16 +10,17 @@ Showed: The job was still `running` 12 TTLs after its command ended, beside a he
 Cause: From reading: the writer cannot secure the last round, and never posts to the inbox instead. Its heartbeat goes
 on.
 
-Fix: Once an end has been unsaved for 30 s, the runner warns, and tries an empty round. If two fail while its lease
-holds, it stops renewing that. It goes on trying, and saves the result if nobody has started the job meanwhile.
+Fix: Once an end has been unsaved for 30 s, the runner warns, and tries a commit that changes nothing. If two fail while
+its lease holds, it excludes that from its heartbeat. It goes on trying, and saves the result if nobody has started the
+job meanwhile.
 
-Failed attempt: That alone started jobs again after an outage of everyone's commits, in 3 of 6 runs. So a sweeper now
-makes an empty round whenever a job first falls overdue, and its failure gives the holder the usual reprieve.
+Failed attempts: That alone started jobs again after an outage of everyone's commits, in 3 of 6 runs. So a sweeper first
+makes an empty round, whose failure gives the holder the usual reprieve. Doing that for every overdue job made 27 of 200
+takeovers late on a lossy link, so it is done only for excluded ones.
 
 Rejected: Posting the completion. Nobody reads the inbox of a quiet store.
 
-Cost: The job runs again elsewhere, as after any runner that is cut off. A takeover costs an empty round. A sweeper of
-0.3.0 makes none.
+Cost: The job runs again elsewhere, as after any runner that is cut off. See also dune-09.
 
 Test: `test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended` and the next, in
 `tests/jobs/test_job_outages.py`.

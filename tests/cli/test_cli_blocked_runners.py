@@ -504,14 +504,15 @@ def test_a_job_that_was_timed_out_from_outside_is_marked_again_after_a_pause(cli
     runner = start_blocked(cli, teammate, "blocks_the_loop", timeout_s=1, limit=1)
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["timeout"]
     runner.send_signal(signal.SIGSTOP)
-    until(lambda: not teammate.leases())
+    teammate.jobs.submit("task", "meanwhile")
+    assert teammate.jobs.wait("meanwhile", PATIENCE_S).state == "done"
     runner.send_signal(signal.SIGCONT)
     until(lambda: [lease.name for lease in teammate.leases()] == ["code of job one"])
     until(lambda: "count the code of job one" in [commit.message for commit in teammate.log(system=True)])
     teammate.jobs.submit("task", "two")
-    assert teammate.jobs.wait("two", 5).state == "pending" and starts(cli) == ["blocking"]
+    assert teammate.jobs.wait("two", 5).state == "pending"
     unblock(cli)
-    until(lambda: len(starts(cli)) == 2)
+    assert teammate.jobs.wait("two", PATIENCE_S).has_ended
 
 
 def test_a_signal_to_a_hung_runners_whole_service_fails_no_command(cli, teammate):

@@ -18,3 +18,13 @@ def test_a_reader_of_the_runners_standard_error_misses_nothing_by_stalling(cli):
     lines = runner.communicate(timeout=PATIENCE_S)[1].count(b"@@@@@@@\n")
     assert lines
     expect(8 * lines == size, f"it got {8 * lines} of {size} bytes")
+
+
+@open_bug("dune-07")
+def test_a_deleted_result_is_not_taken_for_none_once_all_dates_are_set(cli):
+    script = 'echo {} > "$BUCKETLOG_RESULT"; rm "$BUCKETLOG_RESULT"; '
+    script += "find .bucketlog/results -exec touch -t 202001010000 {} +"
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("job", "one")
+        db.work({"job": bucketlog.JobDefinition(command=["sh", "-c", script])}, until_idle=True)
+        expect(db.jobs.show("one").state == "failed", "it is done, with no result")
