@@ -10,6 +10,4 @@ Cause: The fix of job-47 took every id that begins with the job's name and `@` f
 
 Fix: It parses the id.
 
-Cost: From reading, a real slot that waited under a `limit` is still written off once it is lost, as a retried one is.
-
 Test: `test_a_lost_job_whose_id_only_looks_like_a_slots_is_still_finished` in `tests/jobs/test_job_overlap.py`.
