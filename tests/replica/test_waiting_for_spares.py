@@ -263,6 +263,7 @@ async def test_a_poster_reads_the_anchor_only_beside_a_spare(world):
     anchors = sum(world.bucket.count("GET", names.ANCHOR, node.name) for node in posters)
     spares = sum(world.bucket.count("GET", names.LINEAGES, node.name) for node in posters) - anchors
     assert anchors <= spares + sum(world.bucket.count("PUT", names.LINEAGES, node.name) for node in posters)
+    assert anchors < 2.5 * sum(map(len, posters.values()))  # a write sees about two new rounds
 
 
 @pytest.mark.parametrize("fault", ["hang_reply", "hold"])
