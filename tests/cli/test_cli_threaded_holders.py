@@ -61,8 +61,8 @@ os._exit(0)
 """
 ONE_LONG_CALL = """
 import ctypes, bucketlog
-with bucketlog.open() as db, db.lease("x", ttl=9):
-    ctypes.{library}(None).sleep(10)
+with bucketlog.open() as db, db.lease("x", ttl=3):
+    ctypes.{library}(None).sleep(4)
     db.put("k", 1)
 print("kept")
 """

@@ -132,6 +132,18 @@ async def test_a_holders_downloads_of_large_writes_do_not_cost_its_lease():
 
 
 @virtual
+async def test_a_holders_failing_downloads_hold_up_no_others():
+    with World() as world:
+        writer, holder = await world.start("writer"), await world.start("holder")
+        await take(holder)
+        world.bucket.inject("internal", "GET", "old/")
+        for n in range(16):
+            holder.spawn(checkout_of(holder.db).client.read_of_log(f"old/{n}", bytes))
+        await writer.run(writer.db.put("k", world.bucket.random.randbytes(100_000).hex()))
+        await asyncio.wait_for(holder.run(holder.db.put("own", 1)), 3)
+
+
+@virtual
 async def test_a_holder_whose_replies_are_only_slow_keeps_up_with_large_writes():
     with World(tuning=Tuning(upkeep_check_s=1e6)) as world:
         world.bucket.distances_s["far"] = 1.2

@@ -341,7 +341,7 @@ class BucketClient:
         )
         return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")
 
-    async def read(self, key: str, decode: Callable[[bytes], T]) -> T:
+    async def read(self, key: str, decode: Callable[[bytes], T], on_failure: Callable[[], object] = bool) -> T:
         """`decode` checks the bytes, and raises `Corrupt` unless they are the object's.
 
         However often a read fails, it takes another kind of answer to make that `DamagedObject` or `Missing`.
@@ -360,6 +360,7 @@ class BucketClient:
                     damage = DamagedObject(f"{key} is damaged in the bucket: {error}", advice="Run `bucketlog verify`.")
                     damage.key, damage.body = key, reply.body
                     raise damage from error
+            on_failure()
             if reply.may_be_missing and (misses := misses + 1) >= _MISSES_BEFORE_LISTING:
                 if (entry := await self.look_up(key)) is None:
                     self.note_failure(f"read {key}", reply)
@@ -378,8 +379,8 @@ class BucketClient:
 
     async def read_of_log(self, key: str, decode: Callable[[bytes], T]) -> T:
         """A segment or an attachment."""
-        async with self.log_downloads.turn():
-            return await self.read(key, decode)
+        async with self.log_downloads.turn() as leave:
+            return await self.read(key, decode, leave)
 
     def note_progress(self, key: str) -> None:
         self.progress += key not in self._read_keys

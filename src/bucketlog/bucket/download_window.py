@@ -6,7 +6,7 @@ So the number doubles, unless a narrow link has made them slow. A bucket that is
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Final, Protocol
 
@@ -36,33 +36,37 @@ class DownloadWindow:
         self._client = client
         self._size = _FIRST_SIZE
         self._waiting: deque[asyncio.Event] = deque()
-        self._running = 0
+        self._running: set[asyncio.Event] = set()
 
     @asynccontextmanager
-    async def turn(self) -> AsyncIterator[None]:
+    async def turn(self) -> AsyncIterator[Callable[[], None]]:
+        """Gives a way to leave early, for one that has failed: its retries must not keep the others out."""
+
+        def leave() -> None:
+            if not admitted.is_set():
+                self._waiting.remove(admitted)
+            self._running.discard(admitted)
+            self._admit()
+
         self._waiting.append(admitted := asyncio.Event())
         try:
             self._admit()
             await admitted.wait()
             client, traffic = self._client, self._client.bucket.traffic
             began_at, moved_bytes, failures = client.env.now(), traffic.moved_bytes, client.failures
-            yield
+            yield leave
             self._resize(client.env.now() - began_at, traffic.moved_bytes - moved_bytes, client.failures > failures)
         finally:
-            if admitted.is_set():
-                self._running -= 1
-            else:
-                self._waiting.remove(admitted)
-            self._admit()
+            leave()
 
     def _admit(self) -> None:
-        while self._waiting and (self._running < self._size or not self._client.holds_leases):
-            self._waiting.popleft().set()
-            self._running += 1
+        while self._waiting and (len(self._running) < self._size or not self._client.holds_leases):
+            (admitted := self._waiting.popleft()).set()
+            self._running.add(admitted)
 
     def _resize(self, took_s: float, moved_bytes: int, has_any_failed: bool) -> None:
         is_slow = took_s > max(_SLOW_S, _SLOW_DISTANCES * self._client.distance_s, moved_bytes / _NARROW_BYTES_PER_S)
         if is_slow and not has_any_failed:
-            self._size = max(1, min(self._size, self._running) // 2)
+            self._size = max(1, min(self._size, len(self._running)) // 2)
         elif self._waiting and not is_slow:
             self._size += 1

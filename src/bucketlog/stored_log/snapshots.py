@@ -17,5 +17,5 @@ async def read_numbered_manifest(client: BucketClient, snapshot: SnapshotRef) ->
 
 
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:
-    async with client.part_downloads.turn():
-        return await client.read(ref.key, ref.verified)
+    async with client.part_downloads.turn() as leave:
+        return await client.read(ref.key, ref.verified, leave)
