@@ -53,3 +53,23 @@ async def test_footprints_of_a_history_that_was_rolled_back_prove_nothing():
         world.bucket.objects.clear()
         with pytest.raises(Diverged):
             await recover_to(b, BACKUP)
+
+
+@virtual
+async def test_a_leap_to_another_history_with_equal_records_proves_nothing():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = await idle(world, "a", "b")
+        await b.db.put("k", 1)
+        earlier = dict(world.bucket.objects)
+        await a.db.put("only in the backup", 1)
+        await a.db.delete("only in the backup")
+        await a.db.backup(BACKUP)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await b.db.put("token", 1)
+        await b.db.snapshot()
+        await erase(b.db)
+        await a.db.sync()
+        world.bucket.objects.clear()
+        with pytest.raises(Diverged):
+            await recover_to(a, BACKUP)

@@ -173,16 +173,22 @@ class CatchUp:
 
     async def _require_prefix(self, held: Position, head: Head, is_damaged: bool) -> None:
         if await self._is_in_history(held, head):
-            return note_leap(self._local.folder, held, head.position)
+            return self._note_leap(held, head, is_by_records=divergence.require_ancestor(held, head))
         damage = None if is_damaged else await self._find_damage()
         if is_remembered := await self._is_remembered(held, head):
-            note_leap(self._local.folder, held, head.position)
+            self._note_leap(held, head, is_by_records=divergence.has_same_records(held, head))
         if damage and not is_remembered:
             finding = f"it is too old to compare with the log, and its records do not match its own digest ({damage})"
             raise divergence.diverged(finding) from damage
         if damage or not is_remembered:  # the trail proves its position, but not what someone may have edited
             with suppress(Corrupt) if is_damaged or damage else nullcontext():
                 await self.keep_copy()
+
+    def _note_leap(self, held: Position, head: Head, *, is_by_records: bool) -> None:
+        """Two histories can end in equal records, so only a chain proves descent."""
+        named = [*(ref.position for ref in head.index.snapshots), *(each.fork for each in head.index.lineages)]
+        if not is_by_records or any(at and at.chain == held.chain for at in named):
+            note_leap(self._local.folder, held, head.position)
 
     async def _kept_by_recovery(self, held: Position, head: Head) -> Position | None:
         """The round of the copy's last commit, if a recovery kept that and lost only the rounds after it."""
