@@ -492,3 +492,10 @@ async def test_reads_of_leases_wait_out_an_outage_together():
         async with asyncio.timeout(6):
             for _ in [client.send("leases") for _ in range(5)]:
                 assert (await client.lines.get())["error"]["data"]["error"] == "Unavailable"
+
+
+@with_a_client
+async def test_a_status_that_waits_its_turn_reports_an_outage(client, node, other):
+    node.machine.world.bucket.inject("outage")
+    for _ in [client.send("status") for _ in range(3)]:
+        assert (await client.lines.get())["result"]["state"] == "unreachable"

@@ -188,8 +188,11 @@ class Connection:
         await self._await_turn(call, earlier)
         if call.kind is not Kind.READ or call.reads_the_copy:
             return await self._run(call)
-        async with checkout.ended_by_outage(left_s() + _LAST_CHANCE_S, checkout.timeout_s):
-            return await self._run(call)
+        try:
+            async with checkout.ended_by_outage(left_s() + _LAST_CHANCE_S, checkout.timeout_s):
+                return await self._run(call)
+        except Unavailable as outage:
+            return await call.answer_in(outage, self._client.db)
 
     async def _await_turn(self, call: Call, earlier: _Earlier) -> None:
         """Reads wait for the bucket side by side, and take turns only at the local copy."""

@@ -9,6 +9,8 @@ from contextlib import suppress
 from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
+from msgspec.structs import replace
+
 from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
@@ -16,7 +18,7 @@ from bucketlog.api.results import Position
 from bucketlog.cli.options import commit_or_moment, dated, moment
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
-from bucketlog.errors import InvalidInput
+from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
 _ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
@@ -96,6 +98,13 @@ class Call:
         await checkout_of(db).read(lambda _: None, max_staleness)
         # Given a bound, `jobs.show` still asks the bucket about a job that the copy lacks.
         self._caught_up = with_max_staleness(db, math.inf if max_staleness else None)
+
+    async def answer_in(self, outage: Unavailable, db: AsyncDatabase) -> object:
+        """Only `status` has one."""
+        if self._name != "status":
+            raise outage
+        status = await db.status(offline=True)
+        return status if self._params.get("offline") else replace(status, state="unreachable", problem=str(outage))
 
     def _with_freshness(self, db: AsyncDatabase) -> AsyncDatabase:
         if (max_staleness := self._params.get("max_staleness")) not in (None, 0):
