@@ -127,6 +127,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Leaving a block when a signal's handler raises](leaving-a-block.md) | How a lease's block ends under a signal | |
 | [One lineage for each call](one-lineage-for-each-call.md) | Why no call passes a rewind | |
 | [What a recovery may do without proof](recovery-waivers.md) | What each flag and prompt of a recovery agrees to | |
+| [Second passes](second-passes.md) | How an erasure outlives the process that made it | |
 | [Keeping a dead client's writes in order](served-writes.md) | What becomes of a dead client's writes | |
 | [Testing the fixes of 0.4.0](testing-0.4.0.md) | What the fixes cost, and what their testing left open | |
 | [Throw-away runners](throw-away-runners.md) | What a brief runner finishes before it exits | |

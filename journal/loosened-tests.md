@@ -108,3 +108,30 @@ The known issues' tests of 0.2.0 were also run unchanged. Four fail although the
 - wrong-15: a spare now keeps the commit that it meant to lose.
 - job-13: the holder now keeps its lease, so the waiter gets none.
 - loss-51: its bucket passed for Amazon S3, which is trusted to honour `If-Match`. It passes on one that is like MinIO.
+
+## Changes between 0.2.3 and 0.3.0
+
+A model that wrote none of them found these less strict. Another has checked what was done about them.
+
+| Test | What it had stopped asking | Now |
+|---|---|---|
+| `test_a_lock_gets_no_reprieve` | Any bound for a holder that dies just before an outage | A second test bounds that by the TTL and 12 s, over twelve phases. |
+| `test_a_store_of_short_lived_writers_stays_bounded` | Any bound on the peak | It is under 130 objects, or 200 if the writers follow. The first guess for those was 130 too, but the count reached 180 when one collection was missed. |
+| The checker's views | That `NotFetched` is right | It fails if the checkout is full, or keeps that key. |
+| `test_a_real_server_lists_and_deletes_sealed_names` | That a default read has the checkout's own writes | It checks that first. |
+| `test_a_recovery_keeps_the_records_and_never_repeats_a_number` | Losing `head` just after a write | Its sleep is gone. |
+| The storms and property tests | New cases in each run | They keep their seeds. Fresh ones are drawn [outside CI](testing-0.4.0.md#checks). |
+| The starved holders, and the promise check's strains | Nothing, but CI skipped them | CI runs them, and names what it skips. |
+
+Nothing has been done about these: `test_full_hosts.py` goes by a median in a burst, the mirror's limits follow its slower pace, and the test of
+timeouts has a job block the loop, for wraps-02's sake.
+
+Five tests passed by a thin margin. Each was run with 24 other seeds.
+
+| Test | Failed | Verdict |
+|---|---|---|
+| A read on a full link, a roll call in a slow fleet, and nobody waiting for a download | None | Steady |
+| `test_bucket_head_and_disk_stay_bounded_under_endless_writes` | 2 of 24 | A checkout's tables sometimes peak at 1.8 times their usual size. Over a run four times as long they did not grow. The test is unchanged. |
+| `test_promise_2_turns_never_overlap_under_faults_and_pauses` | 12 of 144 | No turns overlapped in those that passed. The rest had too few turns, which waiting for spares has made likelier. The test is unchanged. |
+
+The test of throttled polls failed 3 of 24, since 400 samples do not fix a 99th percentile. With 3,200 that is 0.8 s, against its limit of 1.25, so it takes that many.

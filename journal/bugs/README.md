@@ -51,8 +51,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-44](loss-44-move-false-404s.md) | after false 404s, `move` exits 0 without a job's output | fixed |
 | [loss-45](loss-45-recover-loses-output.md) | a store recovered from a backup has lost its jobs' output | fixed |
 | [loss-46](loss-46-slow-reader-cuts-output.md) | shared output lacks its end when the runner's standard error is read slowly | fixed |
-| [loss-47](loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | partly fixed |
-| [loss-48](loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | partly fixed |
+| [loss-47](loss-47-output-lost-in-outage.md) | a job that fails in an outage never uploads its output | fixed |
+| [loss-48](loss-48-tee-killed.md) | a job that logs through `tee` lacks the end of its output | fixed |
 | [loss-49](loss-49-doubt-outlives-history.md) | a write in doubt lands late once its history is dropped | fixed |
 | [loss-50](loss-50-lost-head.md) | lost head | fixed |
 | [loss-51](loss-51-stale-swap-on-minio.md) | stale swap on MinIO | fixed |
@@ -87,7 +87,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-16](wrong-16-offline-reads-when-diverged.md) | offline reads show records that no commit holds | fixed |
 | [wrong-17](wrong-17-absent-record-is-true.md) | `if db.get(key):` passes for an absent key | fixed |
 | [wrong-18](wrong-18-repeated-option.md) | a repeated option keeps only its last value | fixed |
-| [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | partly fixed |
+| [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
 | [wrong-20](wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
 | [wrong-21](wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
 | [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | partly fixed |
@@ -145,7 +145,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-38](job-38-login-pause-costs-a-job.md) | the pause between a login program's runs starts a job twice | fixed |
 | [leak-01](leak-01-secret-in-failure-text.md) | a runner's secret reaches the log in a failure's text | fixed |
 | [leak-02](leak-02-escaped-secrets.md) | escaped passwords, and the one in a URL, are shared unmasked | partly fixed |
-| [leak-03](leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | partly fixed |
+| [leak-03](leak-03-copies-unencrypted.md) | `backup` and `move` stored objects unencrypted | fixed |
 | [leak-04](leak-04-move-back-loses-encryption.md) | after a move back to a cleared place, writers stop asking for encryption | fixed |
 | [leak-05](leak-05-web-identity-sent-to-a-profile.md) | `--profile` sent the machine's identity token to the profile's server | fixed |
 | [leak-06](leak-06-deleted-checkout-comes-back.md) | a deleted checkout comes back open to all | fixed |
@@ -203,7 +203,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-08](other-08-rewind-ends-a-transaction.md) | a rewind ends a contended transaction at once | fixed |
 | [other-09](other-09-resolver-fails.md) | a lease was lost to a DNS failure while reads worked | fixed |
 | [other-10](other-10-stale-keys-for-renewals.md) | a lease was lost for stale keys while the process's writes worked | fixed |
-| [other-11](other-11-gevent.md) | under gevent no renewal is sent | partly fixed |
+| [other-11](other-11-gevent.md) | under gevent no renewal is sent | fixed |
 | [other-12](other-12-behind-after-recover.md) | after `recover`, a checkout that is only behind exits 10 | fixed |
 | [other-13](other-13-clone-made-in-use.md) | a clone made while its checkout sorted is refused | fixed |
 | [other-14](other-14-quiet-watch.md) | a quiet `watch` cannot resume as it advises | fixed |
@@ -221,7 +221,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-26](other-26-doctor-and-folders.md) | `doctor` passed a policy under which jobs' output was lost | fixed |
 | [other-27](other-27-long-runner-name.md) | on MinIO, a runner with a long name was shown as silent | fixed |
 | [other-28](other-28-overlong-fraction.md) | a fraction past the stated length was accepted | fixed |
-| [other-29](other-29-throttled-token-service.md) | a throttled token service is taken for a denial | partly fixed |
+| [other-29](other-29-throttled-token-service.md) | a throttled token service is taken for a denial | fixed |
 | [other-30](other-30-login-asked-for-too-often.md) | after a login ends, a `credential_process` runs eight times a minute | fixed |
 | [other-31](other-31-empty-first-page.md) | a look-up stops at an empty page | fixed |
 | [other-32](other-32-attachments-bring-no-snapshot.md) | a log that grows by attachments gets no snapshot for minutes | fixed |
@@ -244,7 +244,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [clients-06](clients-06-handed-write-passes-a-rewind.md) | a handed-off write that is taken back is sent again past a rewind | fixed |
 | [clients-07](clients-07-prefix-steps-pass-a-rewind.md) | a prefix delete in steps went on through a rewind | fixed |
 | [clients-08](clients-08-repair-replaces-the-only-copy.md) | a repair replaces the only copy of writes that the bucket lost | fixed |
-| [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | partly fixed |
+| [core-01](core-01-prefix-delete-too-large-to-read.md) | a prefix delete of over 256 MiB of keys writes a commit that nobody can decode | fixed |
 | [core-02](core-02-writes-on-a-full-link.md) | on a full link, a write hangs if it has 16 KiB, follows an interrupted write, or is a command | partly fixed |
 | [core-03](core-03-doubts-each-download-the-trail.md) | after a busy writer is killed and its rounds are collected, its checkout's writes hang | fixed |
 | [extra-01](extra-01-minio-stalling-disk.md) | MinIO stalling disk | partly fixed |
@@ -287,7 +287,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-15](lead-15-folder-name-not-utf-8.md) | a runner in a folder whose name is not UTF-8 spends every job's attempts | fixed |
 | [lead-27](lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
 | [lead-28](lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
-| [lead-29](lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | partly fixed |
+| [lead-29](lead-29-runner-deaf-at-its-start.md) | a runner that starts in an outage ignores SIGTERM | fixed |
 | [lead-41](lead-41-two-aws-variables.md) | `AWS_SECURITY_TOKEN` is ignored, and a relative `AWS_CONFIG_FILE` is lost at a `chdir` | fixed |
 | [lead-42](lead-42-rule-added-to-a-backup.md) | a backup does not notice a lifecycle rule that came after the first | fixed |
 | [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | partly fixed |
@@ -317,9 +317,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [refused-01](refused-01-crowd-not-struck.md) | the crowd's promise check failed in CI | fixed |
 | [refused-02](refused-02-late-ring.md) | on SeaweedFS, `inbox/bell` is left after an erasure | fixed |
 | [refused-03](refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
-| [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | partly fixed |
+| [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
 | [runners-02](runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |
-| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | partly fixed |
+| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | fixed |
 | [runners-04](runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
 | [runners-05](runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | partly fixed |
 | [runners-06](runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
@@ -331,7 +331,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
-| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | partly fixed |
+| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | fixed |
 | [salvage-08](salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
@@ -339,7 +339,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [streams-02](streams-02-streams-lacking-methods.md) | an import from a streamed tar file crashed | fixed |
 | [streams-03](streams-03-daemon-threads-keep-the-program.md) | a program did not exit while daemon threads kept calling | fixed |
 | [streams-04](streams-04-first-open-after-the-main-thread.md) | a first `open` after the main thread had ended failed | fixed |
-| [streams-05](streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | partly fixed |
+| [streams-05](streams-05-feed-opened-in-an-outage.md) | a feed opened in an outage skipped its own process's write | fixed |
 | [streams-06](streams-06-home-named-by-a-profile.md) | `recover --to` took the store's own server for another | fixed |
 | [recover-20](recover-20-forced-past-a-throttled-head.md) | `recover --to --force` drops the commits of a `head` that is only throttled | fixed |
 | [known-01](known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |
@@ -347,7 +347,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-05](apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
 | [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | partly fixed |
 | [recover-21](recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
-| [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | partly fixed |
+| [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
 | [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | partly fixed |
 | [apis-02](apis-02-no-thread-fails-jobs.md) | a runner at its limit of threads fails jobs that never ran | fixed |
 | [apis-03](apis-03-finished-job-dropped.md) | a brief shortage drops the result of a job that exited 0 | fixed |
@@ -364,15 +364,15 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [admin-10](admin-10-rollback-past-a-move.md) | after a rollback to before a `move`, `recover` leaves two live stores | fixed |
 | [admin-12](admin-12-dry-run-changes-the-checkout.md) | `recover --dry-run` can leave its checkout diverged | fixed |
 | [admin-11](admin-11-advice-drops-the-endpoint.md) | an interrupted move to another server advises a command that moves nothing | fixed |
-| [apis-12](apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | partly fixed |
+| [apis-12](apis-12-fork-during-compaction.md) | a child that is forked during a compaction keeps its lock | fixed |
 | [apis-13](apis-13-private-ca-on-python-313.md) | on Python 3.13 a private authority that botocore trusts is refused | fixed |
 | [known-02](known-02-listings-hide-an-output.md) | a backup or a move lacks the output that every listing hides | fixed |
-| [admin-06](admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | partly fixed |
+| [admin-06](admin-06-move-beside-gc-breaks-the-trail.md) | a `gc` that overlaps a `move` leaves a hole in the trail | fixed |
 | [admin-08](admin-08-slow-upload-pins-an-erased-value.md) | a slow large write keeps an erased attachment in the bucket | fixed |
 | [forks-01](forks-01-popen-is-a-partial.md) | a block's programs are not fenced if `Popen` has been replaced | fixed |
 | [forks-02](forks-02-system-was-mocked.md) | `os.system` stays unfenced after a mock | fixed |
 | [forks-03](forks-03-fake-popen.md) | a fake `Popen` raises inside a block | fixed |
-| [ledger-02](ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | partly fixed |
+| [ledger-02](ledger-02-covered-lock-exits-6.md) | `lock` exits 6 though the lease covered all of the work | fixed |
 | [apis-06](apis-06-segfault-short-of-memory.md) | short of memory, a command can die of SIGSEGV | partly fixed |
 | [apis-11](apis-11-str-subclass-message.md) | a message of a `str` subclass fails the process's other writes | fixed |
 | [ledger-04](ledger-04-saturated-host-restarts-jobs.md) | a runner whose jobs saturate its core loses their leases | fixed |
@@ -447,8 +447,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [large-02](large-02-chaos-harness.md) | a chaos run can pass without its faults, or leave a record that cannot be read | fixed |
 | [oncall-06](oncall-06-head-put-back-past-a-move-or-recovery.md) | a `head` that is put back to just before a move or a recovery takes writes | fixed |
 | [oncall-07](oncall-07-move-back-after-a-recovery.md) | a move back, soon after a recovery, puts erased values into the live store | fixed |
-| [plain-03](plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | partly fixed |
-| [plain-04](plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | partly fixed |
+| [plain-03](plain-03-full-disk-fails-a-function.md) | a function that has returned fails if the disk is full just then | fixed |
+| [plain-04](plain-04-full-disk-freeze-counts.md) | a freeze for a full disk counts towards a job's timeout | fixed |
 | [plain-05](plain-05-output-dropped-without-threads.md) | a job's output is dropped while no thread can be started | fixed |
 | [plain-06](plain-06-another-namespaces-proc.md) | in a PID namespace that sees the outer /proc, a job that exited 0 runs three times | fixed |
 | [plain-02](plain-02-full-disk-loses-a-claim.md) | a disk that is briefly full loses jobs that never started | fixed |
@@ -463,7 +463,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [marks-03](marks-03-move-back-deletes-commits-a-recovery-lacked.md) | a move back deletes the last copy of commits that a recovery lacked | fixed |
 | [marks-04](marks-04-recover-to-deletes-discarded-commits.md) | `recover --to` deletes commits that an earlier recovery left out | fixed |
 | [marks-05](marks-05-move-back-to-a-place-a-recovery-closed.md) | a move back to a place that a recovery closed keeps erased values | fixed |
-| [large-03](large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | partly fixed |
+| [large-03](large-03-job-lost-unstarted.md) | a job ends `lost` without ever running, though its runner lives | fixed |
 | [steps-01](steps-01-one-step-taken-for-all.md) | one commit of several is taken for the whole call | fixed |
 | [owed-01](owed-01-closed-before-exit-handlers.md) | a database is closed at exit before other handlers have written | fixed |
 | [wraps-01](wraps-01-stand-in-beats-own-renewals.md) | the stand-in makes its own runner's renewals fail | fixed |
@@ -505,7 +505,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-03](ci-03-contention-taken-for-an-outage.md) | the simulation blamed an outage for a write that lost to other writers | fixed |
 | [vault-01](vault-01-second-move-back-keeps-erased.md) | a second try of a move back makes erased values live | fixed |
 | [vault-02](vault-02-unfinished-backup-keeps-erased.md) | after a recovery, an interrupted first backup keeps erased values | fixed |
-| [vault-03](vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | partly fixed |
+| [vault-03](vault-03-unfinished-recovery-in-a-backup.md) | an interrupted `recover --to` a backup leaves erased values there for ever | fixed |
 | [twice-02](twice-02-interrupted-rewind-undoes-later-write.md) | a rewind or import that Ctrl-C left on a loop undoes a later write | fixed |
 | [twice-05](twice-05-interrupted-put-lands-after-later-write.md) | a put that Ctrl-C left on a loop lands after a later write | fixed |
 | [again-23](again-23-undone-recovery-beats-later-writes.md) | a recovery that was undone beats later saved writes | fixed |
@@ -515,7 +515,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [relief-04](relief-04-process-1-waits-for-its-stand-in.md) | in a runner that is process 1, a job that waits for all children never ends | open |
 | [dusk-01](dusk-01-process-never-exits.md) | a script that closes its database in `__del__` or in a suspended generator never exits | fixed |
 | [dusk-02](dusk-02-exit-forgets-a-long-upload.md) | the exit forgets an upload that outlasts its first wait | fixed |
-| [dusk-03](dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | partly fixed |
+| [dusk-03](dusk-03-late-write-waits-for-spare.md) | a confirmed write ends as `OutcomeUnknown` while it waits for its spare | fixed |
 | [dusk-04](dusk-04-lease-keyerror-for-unregistered-patch.md) | `db.lease` raises `KeyError` if a module outside `sys.modules` has replaced `threading.Thread` | fixed |
 | [ci-04](ci-04-a-world-left-its-patch.md) | a simulation hung in CI, after a test with two worlds | fixed |
 | [again-21](again-21-end-mark-stops-a-finished-move.md) | a `recover --to` that was refused or killed stops the store that a move then opens | fixed |
@@ -617,7 +617,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [linger-01](linger-01-open-uses-the-keys-of-an-earlier-login.md) | an open just after a join uses the keys of an earlier login | fixed |
 | [linger-02](linger-02-calls-hang-after-ctrl-c-in-a-join.md) | after Ctrl-C in a join, every later call hangs | fixed |
 | [fetch-20](fetch-20-memory-grows-until-the-next-snapshot.md) | a checkout on demand holds its large writes in memory until the next snapshot | open |
-| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | partly fixed |
+| [fetch-21](fetch-21-lost-table-fails-reads.md) | a lost table of the newest snapshot fails reads on demand | fixed |
 | [fetch-22](fetch-22-join-downloads-the-backlog.md) | a join on demand downloads the whole queue of waiting jobs | open |
 | [mirror-20](mirror-20-throttled-inbox-floods-the-store.md) | a crowd exceeds the store's write limit if the mirror throttles only posts | fixed |
 | [expiry-20](expiry-20-short-keep-is-late.md) | with the shortest keeps, upkeep is late by more than a tenth | open |
@@ -635,22 +635,22 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [sweep-01](sweep-01-a-sweeper-misses-an-outage.md) | a sweeper that missed an outage ends a sound runner's job | fixed |
 | [sweep-02](sweep-02-every-sweeper-dies.md) | a dead holder's lease ends late if every sweeper dies with it | fixed |
 | [brief-01](brief-01-throw-away-runners-leave-upkeep-undone.md) | throw-away runners leave long upkeep undone for ever | fixed |
-| [buoy-01](buoy-01-head-from-an-earlier-home.md) | a `head` from before a move back takes a write | open |
-| [buoy-02](buoy-02-head-from-before-the-wait.md) | a `head` from before `upgrade` turned the wait on takes a write | open |
+| [buoy-01](buoy-01-head-from-an-earlier-home.md) | a `head` from before a move back takes a write | fixed |
+| [buoy-02](buoy-02-head-from-before-the-wait.md) | a `head` from before `upgrade` turned the wait on takes a write | fixed |
 | [buoy-03](buoy-03-floor-of-an-older-collection.md) | `upgrade` does not cover the spares that 0.3.0 collected | fixed |
 | [buoy-04](buoy-04-repeated-upgrade-stores-no-spares.md) | a repeated `upgrade` leaves saved writes without a spare | fixed |
 | [buoy-05](buoy-05-rotted-anchor-stops-collections.md) | on MinIO, a rotted anchor stops every collection | fixed |
 | [buoy-06](buoy-06-hanging-anchor-stops-writes.md) | reads of the anchor that hang stop every write | fixed |
-| [buoy-07](buoy-07-unsaved-spare-blocks-recovery.md) | an unsaved write on a `head` that was put back blocks `recover` | open |
-| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | open |
+| [buoy-07](buoy-07-unsaved-spare-blocks-recovery.md) | an unsaved write on a `head` that was put back blocks `recover` | partly fixed |
+| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | fixed |
 | [buoy-09](buoy-09-slow-bucket-unknown-outcome.md) | with 5 s on each request, a `put` ends with an unknown outcome | open |
-| [buoy-11](buoy-11-put-back-head-with-the-wait-off.md) | with the wait off, `verify --bucket` passes a `head` that was put back | open |
+| [buoy-11](buoy-11-put-back-head-with-the-wait-off.md) | with the wait off, `verify --bucket` passes a `head` that was put back | fixed |
 | [ci-06](ci-06-control-call-waits-for-a-stranger.md) | a control call to a test store with fronts can wait for ever | fixed |
 | [ci-07](ci-07-checker-blames-sound-runs.md) | the checker blames a frozen runner's loss, and a slot after a run's end | fixed |
 | [hang-34](hang-34-slow-mirror-holds-up-polls.md) | a slow mirror stopped a machine's reads and writes | fixed |
 | [hang-35](hang-35-stalled-watch-keeps-upkeep.md) | a process with a blocked loop keeps the lease for upkeep | fixed |
 | [hang-36](hang-36-scan-outlives-database.md) | a scan on demand finds its database closed | fixed |
-| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | open |
+| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | fixed |
 | [hang-38](hang-38-repair-dies-with-its-script.md) | a script that never closed its database met the same damage in every run | fixed |
 | [hang-39](hang-39-follow-never-repairs-its-log.md) | `follow` exits at every start if its local log is damaged | fixed |
 | [hang-40](hang-40-one-way-socket.md) | `serve --stdio` drops its calls if its output is a one-way socket | fixed |
@@ -669,11 +669,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hull-05](hull-05-left-by-way-of-another-server.md) | a place that was left by way of another server is forgotten | fixed |
 | [hull-06](hull-06-far-behind-a-recovery.md) | a checkout that is far behind a recovery keeps a copy | fixed |
 | [hull-07](hull-07-advice-in-a-circle.md) | a refused recovery's advice goes in a circle | fixed |
-| [hull-08](hull-08-target-cleared-during-a-move.md) | a move opens a place that was cleared after its copying | open |
+| [hull-08](hull-08-target-cleared-during-a-move.md) | a move opens a place that was cleared after its copying | fixed |
 | [hull-09](hull-09-move-back-after-a-rollback.md) | a move back deletes a history that a rollback cut off | fixed |
 | [hull-10](hull-10-passed-write-was-collected.md) | a move loses a write whose spare was collected | fixed |
-| [hull-11](hull-11-killed-before-the-purge.md) | a recovery that is killed as it opens the store leaves erased values | open |
-| [hull-12](hull-12-recovery-onto-a-backup-keeps-erased-values.md) | after the whole store is lost, a recovery onto its backup keeps erased values | open |
+| [hull-11](hull-11-killed-before-the-purge.md) | a recovery that is killed as it opens the store leaves erased values | fixed |
+| [hull-12](hull-12-recovery-onto-a-backup-keeps-erased-values.md) | after the whole store is lost, a recovery onto its backup keeps erased values | fixed |
 | [job-40](job-40-throw-away-runners-end-no-lease.md) | throw-away runners never start a dead runner's job again | open |
 | [job-41](job-41-a-dead-slot-starves-the-urgent-job.md) | a dead idle runner starves the most urgent job | fixed |
 | [job-42](job-42-runners-that-left-keep-their-seats.md) | runners that have exited keep a steady one from sweeping | fixed |
@@ -686,7 +686,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-49](job-49-claim-at-a-removed-endpoint.md) | a runner at a removed endpoint claims a job that it cannot finish | fixed |
 | [job-50](job-50-failed-imports-use-no-attempt.md) | a module that fails at an import runs more often than its attempts | fixed |
 | [job-51](job-51-hung-runner-keeps-its-other-jobs.md) | a runner that hangs keeps its other jobs | open |
-| [job-52](job-52-own-downloads-cost-a-lease.md) | on a slow link, a runner's own downloads cost its lease | open |
+| [job-52](job-52-own-downloads-cost-a-lease.md) | on a slow link, a runner's own downloads cost its lease | fixed |
 | [job-53](job-53-signal-leaves-a-lease-renewed.md) | a lease is renewed for ever if a signal's handler raises as its block ends | fixed |
 | [job-54](job-54-signal-leaves-a-thread-in-its-block.md) | a thread stays in a block if a signal's handler raises as that ends | fixed |
 | [job-55](job-55-lock-after-git-clean.md) | `lock` exits with 9 after its command has run | fixed |
@@ -710,10 +710,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [keel-11](keel-11-page-decoded-for-each-key.md) | on demand, a large rewind could not land beside a writer | fixed |
 | [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | open |
 | [labels-02](labels-02-thread-escapes-by-its-own-lease.md) | a lost block's thread saves once it takes a lease of its own | fixed |
-| [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | open |
-| [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | open |
+| [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | fixed |
+| [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | fixed |
 | [lead-21](lead-21-cut-table-is-imported.md) | a table that is cut in its last cell, or at the end of a line, is imported | open |
-| [lead-23](lead-23-erased-values-in-kept-copies.md) | erased values stay in kept copies, and in a deleted checkout's cache | open |
+| [lead-23](lead-23-erased-values-in-kept-copies.md) | erased values stay in kept copies, and in a deleted checkout's cache | partly fixed |
 | [leak-18](leak-18-passwords-in-connection-strings.md) | shared output shows passwords in ordinary connection strings | fixed |
 | [leak-19](leak-19-setgid-folder-shows-a-checkout.md) | a checkout in a setgid folder can be read by its whole group | fixed |
 | [leak-20](leak-20-mirror-left-by-a-move.md) | a move to another server leaves values in the old server's mirror | fixed |
@@ -740,7 +740,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-78](loss-78-force-replaces-a-healthy-store.md) | `recover --force` under an unlisted name replaces the healthy store | fixed |
 | [loss-79](loss-79-head-from-before-a-collection.md) | a `head` from before a collection takes a write | partly fixed |
 | [loss-80](loss-80-head-deleted-under-a-move.md) | `move` loses a write if `head` is deleted under its closing swap | fixed |
-| [loss-81](loss-81-backup-of-another-history.md) | `recover --to` goes over a backup of another history | partly fixed |
+| [loss-81](loss-81-backup-of-another-history.md) | `recover --to` goes over a backup of another history | fixed |
 | [loss-82](loss-82-later-joiner-starts-a-second-store.md) | after a rollback to before a move, a later joiner starts a second store | partly fixed |
 | [loss-83](loss-83-silent-former-place.md) | a former place that does not answer is taken for closed | fixed |
 | [loss-84](loss-84-zeroed-address-of-a-recovery.md) | `recover` at a zeroed address that a recovery left starts a second store | fixed |
@@ -757,20 +757,20 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-42](other-42-rehearsal-stops-a-join.md) | a rehearsed recovery stopped joins of the live store on its machine | fixed |
 | [other-43](other-43-a-cut-expiry-stops-for-an-hour.md) | an expiry that is cut short stops all parting upkeep for an hour | fixed |
 | [other-44](other-44-rewind-delays-another-rule.md) | a rewind under one rule delays the expiry of another | fixed |
-| [other-45](other-45-no-expiry-after-denials.md) | after a spell of 403s, `follow` does no expiry for minutes | open |
+| [other-45](other-45-no-expiry-after-denials.md) | after a spell of 403s, `follow` does no expiry for minutes | fixed |
 | [other-46](other-46-move-does-not-date-the-last-write.md) | a slow last write before a move did not expire | fixed |
 | [other-47](other-47-ctrl-c-ends-serve.md) | Ctrl-C ends the Node client's `serve` | fixed |
 | [other-48](other-48-resume-advice-drops-the-prefix.md) | the advised command to resume a watch drops its prefix and options | fixed |
 | [other-49](other-49-replication-source-behind-a-proxy.md) | a source of replication on Amazon S3 is refused through a proxy | open |
 | [other-50](other-50-listing-ends-with-its-connection.md) | a listing that ends by closing its connection is not read | fixed |
 | [pier-01](pier-01-escaped-passwords.md) | a password with a doubled quote or a leading brace is shown | fixed |
-| [pier-02](pier-02-served-reads-one-at-a-time.md) | `serve` runs reads of one key, and watches, one at a time | partly fixed |
+| [pier-02](pier-02-served-reads-one-at-a-time.md) | `serve` runs reads of one key, and watches, one at a time | fixed |
 | [pier-03](pier-03-counters-stop-being-numbers.md) | counters made by `add` become text in Arrow, and cannot be read as `float` | fixed |
 | [pier-04](pier-04-join-hides-an-aside.md) | a join in a copy that was set aside hides it | fixed |
 | [pier-05](pier-05-python-by-another-name.md) | an interpreter with another name is not taken for Python | fixed |
 | [pier-06](pier-06-typed-read-rounds-a-time.md) | a typed read rounds a `datetime` field | fixed |
 | [pier-07](pier-07-joins-at-once-fail-falsely.md) | joins that ran at once in one folder could fail falsely | fixed |
-| [quay-01](quay-01-deleted-omits-rewritten-records.md) | `deleted` leaves out the records that the same commit writes again | open |
+| [quay-01](quay-01-deleted-omits-rewritten-records.md) | `deleted` leaves out the records that the same commit writes again | fixed |
 | [quay-02](quay-02-shared-scan-repeats.md) | tasks that share an async scan each get its first record | fixed |
 | [quay-03](quay-03-enum-operator.md) | an operator that is an enum's member acts as `==` | fixed |
 | [quay-04](quay-04-type-ends-a-scan.md) | a typed scan ends early if its type raises `StopIteration` | fixed |
@@ -784,34 +784,34 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reef-01](reef-01-many-priorities-slow-a-backlog.md) | a healthy fleet runs a backlog of many priorities slowly | fixed |
 | [reef-02](reef-02-a-busy-runner-evicts-an-idle-one.md) | a busy runner keeps evicting a healthy idle one | fixed |
 | [reef-03](reef-03-a-throttled-call-passes-a-rewind.md) | a throttled `delete_prefix` deletes what a rewind put back | fixed |
-| [reef-04](reef-04-a-queued-served-write-passes-a-rewind.md) | a write that waits its turn in `serve` passes a rewind | partly fixed |
+| [reef-04](reef-04-a-queued-served-write-passes-a-rewind.md) | a write that waits its turn in `serve` passes a rewind | fixed |
 | [reef-05](reef-05-nested-gatherings-name-no-writes.md) | `write_ids` misses the saved writes of a nested `gather` or `TaskGroup` | partly fixed |
 | [reef-06](reef-06-an-outage-keeps-a-finished-runner.md) | an outage keeps a finished runner for minutes | fixed |
 | [reef-07](reef-07-old-seats-relieve-new-runners.md) | brief runners of 0.3.0 keep a dead holder's lease from ending | fixed |
 | [reef-08](reef-08-until-idle-follows-a-schedule.md) | `--until-idle` never exits if a job ends just before its next slot | fixed |
-| [rows-01](rows-01-alias-that-leads-to-a-clone.md) | a remembered alias that now leads to a clone takes writes | open |
-| [rows-02](rows-02-dead-holders-file-is-dropped.md) | a dead holder's orphans are unfenced once a machine has 1,000 holders' files | open |
-| [rows-03](rows-03-power-cut-loses-a-writes-note.md) | a power cut can lose a write's note, and so its order | open |
-| [rows-04](rows-04-paused-combiner-lands-an-old-write.md) | a paused combiner lands an abandoned write after 16 minutes | open |
-| [rows-05](rows-05-slow-clock-lets-a-recovery-miss-a-write.md) | a recovery can miss a saved write of a machine whose clocks run slow | open |
+| [rows-01](rows-01-alias-that-leads-to-a-clone.md) | a remembered alias that now leads to a clone takes writes | fixed |
+| [rows-02](rows-02-dead-holders-file-is-dropped.md) | a dead holder's orphans are unfenced once a machine has 1,000 holders' files | fixed |
+| [rows-03](rows-03-power-cut-loses-a-writes-note.md) | a power cut can lose a write's note, and so its order | fixed |
+| [rows-04](rows-04-paused-combiner-lands-an-old-write.md) | a paused combiner lands an abandoned write after 16 minutes | fixed |
+| [rows-05](rows-05-slow-clock-lets-a-recovery-miss-a-write.md) | a recovery can miss a saved write of a machine whose clocks run slow | fixed |
 | [served-01](served-01-large-puts-block-renewals.md) | a few large puts cost a client of `serve` its lease | fixed |
 | [spares-18](spares-18-slow-reads-stop-writes.md) | slow reads stop the writes of a store that waits | fixed |
 | [spares-19](spares-19-checks-pass-an-old-head.md) | `upgrade`, `verify`, `backup` and `doctor` pass a `head` that was put back | fixed |
-| [stalls-01](stalls-01-waits-overrun-in-an-outage.md) | in an outage, `job wait -w` and `lock -w` outlast their limit | open |
-| [stalls-02](stalls-02-following-output-gives-up.md) | `job logs -f` gives up in an outage | open |
+| [stalls-01](stalls-01-waits-overrun-in-an-outage.md) | in an outage, `job wait -w` and `lock -w` outlast their limit | partly fixed |
+| [stalls-02](stalls-02-following-output-gives-up.md) | `job logs -f` gives up in an outage | fixed |
 | [stalls-03](stalls-03-rotted-spare-with-no-md5.md) | a rotted last spare stops writes where an ETag is not an MD5 | open |
-| [stalls-04](stalls-04-sum-of-over-4300-digits.md) | `scan --sum` ends with a traceback past 4,300 digits | open |
-| [stalls-05](stalls-05-select-on-a-high-descriptor.md) | a non-blocking stream with a descriptor from 1,024 raises `ValueError` | open |
-| [stalls-06](stalls-06-cache-variable-changes.md) | a change of `BUCKETLOG_CACHE` breaks an open database on demand | open |
-| [stalls-07](stalls-07-function-job-sees-arguments.md) | a function job finds bucketlog's arguments in `sys.argv` | open |
-| [stalls-08](stalls-08-ci-recipe-with-a-folder-outside.md) | the recipe for CI fails with `BUCKETLOG_DIR` outside the clone | open |
-| [stalls-09](stalls-09-show-names-another-commit.md) | `show 9999` says that there is no commit 9998 | open |
-| [stalls-10](stalls-10-empty-scan-has-text-columns.md) | an empty scan's Arrow columns are text | open |
+| [stalls-04](stalls-04-sum-of-over-4300-digits.md) | `scan --sum` ends with a traceback past 4,300 digits | fixed |
+| [stalls-05](stalls-05-select-on-a-high-descriptor.md) | a non-blocking stream with a descriptor from 1,024 raises `ValueError` | fixed |
+| [stalls-06](stalls-06-cache-variable-changes.md) | a change of `BUCKETLOG_CACHE` breaks an open database on demand | fixed |
+| [stalls-07](stalls-07-function-job-sees-arguments.md) | a function job finds bucketlog's arguments in `sys.argv` | fixed |
+| [stalls-08](stalls-08-ci-recipe-with-a-folder-outside.md) | the recipe for CI fails with `BUCKETLOG_DIR` outside the clone | fixed |
+| [stalls-09](stalls-09-show-names-another-commit.md) | `show 9999` says that there is no commit 9998 | fixed |
+| [stalls-10](stalls-10-empty-scan-has-text-columns.md) | an empty scan's Arrow columns are text | fixed |
 | [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | open |
-| [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | open |
-| [stalls-13](stalls-13-swap-expects-a-404.md) | an object that has gone is never overwritten on a server that answers 412 | open |
+| [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | fixed |
+| [stalls-13](stalls-13-swap-expects-a-404.md) | an object that has gone is never overwritten on a server that answers 412 | fixed |
 | [stalls-14](stalls-14-join-on-a-thin-link.md) | a join gives up on a link of 30 kB/s | open |
-| [stalls-15](stalls-15-renewer-starts-too-late.md) | threads that are already busy starve the start of the renewer | open |
+| [stalls-15](stalls-15-renewer-starts-too-late.md) | threads that are already busy starve the start of the renewer | fixed |
 | [stalls-16](stalls-16-crowd-on-an-overloaded-host.md) | a crowd of writers on an overloaded host missed its bounds | open |
 | [stalls-17](stalls-17-scan-raises-not-fetched.md) | an online scan on demand once raised `NotFetched` | open |
 | [stalls-18](stalls-18-herd-misses-commits.md) | the checker of `chaos herd --full` once never saw 4 of 7,015 commits | open |
@@ -821,22 +821,22 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tide-01](tide-01-yes-to-apply-covers-other-rules.md) | a yes at `apply`'s prompt agrees to rules that it never showed | fixed |
 | [tide-02](tide-02-dependent-beside-a-thread.md) | a job starts beside its cancelled dependency's thread | fixed |
 | [tide-03](tide-03-cancel-reaches-some-dependents.md) | a cancel reaches only 2,000 dependents, and a retry runs the rest | fixed |
-| [tide-04](tide-04-late-post-to-a-removed-mirror.md) | a removed mirror keeps erased values if a post reaches it late | open |
-| [tide-05](tide-05-pool-reads-on-demand-in-an-outage.md) | on demand, an outage fails a job that reads from a thread pool | open |
+| [tide-04](tide-04-late-post-to-a-removed-mirror.md) | a removed mirror keeps erased values if a post reaches it late | fixed |
+| [tide-05](tide-05-pool-reads-on-demand-in-an-outage.md) | on demand, an outage fails a job that reads from a thread pool | fixed |
 | [tide-06](tide-06-cancelled-job-writes-through-its-lock.md) | a cancelled job's thread goes on saving with `lease.put` | fixed |
-| [tide-07](tide-07-combiners-that-cannot-fetch.md) | combiners on demand that cannot fetch one file keep a full checkout from writing | open |
+| [tide-07](tide-07-combiners-that-cannot-fetch.md) | combiners on demand that cannot fetch one file keep a full checkout from writing | fixed |
 | [tide-08](tide-08-lock-in-an-outage-of-17-s.md) | `lock` stops its command in an outage of 16 to 18 s | fixed |
-| [tide-09](tide-09-limit-by-spelling.md) | `limit_by` takes 1 and 1.0 for different groups | open |
+| [tide-09](tide-09-limit-by-spelling.md) | `limit_by` takes 1 and 1.0 for different groups | fixed |
 | [tide-10](tide-10-slot-beside-a-retried-one.md) | a slot starts beside an older one that was retried | fixed |
 | [tide-11](tide-11-regained-lock-has-another-generation.md) | `break_lease(generation=...)` misses a lock that a job has regained | fixed |
-| [wake-01](wake-01-missing-library-uses-attempts.md) | runners that lack a library use up a job's attempts | open |
+| [wake-01](wake-01-missing-library-uses-attempts.md) | runners that lack a library use up a job's attempts | partly fixed |
 | [wake-02](wake-02-job-taken-for-a-slot.md) | a lost job with an id like a slot's is killed half done | fixed |
-| [wake-03](wake-03-ended-command-starts-again.md) | a command that has ended in a hung runner starts again | open |
+| [wake-03](wake-03-ended-command-starts-again.md) | a command that has ended in a hung runner starts again | fixed |
 | [wrong-37](wrong-37-drained-in-filter.md) | an `in` filter loses its values when a read is tried again | fixed |
 | [wrong-38](wrong-38-program-started-as-worker.md) | a packaged program is started as its own worker | fixed |
 | [wrong-39](wrong-39-second-interruption-hides-a-write.md) | a second interruption hides the write that the first one named | fixed |
 | [wrong-40](wrong-40-failed-gather-names-no-write.md) | a `gather` that ends with one child's error names none of the others' writes | fixed |
-| [wrong-41](wrong-41-open-database-passes-a-rewind.md) | an open database's write passes a rewind | partly fixed |
+| [wrong-41](wrong-41-open-database-passes-a-rewind.md) | an open database's write passes a rewind | fixed |
 | [wrong-42](wrong-42-jobs-write-passes-a-rewind.md) | a job's write that waits out an outage passes a rewind | fixed |
 | [wrong-43](wrong-43-blocking-job-saves-past-its-timeout.md) | a job that blocks its loop saves its result past its timeout | fixed |
 | [wrong-44](wrong-44-dates-that-are-rounded-up.md) | `--at TIME` missed the writes of the second before it | fixed |
@@ -855,12 +855,92 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-57](wrong-57-read-only-outcome-at-a-clone.md) | with read-only keys, `outcome` gives a live clone's answer | fixed |
 | [wrong-58](wrong-58-repeated-csv-header.md) | a CSV's repeated header is imported as a record | fixed |
 | [wrong-59](wrong-59-mark-under-cp1252.md) | a byte-order mark ends up in a key under `--encoding cp1252` | fixed |
-| [wrong-60](wrong-60-write-ids-names-sixteen.md) | `write_ids` names only 16 of a call's saved writes | partly fixed |
+| [wrong-60](wrong-60-write-ids-names-sixteen.md) | `write_ids` names only 16 of a call's saved writes | fixed |
 | [wrong-61](wrong-61-float-becomes-integer.md) | a float comes back as an integer | fixed |
 | [wrong-62](wrong-62-arrow-changes-names-and-numbers.md) | Arrow cuts a field's name at a NUL | fixed |
 | [ci-08](ci-08-sleeping-call-passes-a-rewind.md) | a call passes a rewind that came while its machine slept | fixed |
 | [ci-09](ci-09-garbled-mark-taken-for-a-write.md) | a recovery takes a garbled read of its end mark for a late write | fixed |
-| [ci-10](ci-10-slow-regaining-loses-jobs.md) | after an outage of writes, a runner regains its jobs too slowly | open |
-| [spar-01](spar-01-runner-of-a-lost-block-fails-jobs.md) | a runner whose thread a lost block started fails every job that writes | open |
+| [ci-10](ci-10-slow-regaining-loses-jobs.md) | after an outage of writes, a runner regains its jobs too slowly | fixed |
+| [spar-01](spar-01-runner-of-a-lost-block-fails-jobs.md) | a runner whose thread a lost block started fails every job that writes | fixed |
 | [spar-02](spar-02-long-sums-in-other-libraries.md) | other libraries refuse the exact sums of floats | open |
-| [spar-03](spar-03-lock-in-a-block.md) | `lock` inside a Python lease's block stops its command in an outage of 17 s | open |
+| [spar-03](spar-03-lock-in-a-block.md) | `lock` inside a Python lease's block stops its command in an outage of 17 s | fixed |
+| [alarm-01](alarm-01-handlers-timeout-error.md) | a signal handler's `TimeoutError` becomes `DiskError`, or is lost | open |
+| [cove-01](cove-01-repeated-break-finds-nothing.md) | a break by generation cannot be finished | fixed |
+| [cove-02](cove-02-dead-renewer-ends-a-mark.md) | a retry starts beside timed-out code once the renewer dies | fixed |
+| [cove-03](cove-03-paused-runner-keeps-a-mark.md) | a paused runner keeps a timed-out job's turn from the fleet | fixed |
+| [cove-05](cove-05-retry-passes-a-rewind.md) | `jobs.retry` passes a rewind | fixed |
+| [cove-06](cove-06-timestamp-taken-for-a-slot.md) | a lost job whose id is a timestamp is killed half done | fixed |
+| [cove-07](cove-07-broken-job-is-resumed.md) | a runner takes back a job's lease that has just been broken | fixed |
+| [cove-08](cove-08-wrong-date-vouches-for-itself.md) | the bucket's wrong date starts a delayed job early, once it has dated some commits | open |
+| [cove-09](cove-09-work-returns-and-ends-a-mark.md) | a limit is exceeded once `db.work` returns beside a thread that the renewer timed out | fixed |
+| [cove-10](cove-10-runners-evict-one-another.md) | healthy runners evict one another after a recovery, or if they are far | fixed |
+| [cove-11](cove-11-deleted-slot-hides-its-code.md) | a slot starts beside the thread of one that was deleted | fixed |
+| [cove-12](cove-12-tidy-job-fails.md) | a job fails if it prunes its workspace's empty folders, or sets its dates | fixed |
+| [cove-13](cove-13-write-passes-a-delayed-recovery.md) | a write passes a recovery or a rewind whose swap was delayed | fixed |
+| [dune-01](dune-01-renewers-start-raises.md) | `db.lease` raises whatever the start of its renewer does | fixed |
+| [dune-02](dune-02-outbox-holds-up-the-end.md) | a runner's end waits a timeout for each job whose output is unsent | fixed |
+| [dune-03](dune-03-stand-in-cannot-save.md) | a hung runner keeps an ended command's job if the stand-in cannot save its end | fixed |
+| [dune-04](dune-04-faked-date-costs-a-lease.md) | a program that fakes its date loses its leases | fixed |
+| [dune-05](dune-05-renewer-is-an-adopted-child.md) | a holder that adopts orphans never finishes waiting for all of its children | open |
+| [dune-06](dune-06-stand-in-fails-a-signalled-job.md) | a signal to a hung runner's whole service fails its command | fixed |
+| [dune-07](dune-07-dates-hide-a-deleted-result.md) | a deleted result is taken for none if every date is then set | partly fixed |
+| [dune-08](dune-08-mark-is-not-taken-again.md) | after a pause, code that was timed out from outside is not counted | fixed |
+| [dune-09](dune-09-old-sweeper-takes-given-up-jobs.md) | beside runners of 0.3.0, a long outage of commits runs finished jobs again | open |
+| [dune-10](dune-10-trial-passes-on-others-rounds.md) | in a busy store, a runner that cannot commit keeps its finished jobs | fixed |
+| [firth-01](firth-01-late-feed-replays-old-commits.md) | a feed that starts late replays old commits, or raises `HistoryGone` | fixed |
+| [firth-02](firth-02-null-column-in-parquet.md) | a folder of Parquet exports cannot be read if its first file has a column of nulls | fixed |
+| [firth-03](firth-03-sync-on-the-event-loop.md) | on a busy disk, a write that times out freezes the event loop | fixed |
+| [firth-04](firth-04-combiners-slow-disk.md) | a combiner with a busy disk slows every writer | fixed |
+| [firth-05](firth-05-holders-worker-is-refused.md) | a worker that has held a lease is refused once the script that started it exits | fixed |
+| [firth-06](firth-06-old-holders-program-is-refused.md) | a program is refused once the holder of 0.3.0 that started it exits | fixed |
+| [firth-07](firth-07-failing-reads-block-a-holder.md) | a holder's failing reads of old history block its catch-up | fixed |
+| [firth-08](firth-08-short-wait-on-a-slow-bucket.md) | `lock -w 1` on a free lease exits 7 if the bucket is slow | fixed |
+| [firth-09](firth-09-late-feed-skips-a-held-commit.md) | a feed that is opened in an outage skips a commit that was already on its way | open |
+| [gale-01](gale-01-recovery-reads-every-spare.md) | `recover` downloads every spare | fixed |
+| [gale-02](gale-02-job-deleted-during-a-backup.md) | a backup lacks the output of a job that is deleted while it runs | partly fixed |
+| [gale-03](gale-03-recovery-in-place-keeps-erased-output.md) | after a rollback, a recovery in place keeps an erased job's output | fixed |
+| [gale-04](gale-04-move-back-after-a-collected-recovery.md) | after a recovery has left the history, a move back deletes a rolled-back history | fixed |
+| [gale-05](gale-05-recovery-over-a-collected-write.md) | `recover` misses a write whose spare was collected during its swap | fixed |
+| [gale-06](gale-06-recovery-behind-a-recovery.md) | a checkout that slept through a recovery cannot recover cleanly | fixed |
+| [gale-07](gale-07-refused-recovery-keeps-a-head.md) | a paused recovery that is then refused leaves an erased value under `heads/` | fixed |
+| [gale-08](gale-08-rotted-anchor-stops-recovery.md) | on MinIO, a rotted anchor stops `recover` | fixed |
+| [gale-09](gale-09-doctor-passes-unwritable-stores.md) | `doctor` passes stores that take no write, and `recover` calls one healthy | fixed |
+| [gale-10](gale-10-former-place-under-an-older-list.md) | a recovery leaves a former place open, if its rollback has unlisted the endpoint in use | fixed |
+| [gale-11](gale-11-store-taken-for-its-own-copy.md) | `recover --to` starts a second store beside a healthy one that has unlisted its endpoint | fixed |
+| [gale-12](gale-12-recovery-changes-endpoints.md) | a recovery in a checkout that is behind changes the store's endpoints | fixed |
+| [gale-13](gale-13-former-places-in-salvaged-commits.md) | a recovery does not look at former places that only its salvaged commits name | fixed |
+| [gale-14](gale-14-output-from-a-later-backup.md) | `--output-from` passes over the later commits of the backup that it names | fixed |
+| [gale-15](gale-15-copied-forwarding-address.md) | a copied forwarding address lets `recover --to` start a second store | fixed |
+| [gale-16](gale-16-mirror-removed-before-a-rerun.md) | a move that is run again misses a mirror that has been removed since | fixed |
+| [holm-01](holm-01-another-servers-endpoints.md) | a recovery after a move to another server is refused | fixed |
+| [holm-02](holm-02-removed-mirror-stops-an-erasure.md) | a removed mirror makes later erasures exit 1 | open |
+| [holm-03](holm-03-old-log-hides-an-erasure.md) | release 0.3.0's `log` leaves out a later release's erasure | open |
+| [holm-04](holm-04-recovery-needs-a-delete.md) | a recovery in place cannot land while deletes are denied | fixed |
+| [holm-05](holm-05-homes-ordered-by-two-clocks.md) | a recovery is refused after a move to a server with a slower clock | fixed |
+| [holm-06](holm-06-backup-never-ends-beside-deleted-jobs.md) | `backup` and `move` do not end while jobs keep being deleted | fixed |
+| [holm-07](holm-07-output-from-a-rehearsed-backup.md) | `--output-from` cannot use a backup in which a recovery was rehearsed | fixed |
+| [holm-08](holm-08-anchor-of-a-given-up-recovery.md) | a recovery that was given up stops a store that later moves there | fixed |
+| [holm-09](holm-09-renamed-after-a-move.md) | a recovery unlists the store's only endpoint, after a move and a renaming | open |
+| [holm-10](holm-10-footprint-by-equal-records.md) | a footprint joins two histories that have equal records | fixed |
+| [inlet-01](inlet-01-queued-status-fails-in-an-outage.md) | in an outage, a served `status` that waits its turn fails | fixed |
+| [isle-01](isle-01-date-behind-refuses-a-write-after-a-rewind.md) | a machine whose date is behind has a write refused well after a rewind | fixed |
+| [isle-02](isle-02-neighbour-cancels-a-slow-served-write.md) | a slow served commit is never answered beside a busy process of its checkout | fixed |
+| [isle-03](isle-03-task-that-ended-before-its-gather.md) | `write_ids` misses a write whose task ended before it was gathered | open |
+| [isle-04](isle-04-long-number-under-an-enum.md) | a typed read refuses a long number under an enum or a time, or in an array-like struct | fixed |
+| [isle-05](isle-05-gevent-links-escape.md) | gevent's callbacks of a lost block write once the loss is forgotten | open |
+| [isle-06](isle-06-rounded-keys.md) | a typed read rounds the keys of a `dict[float, ...]` | fixed |
+| [isle-07](isle-07-held-export-is-stale.md) | `export --held` gives records that have been changed or deleted | fixed |
+| [isle-08](isle-08-stopped-serve-delays-every-command.md) | a `serve` that is stopped during a write adds 2 s to every later command | fixed |
+| [isle-09](isle-09-date-slightly-behind-dates-commits-late.md) | a date that is 30 ms behind dates each commit a second late | fixed |
+| [isle-10](isle-10-failing-writes-keep-a-runner.md) | an outage of writes keeps a finished runner for three TTLs | fixed |
+| [isle-11](isle-11-ctrl-c-names-other-threads-writes.md) | after Ctrl-C in a blocking write, `write_ids` names other threads' writes | fixed |
+| [other-40](other-40-move-cannot-finish-on-demand.md) | a checkout on demand cannot finish an interrupted move | fixed |
+| [runs-01](runs-01-stopped-runner-leaves-no-mark.md) | jobs start beside a thread that outlives a stopped runner | fixed |
+| [runs-02](runs-02-new-limit-misses-stragglers.md) | a new limit does not count the thread of a job that has ended | fixed |
+| [runs-03](runs-03-result-waits-in-silence.md) | a result that needs a lost file waits with no word | fixed |
+| [seed-01](seed-01-slow-downloads-fail-a-job.md) | slow downloads can fail a job whose renewals get through | open |
+| [sizes-01](sizes-01-no-sizes-look-full.md) | a file system that reports no sizes looks full | fixed |
+| [sweep-03](sweep-03-seats-outside-the-budget.md) | every runner reads the sweepers' seats every 2 s, outside the poll budget | fixed |
+| [sweep-04](sweep-04-break-hides-a-renewal.md) | on MinIO, a break can hide a renewal from watchers | fixed |
+| [sweep-05](sweep-05-error-ends-renewals.md) | an unexpected error ends a heartbeat's renewals for good | fixed |
+| [wipe-01](wipe-01-backup-with-no-head.md) | a backup whose prefix is emptied as it runs exits 0 with no `head` | fixed |

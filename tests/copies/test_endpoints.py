@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
+from copies.places import BACKUP, FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
 from lease_stage import TTL, checkout_of
 from msgspec import Struct
-from places import BACKUP, FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
 from upkeep_helpers import head_of
 
 from bucketlog import Conflict, InvalidInput, JoinRefused, NotLive, Unavailable

@@ -3,8 +3,8 @@
 from contextlib import suppress
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
-from test_endpoints import OWN, THIRD_NAME, alias, takes_writes
+from copies.places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
+from copies.test_endpoints import OWN, THIRD_NAME, alias, takes_writes
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Conflict, NotLive

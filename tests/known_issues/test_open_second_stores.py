@@ -3,8 +3,10 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import NEW, open_places, recover_to, start_at
+from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
+from copies.test_endpoints import THIRD_NAME, alias, takes_writes
 from copies.test_left_out import idle
+from copies.test_outdated_recoverers import closed_checkout
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
 
@@ -57,3 +59,20 @@ async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeyp
     with suppress(NotLive):
         await recover_to(joiner, None)
     expect(len(open_places(world)) == 1, "two places are live")
+
+
+@open_bug("holm-09")
+@virtual
+async def test_a_recovery_keeps_a_renaming_of_the_server_since_a_move(world):
+    world.bucket.endpoint = THIRD_NAME  # one that can be removed
+    world.bucket.places = {(THIRD_NAME, HOME): world.bucket}
+    a = await world.start("a", follow=False)
+    alias(world)
+    op = await closed_checkout(world)
+    await a.run(a.db.move(NEW))
+    await a.db.endpoints(add=[FAR])
+    await (await start_at(world, "b", NEW, FAR, follow=False)).db.endpoints(remove=[THIRD_NAME])
+    world.bucket.place(NEW).delete("head")
+    with suppress(NotLive):
+        await recover_to(op, NEW)
+        expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")
