@@ -13,7 +13,7 @@ from bucketlog.local.merge import select
 from bucketlog.maintenance.census import MARKERS, counted
 from bucketlog.protocol.polling import Polling
 from bucketlog.snapshots import layers
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import run, virtual
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.world import World
 
@@ -144,20 +144,42 @@ async def test_a_runner_does_not_begin_a_large_base_as_it_exits():
         assert uploads(world, later)
 
 
-@pytest.mark.parametrize("has_full", [False, True])
+async def writers_on_demand(world):
+    full = await varied_store(world)
+    runners = [await on_demand(world, f"runner{number}") for number in range(5)]
+    writing = [node.spawn(write_steadily(node.db, 40, 0, f"k/{n}")) for n, node in enumerate(runners)]
+    await asyncio.sleep(1)
+    return full, writing, lambda: [node for node in (full, *runners) if checkout_of(node.db).health.has_role]
+
+
 @pytest.mark.parametrize("seed", range(3))
 @virtual
-async def test_writers_are_combined_by_a_full_checkout_if_one_is_among_them(seed, has_full):
+async def test_writers_on_demand_are_combined_by_one_of_themselves(seed):
     with World(seed, TUNING, VirtualBucket(seed, profile="s3")) as world:
-        full = await varied_store(world)
-        runners = [await on_demand(world, f"runner{number}") for number in range(5)]
-        writing = [node.spawn(write_steadily(node.db, 40, 0, f"k/{n}")) for n, node in enumerate(runners)]
-        await asyncio.sleep(1)
-        await (full.run(write_steadily(full.db, 10, 0)) if has_full else asyncio.sleep(2))
-        [combiner] = [node for node in (full, *runners) if checkout_of(node.db).health.has_role]
-        assert (combiner is full) == has_full
+        full, writing, combiners = await writers_on_demand(world)
+        await asyncio.sleep(2)
+        [combiner] = combiners()
+        assert combiner is not full
         await asyncio.gather(*writing)
         assert not (await full.db.verify()).repaired
+
+
+def test_writers_are_combined_by_a_full_checkout_if_one_is_among_them():
+    """It takes the role by winning a race for `head`, and about one time in fifteen that needs over ten commits."""
+
+    async def commits_needed(seed):
+        with World(seed, TUNING, VirtualBucket(seed, profile="s3")) as world:
+            full, writing, combiners = await writers_on_demand(world)
+            await full.run(write_steadily(full.db, commits := 10, 0))
+            while combiners() != [full]:
+                assert not any(each.done() for each in writing)
+                await full.run(write_steadily(full.db, 1, 0))
+                commits += 1
+            await asyncio.gather(*writing)
+            assert not (await full.db.verify()).repaired
+            return commits
+
+    assert [run(commits_needed(seed)) for seed in range(12)].count(10) >= 11
 
 
 @virtual
