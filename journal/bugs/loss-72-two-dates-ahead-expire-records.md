@@ -27,3 +27,6 @@ fix exists. Take one run in which a store is silent for 90 minutes, and one in w
 new process finds the same bytes and the same dates in both. In the first, `gc` must delete a record that is kept for an
 hour, and so it does in the second. A smaller bound than two hours would only move the line, and break the promise that
 expiry is late by at most a tenth of the `keep`. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.
+
+Review: Another model found that argument sound only for a new checkout, or after a reboot. A checkout could store its
+boot's id, that boot's clock and the date, which would show such a leap to its next process. That is left to try.

@@ -27,3 +27,6 @@ then put right, the record goes early by that step. No fix exists. Take one run 
 one in which it is held for 7 s while the bucket's clock is 7 s behind. Let the writer die as it sends. Both leave the
 same bytes and dates, so a later `gc` must do the same in both. In the first it must delete the record once its `keep`
 is over. Dating each round only by the next would never expire the last write of a quiet store.
+
+Review: Another model found that argument sound only if the writer dies and nobody watches. A writer that survives could
+state the delay that it measured in its next round. That is left to try.
