@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import pickle
 import subprocess
 import sys
@@ -105,6 +106,21 @@ def test_a_join_that_the_servers_test_refuses_leaves_nothing(runner, url, store,
     with pytest.raises(bucketlog.JoinRefused):
         bucketlog.join(url, folder := runner.with_name("refused"), on_demand=on_demand)
     assert not list(folder.glob("*"))
+
+
+def test_a_refused_join_removes_what_its_restore_makes_during_the_removal(runner, url, store, monkeypatch):
+    folder, late_folders, rmdir = runner.with_name("refused"), ["downloads", "shelves"], os.rmdir
+
+    def rmdir_after_a_threads_step(path, **options):
+        if late_folders and str(path) == str(folder / ".bucketlog"):
+            (folder / ".bucketlog" / late_folders.pop()).mkdir(exist_ok=True)
+        rmdir(path, **options)
+
+    monkeypatch.setattr(os, "rmdir", rmdir_after_a_threads_step)
+    store.add_fault(Fault("ignore_if_match"))
+    with pytest.raises(bucketlog.JoinRefused):
+        bucketlog.join(url, folder)
+    assert not list(folder.glob("*")) and not late_folders
 
 
 async def test_a_transaction_cannot_take_a_miss_for_an_absence(runner):

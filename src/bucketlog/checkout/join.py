@@ -33,6 +33,8 @@ from bucketlog.protocol.position import Position, genesis
 from bucketlog.replica.restore import make_whole
 from bucketlog.tasks import Progress
 
+_MOST_REMOVALS = 100  # more than the files that a restore's threads can have under way
+
 
 async def create_store(client: BucketClient, folder: Path) -> None:
     """Create `head`, only where the prefix shows no trace of a store."""
@@ -154,10 +156,18 @@ async def _join(
     except JoinRefused:
         if is_new:  # its restore began beside the test that the server has failed
             await checkout.close()
-            remove_tree(folder)
+            _remove_unfinished(folder)
         raise
     finally:
         await checkout.close()
+
+
+def _remove_unfinished(folder: Path) -> None:
+    """A cancelled restore's threads finish their steps, and can add files for as long as the folder exists."""
+    for _ in range(_MOST_REMOVALS):
+        remove_tree(folder)
+        if is_absent(folder):
+            return
 
 
 async def _restore_while_testing(checkout: Checkout, found: FoundStore) -> Position:
