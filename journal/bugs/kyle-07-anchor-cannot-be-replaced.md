@@ -1,0 +1,17 @@
+# kyle-07: no recovery lands if the anchor cannot be replaced
+
+State: open
+
+Found by: the tester `kyle`, a model.
+
+Showed: With a 403 for each PUT of `lineages/anchor`, `recover --discard --without URL/lineages/anchor` exited 7. A
+store of 0.3.0 also refused this release's writes then, or with keys that may not list, which was seen once each. The
+message does not name the anchor. The documented policy for writers allows both requests.
+
+Cause: A regression from the fixes of [buoy-01](buoy-01-head-from-an-earlier-home.md) and
+[buoy-02](buoy-02-head-from-before-the-wait.md). Nothing waives `raise_anchor`, in `_Recovery.run` or
+`_anchor_earlier_rounds`.
+
+Fix: None was tried.
+
+Test: In `tests/known_issues/test_open_recoveries.py`.

@@ -1,0 +1,50 @@
+"""Open bugs in what a forked child inherits."""
+
+import asyncio
+import os
+import signal
+from contextlib import contextmanager
+
+from copies.test_erasure_after_recovery import erase
+from copies.test_left_out import idle
+from lease_stage import checkout_of
+from maintenance.test_erasure import SECRET, files_with_secret
+from open_bugs import expect, open_bug
+from upkeep_helpers import ON_REQUEST
+
+from bucketlog_lab.simulation import virtual
+
+
+@contextmanager
+def idle_child():
+    if not (child := os.fork()):
+        try:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        finally:
+            os._exit(0)
+    try:
+        os.waitpid(child, os.WUNTRACED)
+        yield
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
+@open_bug("kyle-06")
+@virtual
+async def test_a_child_that_is_forked_while_tables_are_in_use_keeps_no_erased_value(world):
+    world.tuning = ON_REQUEST
+    [a] = await idle(world, "a")
+    await a.db.commit(put={"token": SECRET, "other": 1})
+    await a.db.snapshot()
+    [b] = await idle(world, "b")
+    assert files_with_secret(b.machine.path)
+    in_use = checkout_of(b).local.view()  # stands for the frames of a thread that is writing
+    with idle_child():
+        del in_use
+        await erase(a.db)
+        await b.run(b.db.sync())
+        await asyncio.sleep(60)
+        await b.run(b.db.sync())
+        await b.run(b.db.close())
+        expect(not files_with_secret(b.machine.path), "the value is still in the checkout")
