@@ -2,12 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 from job_world import outcomes, start_runner, until
 from upkeep_helpers import recover
 
 from bucketlog import JobDefinition, LeaseLost
+from bucketlog.jobs.runner import custody
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -340,22 +342,33 @@ async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync
     assert ended
 
 
-@pytest.mark.parametrize("writes", [1, 150], ids=["quiet store", "busy store"])
 @virtual
-async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(world, starts, writes):
+async def test_a_runner_keeps_a_job_that_has_ended_while_nobody_can_commit(world, starts, monkeypatch):
+    """A sweeper of 0.3.0 would take a job that is given up, without testing that commits work."""
+    monkeypatch.setattr(custody, "give_up_openly", giving_up := AsyncMock(wraps=custody.give_up_openly))
+    db = (await start_runner(world, "holder", starts.definition())).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await until(lambda: starts)
+    world.bucket.inject("internal", "PUT", "head")
+    await asyncio.sleep(305)
+    world.bucket.heal()
+    assert (outcomes(await db.jobs.wait("one", 100)), giving_up.call_count) == (["done"], 0)
+
+
+@virtual
+async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(world, starts):
     db = (await world.start("director", max_staleness=0)).db
     await db.jobs.submit("job", "one", {"seconds": 20})
     await start_runner(world, "holder", starts.definition())
     await until(lambda: starts)
     await start_runner(world, "other", starts.definition())
     world.bucket.inject("internal", None, "lineages/", client="holder")
-    if writes > 1:
-        for prefix in "head", "inbox/":
-            world.bucket.inject("internal", "PUT", prefix, client="holder")
-    for number in range(writes):
+    for prefix in "head", "inbox/":
+        world.bucket.inject("internal", "PUT", prefix, client="holder")
+    for number in range(150):
         await db.put("k", number)
         await asyncio.sleep(2)
-    assert outcomes(await db.jobs.wait("one", 302 - 2 * writes)) == ["lost", "done"]
+    assert outcomes(await db.jobs.wait("one", 2)) == ["lost", "done"]
 
 
 @pytest.mark.parametrize("outage_s", [141, 173, 305])

@@ -217,3 +217,24 @@ async def test_no_slot_starts_beside_the_code_of_one_that_was_deleted(world):
 def test_only_an_id_with_its_jobs_name_is_a_slots():
     assert slot_of("a@b", slot_id("a@b", 60)) == 60
     assert slot_of("job", "2027-01-09T11:50:38+00:00") is None
+
+
+@pytest.mark.parametrize("outcome", ["timeout", "cancelled"])
+@virtual
+async def test_code_of_a_lost_attempt_does_not_keep_the_next_attempt_from_ending(world, outcome):
+    db, stubborn = (await world.start("user", max_staleness=0)).db, Stubborn()
+    jobs = {"job": JobDefinition(function=stubborn.run, timeout=150)}
+    await db.jobs.submit("job", "one")
+    await start_runner(world, "a", jobs)
+    await until(lambda: stubborn.ids)
+    await start_runner(world, "b", jobs)
+    world.bucket.inject("outage", client="a")
+    await until(lambda: len(stubborn.ids) == 2)
+    world.bucket.heal()
+    await asyncio.sleep(60)
+    if outcome == "cancelled":
+        await db.jobs.cancel("one")
+    await asyncio.sleep(150)
+    attempts = (await db.jobs.show("one")).attempts
+    stubborn.may_end = True
+    assert [attempt.outcome for attempt in attempts] == ["lost", outcome]

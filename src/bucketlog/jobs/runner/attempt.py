@@ -410,7 +410,13 @@ class LiveAttempt:
         if (straggler := self._ending.straggler) and not (
             straggler.done() or self._marking or self._custody.was_broken
         ):
-            await race(self._mark(straggler), timeout_s=_LAST_UPLOAD_S)
+            await race(self._mark_unless_passed_on(straggler), timeout_s=_LAST_UPLOAD_S)
+
+    async def _mark_unless_passed_on(self, straggler: asyncio.Task[None]) -> None:
+        """A job has only one mark, and its next attempt may need that in order to end."""
+        with suppress(Error):
+            if not await self._checkout.read(self._custody.has_passed_on, None):
+                await self._mark(straggler)
 
     async def _mark(self, straggler: asyncio.Task[None]) -> bool:
         if is_taken := await (mark := StragglerMark(self._checkout, self.id, self._runner.ttl_s)).take():

@@ -185,20 +185,23 @@ class Custody:
         return _beside(self._let_go_if(lambda: isinstance(self._checkout.health.error, DiskError)))
 
     async def _let_go_if_commits_fail(self) -> None:
-        """Renewals need no commit either. An idle one tells that from a result that is only slow to save."""
+        """Renewals need no commit either. An idle one tells that from a result that is only slow to save.
+
+        A failure counts only if others commit meanwhile: an outage of everyone's commits must start no job again.
+        """
         checkout, failures = self._checkout, 0
         trial = Request(ledger.writes_of({keys.slot_key(self.claim.runner, -1): None}), message="runner tries a commit")
         await asyncio.sleep(_SAVING_PATIENCE_S)
         cause = f" The last failure: {failure.detail}." if (failure := checkout.client.last_failure) is not None else ""
         logger.warning("The end of the job %r is not saved yet.%s", self.id, cause)
         while True:
-            lease = self.lease
+            lease, seen = self.lease, checkout.position.commit
             try:
                 lease.check()  # otherwise the trials would only slow its return from an outage
                 await checkout.commit(trial)
                 failures = 0
             except Error:
-                failures = 0 if lease.is_lost else failures + 1
+                failures = 0 if lease.is_lost or checkout.position.commit == seen else failures + 1
             if failures >= _MOST_FAILED_TRIALS:
                 await give_up_openly(checkout, lease)
             await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
@@ -235,6 +238,14 @@ class Custody:
     def is_mine(self, attempt: Attempt) -> bool:
         """A runner makes one attempt at a job at a time, and its earlier ones ended before the job last waited."""
         return attempt.runner == self.claim.runner and attempt.generation > self._waiting.version
+
+    def has_passed_on(self, view: LocalView) -> bool:
+        """Whether the job has had a later attempt, or waits for one."""
+        if (entry := ledger.load(view, self.id)) is None:
+            return False
+        if entry.claim:
+            return not self.is_mine(entry.claim.attempt("running", None))
+        return entry.stored.state == "pending" or not all(map(self.is_mine, entry.stored.attempts[-1:]))
 
     async def _commit_end(self, job: OwnJob, request: Request, stored: JobRecord, has_result: bool) -> None:
         """A result needs a live lease, and so do others' writes that have borrowed its fence."""
