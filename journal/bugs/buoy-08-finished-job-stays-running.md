@@ -1,6 +1,6 @@
 # buoy-08: a runner that cannot reach `lineages/` keeps a finished job running
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -20,7 +20,10 @@ takeovers late on a lossy link, so it is done only for excluded ones.
 
 Rejected: Posting the completion. Nobody reads the inbox of a quiet store.
 
-Cost: The job runs again elsewhere, as after any runner that is cut off. See also dune-09.
+Still open: A sweeper of 0.3.0 makes no such round (dune-09), so a failed trial now counts only if others committed
+during it. In a quiet store the job stays `running`, which is better than running twice.
+
+Cost: The job runs again elsewhere, as after any runner that is cut off.
 
 Test: `test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended` and the next, in
-`tests/jobs/test_job_outages.py`.
+`tests/jobs/test_job_outages.py`. The open part is in `tests/known_issues/test_open_sound_jobs.py`.

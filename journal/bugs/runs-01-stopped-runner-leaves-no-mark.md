@@ -9,7 +9,7 @@ If it had been cancelled under a `limit`, a job with `when = "ended"` started be
 
 Cause: A runner that had to end handed the job back with no straggler's mark.
 
-Fix: It first tries for 5 s to take one.
+Fix: It first tries for 5 s to take one, unless the job has passed on (jetty-02).
 
 Cost: If the program then exits without closing its database, the job waits for a TTL.
 
