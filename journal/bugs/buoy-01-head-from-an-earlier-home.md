@@ -10,8 +10,9 @@ one key. So too after an emptied prefix was recovered.
 Cause: The earlier spares are gone, and the anchor states no floor until an `upgrade`, or a collection that deletes a
 segment.
 
-Fix: A move raises the anchor at its target before it deletes anything there. A recovery raises it to its checkout's
-round before the swap, and to its own afterwards. In case either is killed, so does whoever builds on its round.
+Fix: A move raises the anchor at its target before it deletes anything there. A recovery states its checkout's round in
+any anchor that it creates (kyle-01), and raises it to its own after the swap.
+In case either is killed, so does whoever builds on its round.
 
 Cost: Three requests for a move, up to six for a recovery, and up to three more trips for the next write.
 

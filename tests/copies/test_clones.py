@@ -9,7 +9,7 @@ from msgspec import json
 from places import FAR, HOME, NEW, contents, recover_to, start_at
 from upkeep_helpers import head_of
 
-from bucketlog import Conflict, NotLive
+from bucketlog import Conflict, NotLive, Unavailable
 from bucketlog.protocol.places import forward_in
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
@@ -119,8 +119,22 @@ async def test_an_alias_that_now_leads_to_a_clone_takes_no_write(original):
         if original == "is cut off":
             cut_off_first_endpoint(world)
         b = await start_at(world, "b", HOME, FAR)
-        with pytest.raises(NotLive, match=UNLISTED):
+        with pytest.raises(NotLive if original == "answers" else Unavailable, match=UNLISTED):
             await b.run(b.db.put("k", 1))
+
+
+@virtual
+async def test_an_unanswered_test_of_a_remembered_alias_is_an_outage():
+    with World() as world:
+        await with_second_endpoint(world, lambda objects: objects)
+        async with (await start_at(world, "b", HOME, FAR)).db as db:
+            await db.put("through the alias", 1)
+        throttled = world.bucket.inject("slow_down", "GET", "probe/")
+        b = await start_at(world, "b", HOME, FAR)
+        with pytest.raises(Unavailable, match="endpoints --add"):
+            await b.run(b.db.put("new", 1))
+        world.bucket.heal(throttled)
+        assert await b.run(b.db.put("new", 2, if_absent=True))
 
 
 @pytest.mark.parametrize("is_like_minio", [False, True])

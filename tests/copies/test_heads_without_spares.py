@@ -8,7 +8,7 @@ from copies.test_head_from_before_a_collection import go_on, require_no_write_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, fill, joined_records
 
-from bucketlog import OutcomeUnknown, Unavailable
+from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
@@ -141,3 +141,61 @@ async def test_the_anchor_of_a_recovery_that_was_given_up_stops_no_store_that_mo
     await asyncio.sleep(3600)
     await behind.db.move(NEW)
     assert await behind.db.put("k", 1)
+
+
+async def pause_in_its_upload(world, operator, to):
+    """Gives a function that lets the recovery go on to its end."""
+    upload = world.bucket.place(to or HOME).inject("hold", "PUT", names.LINEAGES, client="operator")
+    recovering = asyncio.ensure_future(recover_to(operator, to))
+    await upload.reached()
+
+    async def resume():
+        world.bucket.place(to or HOME).heal(upload)
+        return await recovering
+
+    return resume
+
+
+@virtual
+async def test_a_recovery_notices_a_write_that_was_collected_during_its_upload(world):
+    (saver, operator), head = await in_step(world, "saver", "operator")
+    world.bucket.delete("head")
+    resume = await pause_in_its_upload(world, operator, None)
+    world.bucket.write("head", head)
+    await saver.db.put("saved", 1)
+    await saver.db.snapshot()
+    await saver.db.gc(keep_history=0)
+    world.bucket.delete("head")
+    with pytest.raises(Conflict):
+        await resume()
+
+
+@virtual
+async def test_a_refused_recovery_does_not_lower_the_anchor(world):
+    (behind, ahead, operator), _ = await in_step(world, "behind", "ahead", "operator")
+    head = world.bucket.read("head")
+    world.bucket.delete("head")
+    resume = await pause_in_its_upload(world, operator, None)
+    world.bucket.write("head", head)
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    anchor = world.bucket.read(names.ANCHOR)
+    with pytest.raises(Conflict):
+        await resume()
+    assert world.bucket.read(names.ANCHOR) == anchor
+    await require_no_write_on(world, head, behind)
+
+
+@virtual
+async def test_a_paused_recovery_stops_no_store_that_has_moved_there_meanwhile(world):
+    (behind, operator), _ = await in_step(world, "behind", "operator")
+    earlier = dict(world.bucket.objects)
+    for number in range(20):
+        await operator.db.put("lost", number)
+    world.bucket.objects = earlier
+    resume = await pause_in_its_upload(world, operator, NEW)
+    await behind.db.move(NEW)
+    await behind.db.put("k", 1)
+    with pytest.raises(Conflict):
+        await resume()
+    assert await behind.db.put("k", 2)

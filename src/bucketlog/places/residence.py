@@ -29,11 +29,14 @@ async def has_remains(client: BucketClient) -> bool:
     return bool(await client.listed(names.ANCHOR)) and len(await client.whole_listing(names.LINEAGES)) != 1
 
 
-async def new_home(client: BucketClient, endpoints: Sequence[str] = ()) -> Home:
-    """The client's place, ready to be named in `head`, with these names for its server or else the client's own."""
+async def new_home(client: BucketClient, endpoints: Sequence[str] = (), anchor: bytes | None = None) -> Home:
+    """The client's place, ready to be named in `head`, with these names for its server or else the client's own.
+
+    `anchor` is stored only if the place has none: one that is there may guard a store that is live by now.
+    """
     if not isinstance(await client.look_up(names.ANCHOR), Listed):  # its bytes may have rotted
         try:
-            await client.swap(names.ANCHOR, FIRST_ANCHOR, CREATE)
+            await client.swap(names.ANCHOR, anchor or FIRST_ANCHOR, CREATE)
         except Unavailable:
             if client.was_denied or await client.look_up(names.ANCHOR) is not None:
                 raise
@@ -64,6 +67,16 @@ def describe_copy(bucket: Bucket, home: Home) -> tuple[str, str]:
 def not_home(bucket: Bucket, home: Home) -> NotLive:
     problem, advice = describe_copy(bucket, home)
     return NotLive(f"{problem}. Nothing was written", advice=advice)
+
+
+def _alias_untested(bucket: Bucket) -> Unavailable:
+    here = show_endpoint(bucket.endpoint)
+    return Unavailable(
+        f"{here} is not among the store's endpoints, and the test of whether it still leads to the store's server "
+        "got no answer",
+        advice=f"Try again. To do without the test, run `bucketlog endpoints --add {here}` at a listed endpoint, "
+        "or here with --force if the old names are gone.",
+    )
 
 
 def require_format(bucket: Bucket, head: Head) -> None:
@@ -107,8 +120,10 @@ class Residence:
         if self._approved is bucket and home == self._home:
             return
         self._approved = None
-        if await self.takes_writes(home):
+        if takes_writes := await self.takes_writes(home):
             self._approved, self._home = bucket, home
+        elif home and takes_writes is None and is_at(bucket, home, self._folder):
+            raise _alias_untested(bucket)
         elif home and not (self._is_vouched_for and home.is_live_at(bucket.url)):
             raise not_home(bucket, home)
 

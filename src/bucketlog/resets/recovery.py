@@ -180,9 +180,9 @@ class _Recovery:
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()
-        if not found.head:  # one that comes back before the swap must not find a new anchor that says nothing
-            await raise_anchor(client, held.store_id, Reached(held.round, -client.clock.fine_time()))  # as a new home
-        home = await new_home(client, self._endpoints())
+        # A `head` that comes back before the swap must not find a new anchor that says nothing.
+        anchor = None if found.head else Reached(held.round, -client.clock.fine_time()).encode(held.store_id)
+        home = await new_home(client, self._endpoints(), anchor)
         recent, noted = checkout.local.recent_frames(), last_noted_in(view)
         waited = self._survey.next_writer.may_wait
         waits = waited or self._survey.is_elsewhere

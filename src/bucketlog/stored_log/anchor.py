@@ -36,6 +36,9 @@ class Reached(Struct, frozen=True, array_like=True):
     def by(cls, head: Head) -> "Reached":
         return cls(head.position.round, head.index.home.id if head.index.home else None)
 
+    def encode(self, store_id: bytes) -> bytes:
+        return wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(self))
+
     def is_beyond(self, head: Head) -> bool:
         return self.round > head.position.round and self.covers(Reached.by(head))
 
@@ -56,7 +59,7 @@ async def raise_anchor(
             return
         reached = Reached.by(await current()) if current and not stated else least
         try:
-            replaces = await client.swap(names.ANCHOR, wrap(Kind.CENSUS, store_id, NO_LINEAGE, pack(reached)), replaces)
+            replaces = await client.swap(names.ANCHOR, reached.encode(store_id), replaces)
         except Unavailable:
             if was_cleared or stated:
                 raise
