@@ -3,15 +3,19 @@
 The testers were models that had written none of the code. Three tried 0.3.0, and found 33 new bugs (`tide`, `quay` and `keel`). Others then tried to break
 each group of fixes (`pier`, `reef`, `buoy`, `hull`, `wake` and `spar`). Every one of those found regressions, or ways round a fix, that its author's tests had missed.
 
-No tester has yet tried to break these fixes:
+Three more (`cove`, `isle` and `gale`) then tried 97efe7d for an hour, and made 40 finds, of which about a third were regressions. Six tried the fixes that followed
+(`dune`, `firth`, `holm`, `inlet`, `jetty` and `kyle`), and made 45 more, most of them regressions. Fixes that added a mechanism caused the most: a renewer for every lease,
+stand-ins, windows on uploads and downloads, and the anchor's new uses. Several mends of those regressions caused another.
 
-- loss-73, loss-87, loss-88, wrong-44, job-56, job-57, hang-34, hang-35, hang-42, other-39, other-42, other-46 and other-50.
-- tide-06, tide-11, keel-03, keel-07, keel-11, pier-02, pier-05, wake-02, ci-08 and ci-09.
-- Those of the `reef`, `hull` and `buoy` finds.
+No tester has yet tried to break these fixes, or one has only read them:
+
+- reef-02, reef-07, dusk-03, fetch-21, tide-07, wrong-60, ci-10, ci-12, sweep-03, sweep-04, sweep-05, stalls-05, stalls-06, other-29, other-45 and core-01.
+- The power cut of rows-03, and the late uploads of spares-02 and tide-04. vault-03, leak-03, admin-06 and wipe-01.
+- Those of rerun-01, inlet-01, and the `jetty` and `kyle` finds.
 
 ## What the fixes cost
 
-[Performance](../docs/performance.md#this-release) has the main job beside 4384079, three runs each. Visible p99 rose by 9%, the wait for a save nearly doubled, and the bill rose by 19%.
+[Performance](../docs/performance.md#this-release) has the main job beside 4384079, three runs each. At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
 The fixes were timed only together, and bursts and the full fleet not at all. Each bug's entry gives what else is known of its cost.
 
 ## Checks
@@ -21,6 +25,8 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | CI at b8016ca, on a machine with a load of up to 100 | Five failures. Two searches of seeds timed out, one of them since a new guard hid its planted bug. One was [ci-07](bugs/ci-07-checker-blames-sound-runs.md), and one a class that inherited from `Popen`. The fifth is stalls-15, which is open, and which 0.3.0 has too. |
 | CI at 516b7fd | Fourteen failures and an error. Seven came from a part of reef-03's fix, which was undone. Three were bugs: ci-08, ci-09 and ci-10. One was `verify` reading the ledger of a store that it had already found unsound. Two plants had outdated signatures. The last two are only explained by reading, and may come again: `test_s3_settings.py` got stray requests on its port while orphans of earlier runs were alive, and `test_a_signal_to_the_whole_service_hands_the_job_back` signals the job before its bystander. |
 | Fresh seeds at c1318ab: 600 plain from 810000, and 200 on demand with a mirror from 820000 | None failed. |
+| Fresh seeds at 97efe7d: 500 from 830000, like MinIO, half of them on demand and a third with a mirror | One failed: [seed-01](bugs/seed-01-slow-downloads-fail-a-job.md). |
+| CI at 630b957, with a load of up to 120 | Eight failures. Two tests held a request through a rewind, which now takes longer. hang-37's expected failure passed by chance. The search of seeds timed out. One rested on [a lucky seed](loosened-tests.md). One was refused at an alias, as in kyle-02. Two of `test_writes_stay_in_order_under_nest_asyncio` had a write refused for a rewind. They pass at 975fe93, and which commit mended them was not traced. |
 
 ## Tests that are less strict, or unsteady
 
@@ -38,17 +44,26 @@ A tester who had not made the change reviewed the changed tests. Those that coul
 | Tests of a write that is saved with no spare | They ask for the wait to be off. Five of them could have a twin with it on, and have none. |
 | The simulation | Only eight fixed seeds have the wait off, which is how a store of 0.3.0 runs until its `upgrade`. |
 | `test_promise_2_turns_never_overlap_under_faults_and_pauses` | It needs over 15 turns. Over 40 seeds, 0.3.0 gave 18 to 28, and the wait gives 14 to 26. Six of the 40 would fail, so a change of timing can fail one of its six. |
-| `test_commits_show_promptly_while_a_fifth_of_polls_are_throttled` | One seed in twelve would fail. The weight of a failed poll was halved for it, which has not been tried at scale. |
-
-The five tests that passed by a thin margin before these fixes have not been looked at.
+| `test_a_signal_to_the_whole_service_hands_the_job_back` | It signals the bystander first, as a service manager does, so it no longer tries the job first. |
+| The tests of salvage-07, runners-01 and runners-03 | Each asks for something else than it did while the bug was open: a clear refusal, a marked cut, and an upload by the checkout's next runner. A throw-away checkout still loses that output, with a mark. Reviewers would call the first and last only partly fixed. |
+| Those of plain-03, plain-04, core-01, stalls-01 and stalls-12 | Reviewers found each less strict than its expected failure. stalls-08's was deleted, since only the manual was changed. |
+| A poster's reads of the anchor | The bound rose from 0.5 for each write to 2.5. |
+| Five tests of end marks | They accept a recovery that fails, or needs `--without`. |
+| A test of outages in `test_job_overlap.py` | d04a08d dropped two of its four lengths. |
 
 ## Leads
 
 - The beacon of [sweep-03](bugs/sweep-03-seats-outside-the-budget.md) has run only on the virtual bucket, with 120 runners.
 - 0.3.0 has been run beside this release for reads, writes, moves, takeovers and breaks, but not against a grant with `first_generation`. Its `log` hides the commit of a move by this release.
-- quay-08 remains for a lazy iterable that is no iterator.
 - A recovery on another server that is killed just after it opens the store leaves the old mirror full.
 - MinIO accepts `If-Match` for a missing key. Swaps outside leases were not checked for that.
 - A runner on demand whose result needs a lost file may keep its job for ever. `Forejudgement` keeps only the last of two expectations of one key.
 - Once, just after a recovery, a commit on demand gave `OutcomeUnknown` on a healthy bucket. 45 more recoveries did not repeat it.
 - From reading: a new limit does not count an ended job's thread that runs on, and nothing holds back an old slot that is retried while a newer one runs.
+- The simulation still runs on a server like Amazon S3, unless a test asks for MinIO.
+- A lost block's threads and forks can still write to another store. Typed reads refuse a long float under a date key that ends in `+00:00`.
+- Twelve results of 50 kB on an uplink of 5 kB/s made all twelve jobs run twice, in 0.3.0 too.
+- `follow` took no snapshot for 100 s after the holder of upkeep had stalled. Two runs ended with records overdue for expiry.
+- One served write got `NotLive` just after a move. Over 150 more moves did not repeat it.
+- A rotted kept `head` once blocked a move back. The case of loss-51 once ended with `recover` exiting 10, under load.
+- Reviewers found the arguments that no fix exists sound for dates-03, hang-18, closing-04 and lead-23, and too wide for leak-21, wake-01, job-51, loss-72 and loss-73.
