@@ -105,7 +105,8 @@ async def recover(
 
 async def _finish_earlier_try(checkout: Checkout, client: BucketClient, waivers: Waivers) -> None:
     """It may have ended between its swap and its end mark. One look, since the next writer would store that too."""
-    if isinstance(reply := await client.get(names.HEAD, client.short_timeout_s(HEAD_TIMEOUT_S)), Fetched):
+    timeout_s = min(client.short_timeout_s(HEAD_TIMEOUT_S), client.patience_s / 3)
+    if isinstance(reply := await client.get(names.HEAD, timeout_s), Fetched):
         with suppress(Corrupt):
             head = HeadBytes(reply.body).whole()
             is_copy = original_of(client.bucket, head.index.home, checkout.folder)
