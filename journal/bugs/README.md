@@ -642,7 +642,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [buoy-05](buoy-05-rotted-anchor-stops-collections.md) | on MinIO, a rotted anchor stops every collection | fixed |
 | [buoy-06](buoy-06-hanging-anchor-stops-writes.md) | reads of the anchor that hang stop every write | fixed |
 | [buoy-07](buoy-07-unsaved-spare-blocks-recovery.md) | an unsaved write on a `head` that was put back blocks `recover` | partly fixed |
-| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | fixed |
+| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | partly fixed |
 | [buoy-09](buoy-09-slow-bucket-unknown-outcome.md) | with 5 s on each request, a `put` ends with an unknown outcome | open |
 | [buoy-11](buoy-11-put-back-head-with-the-wait-off.md) | with the wait off, `verify --bucket` passes a `head` that was put back | fixed |
 | [ci-06](ci-06-control-call-waits-for-a-stranger.md) | a control call to a test store with fronts can wait for ever | fixed |
@@ -885,7 +885,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [dune-06](dune-06-stand-in-fails-a-signalled-job.md) | a signal to a hung runner's whole service fails its command | fixed |
 | [dune-07](dune-07-dates-hide-a-deleted-result.md) | a deleted result is taken for none if every date is then set | partly fixed |
 | [dune-08](dune-08-mark-is-not-taken-again.md) | after a pause, code that was timed out from outside is not counted | fixed |
-| [dune-09](dune-09-old-sweeper-takes-given-up-jobs.md) | beside runners of 0.3.0, a long outage of commits runs finished jobs again | open |
+| [dune-09](dune-09-old-sweeper-takes-given-up-jobs.md) | beside runners of 0.3.0, a long outage of commits runs finished jobs again | fixed |
 | [dune-10](dune-10-trial-passes-on-others-rounds.md) | in a busy store, a runner that cannot commit keeps its finished jobs | fixed |
 | [firth-01](firth-01-late-feed-replays-old-commits.md) | a feed that starts late replays old commits, or raises `HistoryGone` | fixed |
 | [firth-02](firth-02-null-column-in-parquet.md) | a folder of Parquet exports cannot be read if its first file has a column of nulls | fixed |
@@ -944,3 +944,23 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [sweep-04](sweep-04-break-hides-a-renewal.md) | on MinIO, a break can hide a renewal from watchers | fixed |
 | [sweep-05](sweep-05-error-ends-renewals.md) | an unexpected error ends a heartbeat's renewals for good | fixed |
 | [wipe-01](wipe-01-backup-with-no-head.md) | a backup whose prefix is emptied as it runs exits 0 with no `head` | fixed |
+| [ci-11](ci-11-search-of-seeds-meets-its-time-limit.md) | a search for a planted bug can meet the tests' time limit | partly fixed |
+| [ci-12](ci-12-refused-join-leaves-a-folder.md) | a refused join can leave a folder behind | fixed |
+| [ci-13](ci-13-writers-limits-hold-for-some-seeds.md) | three tests of crowds keep their limits only for some seeds | open |
+| [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | open |
+| [inlet-02](inlet-02-slow-puts-shrink-the-window.md) | slow answers to PUTs hold up a burst on a wide link | open |
+| [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | open |
+| [inlet-04](inlet-04-release-waits-for-a-burst.md) | a lease's release and a small put wait for their process's earlier burst | open |
+| [inlet-05](inlet-05-short-wait-leaves-a-grant.md) | under heavy throttling, `lock -w 1` gives up on a free lease and leaves its grant open | open |
+| [jetty-02](jetty-02-lost-attempts-mark-blocks-the-next.md) | a lost attempt's mark keeps the next attempt from ending | fixed |
+| [jetty-03](jetty-03-jobs-given-up-slowly.md) | a runner that alone cannot commit gives up its finished jobs a few at a time | open |
+| [kyle-01](kyle-01-recovery-lowers-the-anchor.md) | a recovery lowers the anchor, and ends without a saved write | fixed |
+| [kyle-02](kyle-02-unanswered-test-of-an-alias.md) | an outage at a proven alias is taken for a copy | partly fixed |
+| [kyle-03](kyle-03-recovery-trusts-an-alias.md) | `recover` lands on a clone behind a remembered alias | open |
+| [kyle-04](kyle-04-paused-recovery-stops-a-later-home.md) | a paused recovery stops a store that has moved there meanwhile | fixed |
+| [kyle-05](kyle-05-refused-recovery-lowers-the-anchor.md) | a refused recovery lowers the anchor | fixed |
+| [kyle-06](kyle-06-forked-child-pins-tables.md) | a child that is forked while another thread writes keeps an erased value | open |
+| [kyle-07](kyle-07-anchor-cannot-be-replaced.md) | no recovery lands if the anchor cannot be replaced | open |
+| [kyle-08](kyle-08-trail-is-not-asked.md) | a sound recovery of a `head` that was put back needs `--discard` | open |
+| [rerun-01](rerun-01-recovery-overruns-its-timeout.md) | `recover` overruns a short timeout at a silent bucket | fixed |
+| [rerun-02](rerun-02-lost-race-delays-erasure.md) | a recovery that was throttled, and lost a race, holds up erasure for ten minutes | open |

@@ -1,6 +1,6 @@
 # kyle-02: an outage at a proven alias is taken for a copy
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -13,3 +13,7 @@ Fix: It raises `Unavailable`. A test that shows a clone still raises `NotLive`.
 Cost: A runner makes the test as it starts. In an outage at that moment it exits 7, as it does if its first sync fails.
 
 Test: `tests/copies/test_clones.py`.
+
+Still open: A runner tests the alias as it starts, and exits 7 if that gets no answer.
+
+Test: none for that. It was found too late.

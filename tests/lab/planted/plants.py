@@ -240,7 +240,7 @@ async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences
 
 @plant(
     Reprieve,
-    "left_s",
+    "__init__",
     breaks=NEEDLESS,
     needs=["work", "submit", "whole outage"],
     processes=[1] * 6,
@@ -248,8 +248,10 @@ async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences
     fault_phase_s=35,
     latency_s=0.004,
 )
-def a_watcher_takes_over_as_soon_as_the_bucket_is_back(left_s, *args, **kwargs):
-    return 0.0
+def a_watcher_takes_over_as_soon_as_the_bucket_is_back(init, reprieve, *args, **kwargs):
+    init(reprieve, *args, **kwargs)
+    reprieve.left_s = lambda *_, **__: 0.0
+    reprieve.test = lambda _: asyncio.sleep(0)  # its round would give holders the time to come back
 
 
 @plant(
