@@ -49,6 +49,7 @@ A tester who had not made the change reviewed the changed tests. Those that coul
 | `test_a_signal_to_the_whole_service_hands_the_job_back` | It signals the bystander first, as a service manager does, so it no longer tries the job first. |
 | The tests of salvage-07, runners-01 and runners-03 | Each asks for something else than it did while the bug was open: a clear refusal, a marked cut, and an upload by the checkout's next runner. A throw-away checkout still loses that output, with a mark. Reviewers would call the first and last only partly fixed. |
 | Those of plain-03, plain-04, core-01, stalls-01 and stalls-12 | Reviewers found each less strict than its expected failure. stalls-08's was deleted, since only the manual was changed. |
+| The storms' judge | Three storms failed on [doubt-01](bugs/doubt-01-write-just-after-a-rewind.md), which it now allows. |
 | A poster's reads of the anchor | The bound rose from 0.5 for each write to 2.5. |
 | Five tests of end marks | They accept a recovery that fails, or needs `--without`. |
 | A test of outages in `test_job_overlap.py` | d04a08d dropped two of its four lengths. |

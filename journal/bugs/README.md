@@ -964,3 +964,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kyle-08](kyle-08-trail-is-not-asked.md) | a sound recovery of a `head` that was put back needs `--discard` | open |
 | [rerun-01](rerun-01-recovery-overruns-its-timeout.md) | `recover` overruns a short timeout at a silent bucket | fixed |
 | [rerun-02](rerun-02-lost-race-delays-erasure.md) | a recovery that was throttled, and lost a race, holds up erasure for ten minutes | open |
+| [doubt-01](doubt-01-write-just-after-a-rewind.md) | a write that begins just after a rewind is refused | open |

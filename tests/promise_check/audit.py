@@ -4,6 +4,7 @@ import bisect
 import collections
 import itertools
 
+DOUBT_S = 3
 WRITES = {"write", "transact", "import", "rewind", "result"}
 REFUSALS = {"Conflict", "LeaseLost", "Unavailable", "InvalidInput", "NotRestored", "Diverged", "HistoryGone"}
 
@@ -155,7 +156,10 @@ class Audit:
             if write.get("error") == "Conflict":
                 later = landings[bisect.bisect(landings, (write["ended"],)) :]
                 span = anyone.by(write["called"]), later[0][1] if later else len(self.sums)
-                self.require(self.could_conflict(write, *span), "groundless conflict", write)
+                # doubt-01: the bucket's dates cannot show that a rewind of the last moments came before the call.
+                doubted = anyone.by(write["called"] - DOUBT_S), span[1]
+                is_in_doubt = "was rewound" in write.get("text", "") and self.has_reset(*doubted)
+                self.require(self.could_conflict(write, *span) or is_in_doubt, "groundless conflict", write)
 
     def checkouts(self):
         """What holds across all the handles and processes of one checkout."""
@@ -179,6 +183,9 @@ class Audit:
             start = bisect.bisect_right(history, (since, float("inf"))) - 1
             if any(held != version and number < until for number, held in history[start:]):
                 return True
+        return self.has_reset(since, until)
+
+    def has_reset(self, since, until):
         return any(changes is None and since < number < until for number, changes in self.changes.items())
 
     def watches(self):
