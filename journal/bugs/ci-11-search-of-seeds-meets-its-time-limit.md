@@ -12,7 +12,9 @@ task is running, and the simulation reports it as that task's exception. A short
 times in three. The search is long since this plant is first caught by its 44th seed, and a seed takes about 7 s of CPU.
 The store itself is not at fault.
 
-Fix: The plant now takes `Reprieve.test` out too, and its fifth seed catches it. Nobody else has checked that change. It still needs aiming until one seed in six catches it. With no first reprieve and short TTLs, none of
+Fix: The plant now takes `Reprieve.test` out too, and its fifth seed catches it. It still needs aiming until one seed in six catches it. With no first reprieve and short TTLs, none of
 32 did. With half the machines 0.3 s further away, 1 of 16 did. With `Reprieve.test` taken out too, 2 of 15 did.
 
 Test: none. It would have to run that search a second time.
+
+Review: Another model has since found the new plant weaker: nothing now shows that the simulation catches a broken `left_s` alone.

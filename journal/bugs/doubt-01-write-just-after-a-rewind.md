@@ -13,3 +13,6 @@ Fix: None was tried. That fix stays, since a refusal is safer. The storms' judge
 after anyone first saw the rewind. That is less strict than it was.
 
 Test: In `tests/known_issues/test_open_rewind_doubt.py`.
+
+Review: Another model found the old judge right, and the first exception too wide. It now covers only a client that had not
+seen the rewind, before `rewind` has returned. The exception must go when this is fixed.

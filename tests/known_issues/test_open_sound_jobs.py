@@ -147,4 +147,5 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_qu
     await start_runner(world, "other", starts.definition())
     world.bucket.inject("internal", None, "lineages/", client="holder")
     await db.put("k", 0)
-    expect((await db.jobs.wait("one", 302)).state == "done", "the job is still running")
+    outcomes = [attempt.outcome for attempt in (await db.jobs.wait("one", 300)).attempts]
+    expect(outcomes == ["lost", "done"], "the job is still running")

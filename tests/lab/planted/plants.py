@@ -885,6 +885,8 @@ async def a_recovery_leaves_the_output_behind(take_outputs, recovery):
 @plant(survey.RecoverySurvey, "_take", breaks=["saved write lost"], needs=MOVING, **MANY_MOVES)
 async def a_recovery_takes_only_what_the_new_place_holds(take, recovery, places):
     await take(recovery, places[-1:])
+    for place in places:  # as if it had read their anchors
+        recovery.salvage.stated_rounds.setdefault(place.address, 1 << 62)
 
 
 @plant(survey, "remembered_home", breaks=["two live stores"], needs=MOVING)
