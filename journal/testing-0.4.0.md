@@ -29,6 +29,7 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | CI at 630b957, with a load of up to 120 | Eight failures. Two tests held a request through a rewind, which now takes longer. hang-37's expected failure passed by chance. The search of seeds timed out. One rested on [a lucky seed](loosened-tests.md). One was refused at an alias, as in kyle-02. Two of `test_writes_stay_in_order_under_nest_asyncio` had a write refused for a rewind. They pass at 975fe93, and which commit mended them was not traced. |
 | CI at 975fe93, with a load of about 90, stopped two tests from its end | Three failures: that lucky seed, the same timeout, and [ci-14](bugs/ci-14-blocked-write-was-not-refused.md). |
 | CI at 7c452ae, stopped early | The plant `a_recovery_takes_only_what_the_new_place_holds` could not pass: it left out what the survey now notes of each anchor. |
+| CI at e2ac823, stopped at 90% | kyle-07's test expected `Unavailable`, which the fix of kyle-01 had made `OutcomeUnknown`. CI would also have taken about 25 minutes, so the promise check now runs beside the other tests. |
 | The 356 scripts of earlier finds, at 975fe93 | 337 passed. hang-44, hang-46 and other-49 are open. Two showed regressions, rerun-01 and rerun-02. other-41 needs `--without`. Nine stop in a set-up that needs the wait for spares off. Four were undecided: loss-51, and three that need another user. |
 
 ## Tests that are less strict, or unsteady

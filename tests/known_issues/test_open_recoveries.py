@@ -6,7 +6,7 @@ from copies.places import FAR, HOME, recover_to, start_at
 from copies.test_left_out import idle
 from open_bugs import expect, expect_no, open_bug
 
-from bucketlog import NotLive, Unavailable
+from bucketlog import NotLive, OutcomeUnknown
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 
@@ -34,5 +34,5 @@ async def test_a_recovery_without_the_anchor_lands_though_that_cannot_be_replace
     await a.db.put("k", 1)
     world.bucket.delete("head")
     world.bucket.inject("denied", "PUT", names.ANCHOR)
-    with expect_no(Unavailable):
+    with expect_no(OutcomeUnknown, names.ANCHOR):
         await recover_to(a, None, discard=True, without=[f"{HOME}/{names.ANCHOR}"])
