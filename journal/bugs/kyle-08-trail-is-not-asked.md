@@ -1,6 +1,6 @@
 # kyle-08: a sound recovery of a `head` that was put back needs `--discard`
 
-State: open
+State: fixed
 
 Found by: the tester `kyle`, a model.
 
@@ -9,7 +9,8 @@ Showed: Its checkout had slept through a collection, and then synced. The trail 
 Cause: Since loss-81, the store's own `head` needs a proof of descent, but `RecoverySurvey._take` reads the trail for it
 only if a recovery lies between.
 
-Fix: None yet. The tester had it read the trail for every live place, and the case passed. The suite has not run on
-that.
+Fix: While a `head` is in doubt, the segments and the trail of every place are read.
 
-Test: In `tests/known_issues/test_open_refused_recoveries.py`.
+Cost: Those reads, only where the recovery has no proof without them.
+
+Test: In `tests/copies/test_head_from_before_a_collection.py`.

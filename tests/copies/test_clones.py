@@ -246,3 +246,40 @@ async def test_a_clone_is_recovered_by_force_while_the_original_is_silent(named_
             await recover_to(b, HOME, force=True, **options)
         await recover_to(b, HOME, force=True, without=[world.bucket.endpoint], **options)
         await (await start_at(world, "c", HOME, FAR)).db.put("k", 1)
+
+
+async def with_remembered_alias(world):
+    await (await with_second_endpoint(world, lambda objects: objects)).db.close()
+    async with (b := await start_at(world, "b", HOME, FAR, follow=False)).db as db:
+        await db.put("through the alias", 1)
+    return b
+
+
+@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("original", ["answers", "is cut off"])
+@virtual
+async def test_an_alias_that_now_leads_to_a_clone_is_recovered_only_by_force(original, to):
+    with World() as world:
+        b, clone = await with_remembered_alias(world), world.bucket.place(HOME, FAR)
+        clone.objects = dict(world.bucket.objects)
+        clone.delete("head")
+        if original == "is cut off":
+            cut_off_first_endpoint(world)
+        before = contents(clone)
+        with pytest.raises(NotLive if original == "answers" else Unavailable, match="--force"):
+            await recover_to(b, to)
+        assert contents(clone) == before
+        await recover_to(b, to or HOME, force=True)
+        await (await start_at(world, "c", to or HOME, FAR)).db.put("k", 1)
+
+
+@virtual
+async def test_an_alias_that_still_leads_to_the_server_takes_a_recovery_and_a_dry_run_with_keys_that_only_read():
+    with World() as world:
+        b, far = await with_remembered_alias(world), world.bucket.place(HOME, FAR)
+        world.bucket.delete("head")
+        denied = far.inject("denied", "PUT")
+        await recover_to(b, None, dry_run=True)
+        far.heal(denied)
+        await recover_to(b, None)
+        await (await world.start("c")).db.put("k", 1)

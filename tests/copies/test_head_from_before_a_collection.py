@@ -136,3 +136,16 @@ async def test_a_collection_replaces_an_anchor_whose_rot_fails_conditional_write
     monkeypatch.setattr(ahead.bucket, "put", put_as_minio_does)
     await ahead.db.gc(keep_history=0)
     await require_no_write_on(world, head, behind)
+
+
+@virtual
+async def test_the_trail_proves_it_to_be_ours_to_a_checkout_that_slept_through_the_collection(world):
+    (idle, busy), _ = await in_step(world, "idle", "busy")
+    await busy.db.put("between", 1)
+    head = world.bucket.read("head")
+    await go_on(busy)
+    await busy.db.gc(keep_history=0)
+    await idle.db.sync()
+    world.bucket.write("head", head)
+    await recover_to(idle, None)
+    assert set(await joined_records(world)) == {"first", "between", "owner", "later"}

@@ -69,12 +69,13 @@ def not_home(bucket: Bucket, home: Home) -> NotLive:
     return NotLive(f"{problem}. Nothing was written", advice=advice)
 
 
-def _alias_untested(bucket: Bucket) -> Unavailable:
+def alias_untested(bucket: Bucket, advice: str = "") -> Unavailable:
     here = show_endpoint(bucket.endpoint)
     return Unavailable(
         f"{here} is not among the store's endpoints, and the test of whether it still leads to the store's server "
         "got no answer",
-        advice=f"Try again. To do without the test, run `bucketlog endpoints --add {here}` at a listed endpoint, "
+        advice=advice
+        or f"Try again. To do without the test, run `bucketlog endpoints --add {here}` at a listed endpoint, "
         "or here with --force if the old names are gone.",
     )
 
@@ -123,7 +124,7 @@ class Residence:
         if takes_writes := await self.takes_writes(home):
             self._approved, self._home = bucket, home
         elif home and takes_writes is None and is_at(bucket, home, self._folder):
-            raise _alias_untested(bucket)
+            raise alias_untested(bucket)
         elif home and not (self._is_vouched_for and home.is_live_at(bucket.url)):
             raise not_home(bucket, home)
 

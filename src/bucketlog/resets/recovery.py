@@ -73,7 +73,7 @@ async def recover(
         await checkout.env.offload(partial(checkout.local.check, thorough=True))
     except Corrupt as error:
         raise Corrupt(f"Nothing was recovered: run `recover` in another checkout. {error}") from error
-    await note_own_alias(checkout, to, waivers.force)
+    await note_own_alias(checkout, to, waivers.force, dry_run)
     if to:
         await require_another_server(checkout.client, to, waivers.force, dry_run)
     source = None if output_from is None else await output_source(checkout, to or checkout.client, output_from)

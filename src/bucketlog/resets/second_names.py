@@ -1,26 +1,34 @@
 """A recovery must not take the store, under a second name for its server or bucket, for a copy that it may replace."""
 
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, NotLive, Unavailable
 from bucketlog.places.aliases import ProbeDenied, is_alias
-from bucketlog.places.whereabouts import listed_name, original_of, recall_whereabouts
+from bucketlog.places.residence import alias_untested
+from bucketlog.places.whereabouts import is_at, listed_name, original_of, recall_whereabouts
 from bucketlog.protocol.places import Home, show_endpoint
 from bucketlog.resets.head_status import is_same_address
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.waivers import Waivers, options_for
 
 
-async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: bool) -> None:
+async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: bool, dry_run: bool) -> None:
     """Tests an endpoint that is not listed. A forced recovery at another place does not depend on it."""
-    home = original_of(checkout.bucket, remembered_home(checkout), checkout.folder)
+    bucket = checkout.bucket
+    home = original_of(bucket, remembered_home(checkout), None)
     if home and not force:
-        await checkout.residence.is_home(home)
-    elif home and to and is_same_address(to.bucket, checkout.bucket):
-        with suppress(Unavailable):  # a dry run may have keys that only read
-            await checkout.residence.is_home(home)
+        with suppress(ProbeDenied) if dry_run else nullcontext():  # it may have keys that only read
+            if await checkout.residence.takes_writes(home) is None and is_at(bucket, home, checkout.folder):
+                raise alias_untested(
+                    bucket,
+                    f"Try again, or recover through {home.shown_endpoints}. If that is gone for good, keep every "
+                    f"writer away from there, and use `--to {(to or checkout).bucket.url} --force`.",
+                )
+    elif home and to and is_same_address(to.bucket, bucket):
+        with suppress(Unavailable):
+            await checkout.residence.takes_writes(home)
 
 
 async def require_another_server(client: BucketClient, to: BucketClient, force: bool, dry_run: bool) -> None:

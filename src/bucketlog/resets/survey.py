@@ -354,9 +354,7 @@ class RecoverySurvey:
         salvage.ancestry.add_forks(noted_in(checkout.local.view()))
         for place, head in heads.items():
             witnesses = [each for each in self.predecessors.places if place.copy_of and each is not place]
-            if head.position.round + RECOVERY_GAP <= held.round:  # the trail leads back from that recovery's fork
-                witnesses = list(dict.fromkeys([*witnesses, *places]))
-            for witness in witnesses:
+            for witness in dict.fromkeys([*witnesses, *places]):
                 if self.left_out.is_in_doubt(head, held):
                     await self._go_to(witness)
                     await salvage.trace_back(head.position.round, witness.found.last_head)
