@@ -17,6 +17,9 @@ until the loss is forgotten would hang a block that waits for its runner.
 
 Test: `test_a_job_does_not_start_again_because_a_process_above_its_runner_lost_a_lease` in `tests/leases/test_unlabelled_programs.py`.
 
-Still open: The job is sound, and fails for a lease that has nothing to do with it. Nothing more was tried. No fix is
-known that still fences a runner which the block did start. The test of this is in
+Still open: The job is sound, and fails for a lease that has nothing to do with it. The test of this is in
 `tests/known_issues/test_open_untraced_work.py`.
+
+No fix exists, for the reason of [job-30](job-30-cancel-fails-another-job.md). A block can hand work to an older descendant
+through any pipe or file, and a job there can return it as its result. That run and the sound one differ only in the meaning of
+bytes that bucketlog never sees. The manual promises to refuse the first, so it must refuse both.

@@ -40,3 +40,8 @@ that would refuse all that any of them starts in a sandbox.
 Still open: A program writes past a lost lease if it has dropped the variable, its ancestors and the limit. With no trace
 nothing can be known. So does an unlabelled one that cannot see the file, if it was started outside every block or has no
 limit, as under Docker or off Linux. The test of this is in `tests/known_issues/test_open_untraced_work.py`.
+
+No fix exists for that. A container is the child of Docker's daemon, and inherits nothing from whoever asked for it. Let a
+lost block ask for one in one run, and a user's shell for the same one in another. The two programs have the same variables,
+ancestors, limits and files, and see the same bucket. So any rule that refuses the first refuses every writer of the store
+after any loss. A further trace, such as the hard limit or a keyring, would only be one more to drop.

@@ -1,6 +1,6 @@
 # isle-03: `write_ids` misses a write whose task ended before it was gathered
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -9,7 +9,9 @@ empty.
 
 Cause: A saved write is told only to those who await its task as it ends.
 
-Tried: Keeping the ids on the task was considered. A cancelled `gather`'s exception does not lead to its children, so
-only overriding the task's own methods would find them.
+Fix: The task keeps its ids, and each new gathering takes those of its ended children. Nothing leads from a cancelled
+`gather`'s exception to its children, so the constructor of asyncio's gathering is wrapped.
 
-Test: In `tests/known_issues/test_open_unheard_writes.py`.
+Cost: Once a task has ended with a write, each `gather` of the process looks once at its children.
+
+Test: `test_a_write_whose_task_ended_before_its_gather_began_is_named` in `tests/writer/test_unheard_writes.py`.

@@ -1,6 +1,6 @@
 # kyle-06: a child that is forked while another thread writes keeps an erased value
 
-State: open
+State: fixed
 
 Found by: the tester `kyle`, a model.
 
@@ -10,6 +10,9 @@ exited 0 and left the value under `.bucketlog/shelves/`. It went at the first `s
 Cause: What the fix of [apis-12](apis-12-fork-during-compaction.md) left, and no regression. A child closes only its
 exclusive locks. It keeps the shared lock of `open_table_set` for tables that another thread's frames refer to.
 
-Fix: None was tried. The child could close those descriptors too.
+Fix: The child closes all of its inherited locks.
 
-Test: In `tests/known_issues/test_open_forks.py`.
+Cost: A view that a child inherits keeps its files only while the parent keeps that view. Once they are gone, its reads say to open the
+database again.
+
+Test: `tests/maintenance/test_erasure_and_forks.py`.

@@ -1,6 +1,6 @@
 # labels-01: a thread that a lost block started unseen writes once the loss is forgotten
 
-State: open
+State: partly fixed
 
 Found by: a developer, a model, while fixing loss-87.
 
@@ -15,4 +15,21 @@ Tried: loss-87 labels all that has a hook or can be wrapped. `greenlet.greenlet`
 reports only switches, which need not come from the block that made the greenlet. Refusing every unlabelled thread for
 good would undo `forget_lost_leases()`.
 
-Test: `test_a_lost_blocks_plain_greenlet_stays_refused` in `tests/known_issues/test_open_label_bugs.py`.
+Fix: `forget_lost_leases()` searches the heap, if `greenlet` is loaded and a lease was lost. Each plain greenlet that exists
+then counts as the lost block's, unless it made that call or left the block. So do all of gevent's, if gevent was loaded
+after the block began.
+
+Cost: One pass over the heap for each loss that is forgotten. An older plain greenlet is refused too, until it uses `db.unfenced()`.
+
+Test: `test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_one_do_not` in
+`tests/leases/test_work_of_lost_blocks.py`.
+
+Still open: A thread that C starts, a greenlet of another subclass such as eventlet's, and a plain greenlet that is made after
+the call. The test of this is in `tests/known_issues/test_open_label_bugs.py`.
+
+No fix covers all of that. Take a C library with a queue and a worker. In one run the block queues a callback, and in
+another an unrelated thread does. Python sees nothing of either until the callback writes, after the loss is forgotten.
+The manual says to refuse the first write and to save the second, and they are the same in all that can be observed.
+
+Not chosen: Refusing every such thread that exists at the call. Those include the request threads of uWSGI and mod_wsgi, and
+all of eventlet's workers, so one lost lease would stop those programs until they restart.

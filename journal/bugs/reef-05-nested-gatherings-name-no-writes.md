@@ -1,6 +1,6 @@
 # reef-05: `write_ids` misses the saved writes of a nested `gather` or `TaskGroup`
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -18,6 +18,7 @@ Test: `test_saved_writes_that_a_nested_gathering_has_not_returned_are_named` in 
 Second fix: A saved write's result is followed through `asyncio.shield`. The test is
 `test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named`.
 
-Still open: A shielded write that is still under way is not named. It may yet draw another id, so naming it truly means
-withdrawing it, which is what the shield forbids. The test of this is in
-`tests/known_issues/test_open_unheard_writes.py`.
+Third fix: A shielded write that was still under way was not named, since it may yet draw another id. A shield that is
+cancelled now tells its awaiters of the calls under it, and `write_ids` fixes their ids. Such a call goes on under those, and
+raises `Unavailable` if it needs another, or had none yet. Unless `write_ids` is called, it goes on as before. The tests are
+in `tests/writer/test_unheard_writes.py`.

@@ -8,15 +8,19 @@ from contextvars import Context
 from functools import partial
 
 import pytest
+from greenlet import greenlet
 
 import bucketlog
 
 HOLDER = """
 import _thread, bucketlog, contextlib, os, time
 
-def write():
+def wait():
     while not os.path.exists("go"):
         time.sleep(0.01)
+
+def write():
+    wait()
     try:
         db.put("k", 1)
         said.append("saved")
@@ -51,6 +55,11 @@ PATCHED = "import gevent.monkey, gevent.pool; gevent.monkey.patch_all()"
         (PATCHED, "gevent.spawn_later(0.01, write)"),
         (PATCHED, "gevent.spawn_raw(write)"),
         (PATCHED, "gevent.pool.Pool().spawn(write)"),
+        (PATCHED, "gevent.spawn(bool).link(lambda _: write())"),
+        (PATCHED, "gevent.spawn(wait).link_value(lambda _: write())"),
+        (PATCHED, "gevent.spawn(wait).rawlink(lambda _: gevent.spawn(write))"),
+        (PATCHED, "gevent.pool.Pool().apply_async(wait, callback=lambda _: write())"),
+        ("", "import gevent; time.sleep = gevent.sleep; gevent.spawn(write)"),
         ("import gevent", "gevent.get_hub().threadpool.spawn(write)"),
     ],
 )
@@ -58,6 +67,13 @@ def test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgott
     bucketlog.init(url, tmp_path)
     program = [sys.executable, "-c", first + HOLDER.format(start=start)]
     assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "saved refused\n"
+
+
+def test_a_link_that_is_older_than_the_lost_block_writes_once_the_loss_is_forgotten(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    holder = HOLDER.format(start="pass").replace("said.clear()", "said.clear(); gevent.spawn(wait).link(linked)")
+    program = [sys.executable, "-c", PATCHED + "; linked = lambda _: write()" + holder]
+    assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "saved saved\n"
 
 
 @pytest.fixture
@@ -104,3 +120,18 @@ def test_a_lost_blocks_thread_does_not_escape_by_taking_a_lease_of_its_own(db):
     is_lost.set()
     thread.join()
     assert (db.get("k").value, db.get("unrelated").value) == (None, 1)
+
+
+def test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_one_do_not(db):
+    def hold():
+        with suppress(bucketlog.LeaseLost), db.lease("x"):
+            work = greenlet(lambda: db.put("k", 1))
+            db.break_lease("x")
+        greenlet(db.forget_lost_leases).switch()
+        with pytest.raises(bucketlog.LeaseLost):
+            work.switch()
+        db.put("holder", 1)
+        greenlet(lambda: db.put("later", 1)).switch()
+
+    greenlet(hold).switch()
+    assert [record.key for record in db.scan()] == ["holder", "later"]

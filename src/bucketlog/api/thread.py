@@ -16,6 +16,7 @@ from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock
+from bucketlog.leases.blocks import callers_context
 from bucketlog.leases.fences import borrowed_clock
 from bucketlog.tasks import call_on
 
@@ -124,7 +125,7 @@ class _Call:
             self._task.add_done_callback(lambda _: self._for_caller.put(None))
 
         self._is_started = True
-        call_on(self._loop, begin)
+        callers_context().run(call_on, self._loop, begin)
 
     async def call_back(self, function: Callable[[A], Any], argument: A) -> Any:
         answer: asyncio.Future[Any] = self._loop.create_future()

@@ -1,5 +1,6 @@
 """The records at one commit."""
 
+import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta
@@ -11,9 +12,10 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import Group, Names, Record
 from bucketlog.api.scans import Scan
+from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import Collected
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Error
 from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.documents import encode_key, encode_text, key_range, require_limit
 
@@ -46,6 +48,7 @@ class View:
         self._note_damage = note_damage
         self._env = env or Environment()
         self._folder = folder
+        self._pid = os.getpid()
         self._keeper = keeper  # keeps the database open, for its fetches
 
     def get(self, key: str, *, type: Any = None) -> Record:
@@ -151,7 +154,9 @@ class View:
         except Corrupt as error:
             raise self._damaged(error) from error
 
-    def _damaged(self, error: Corrupt) -> Corrupt:
+    def _damaged(self, error: Corrupt) -> Error:
+        if self._pid != os.getpid():  # only the parent keeps the files
+            return Error(FORKED)
         self._note_damage(error)
         return Corrupt(f"{error.problem}. It will be repaired from the bucket: read again.")
 

@@ -5,8 +5,8 @@ import os
 import threading
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from contextvars import ContextVar, Token
-from typing import TYPE_CHECKING, NamedTuple, Protocol, runtime_checkable
+from contextvars import Context, ContextVar, Token, copy_context
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, runtime_checkable
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import Release
+from bucketlog.leases.unseen_greenlets import callers_marks, has_gevent, has_greenlets, mark_unseen
 
 if TYPE_CHECKING:
     from bucketlog.leases.block_notes import BlockNote
@@ -62,6 +63,7 @@ class Block:
         self.clock: JobClock | None = None
         self.pid = os.getpid()
         self.is_open = True
+        self.had_gevent = has_gevent()  # so that its greenlets are labelled
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
         self._release: Release | None = None  # once the log can show how it ends
         self.is_released_in_log = False  # as one write has found, which spares the next its wait
@@ -144,7 +146,13 @@ class Block:
 
     def forget_if_lost(self) -> None:
         """It goes on fencing the process only until its code ends."""
-        self._is_forgotten |= self._hold() is Hold.LOST or (self._hold() is Hold.HELD and self._is_lost())
+        if self._hold() is Hold.LOST or (self._hold() is Hold.HELD and self._is_lost()):
+            self._is_forgotten = True
+            self._suspect()
+
+    def _suspect(self) -> None:
+        if has_greenlets() and (self.scope not in _suspects or not self.had_gevent):
+            _suspects[self.scope] = self
 
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
         """The block's lease, as handed to another process. Empty once it binds no more."""
@@ -196,6 +204,7 @@ class Block:
             was_lost = self.binds(is_certain=False)
             if was_lost and not (self._is_forgotten or self.loss):
                 self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._period, self._runner)
+                self._suspect()
             if self._held:  # a cycle would keep the checkout until the next garbage collection
                 self._held.on_change = lambda: None
             with suppress(OSError):
@@ -235,6 +244,7 @@ origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  #
 held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
 losses: dict[Scope, Losses] = {}
 
+_suspects: dict[Scope, Block] = {}  # one that stands for all unforgotten losses, as the maker of unseen greenlets
 _periods = itertools.count(FIRST_PERIOD, 2)  # see `holder_limit`
 _left_by_exec: list[Line] | None = None  # once it has been read
 _changing = threading.RLock()
@@ -286,6 +296,9 @@ def forget_losses(scope: Scope) -> None:
         for block in held_blocks:
             if block.scope == scope:
                 block.forget_if_lost()
+        if suspect := _suspects.get(scope):
+            mark_unseen(suspect, suspect.had_gevent, _lost_starters)
+            del _suspects[scope]
         if (lost := losses.get(scope)) and lost.since is not None:
             try:
                 _publish_forgotten(scope, lost.latest, lost.count, lost.since)
@@ -294,6 +307,28 @@ def forget_losses(scope: Scope) -> None:
                 raise DiskError(f"Cannot tell the programs that this one has started: {error}.") from error
             lost.forget()
             _begin_period_if_clear(scope)
+
+
+def _lost_starters(greenlet: Any) -> tuple[Block, ...]:
+    with suppress(ValueError):  # it is running in another thread
+        likely = (greenlet.gr_context or {}).get(origin, Origin()).likely
+        return tuple(block for block in likely if block.loss or block._is_forgotten)
+    return ()
+
+
+def _starters() -> tuple[Block, ...]:
+    """A greenlet that has itself left the lost block is none of its making."""
+    came_from = origin.get()
+    marks = (it for it in callers_marks() if not 0 < it.loss <= came_from.heard.get(it.scope, 0))
+    return *came_from.likely, *marks
+
+
+def callers_context() -> Context:
+    """For a call that goes on in another thread, where the marks of the caller's greenlet do not show."""
+    context = copy_context()
+    if callers_marks():
+        context.run(origin.set, origin.get()._replace(likely=_starters()))
+    return context
 
 
 def hear_of(scope: Scope, after: int, through: int) -> None:
@@ -331,13 +366,13 @@ def own_blocks() -> list[Block]:
 
 def possible_blocks() -> list[Block]:
     """Those that it may work for, on the stores where it has none of its own."""
-    blocks = dict.fromkeys([*origin.get().likely, *held_blocks.copy()])
+    blocks = dict.fromkeys([*_starters(), *held_blocks.copy()])
     return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
 
 
 def likely_blocks() -> list[Block]:
     """Those that started the caller's thread. A lease of its own does not take it out of them, as `unfenced` does."""
-    if not (likely := origin.get().likely):
+    if not (likely := _starters()):
         return []
     own = own_blocks()
     return [it for it in not_opted_out([*likely, *own]) if it not in own and it.binds(is_certain=False)]
@@ -392,6 +427,7 @@ def _in_forked_child() -> None:
     for block in held_blocks:
         block.disown()
     held_blocks.clear()
+    _suspects.clear()
     for lost in losses.values():
         lost.forget()
 

@@ -34,6 +34,7 @@ from bucketlog.leases.blocks import (
 )
 from bucketlog.leases.labels import Label, for_another_process, label_for_program
 from bucketlog.leases.programs import wrap_starters
+from bucketlog.leases.unseen_greenlets import keep_links_in_sight
 from bucketlog.leases.wrapping import Function, wrap_function, wrap_method
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
@@ -277,6 +278,7 @@ def _label_greenlet(greenlet: Any) -> None:
     if greenlet.gr_context is None and (came_from := _origin_of_thread()):
         (context := Context()).run(origin.set, came_from)
         greenlet.gr_context = context
+        keep_links_in_sight(greenlet)
 
 
 def _spawn_raw(original: Function, /, *args: Any, **kwargs: Any) -> Any:

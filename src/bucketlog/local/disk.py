@@ -93,14 +93,14 @@ class Descriptor:
             os.close(number)
 
 
-class _ExclusiveLock(Descriptor):
+class _Lock(Descriptor):
     """Closing is not enough to end it: a child that was forked meanwhile may not have closed its copy yet."""
 
     __slots__ = ("__weakref__", "_taker")
 
     def __init__(self, path: Path, flags: int) -> None:
         self._taker, self.number = os.getpid(), -1
-        _exclusive_locks.add(self)
+        _locks.add(self)
         super().__init__(path, flags)
 
     def close(self) -> None:
@@ -110,12 +110,12 @@ class _ExclusiveLock(Descriptor):
         super().close()
 
 
-_exclusive_locks: WeakSet[_ExclusiveLock] = WeakSet()
+_locks: WeakSet[_Lock] = WeakSet()
 
 
 def _close_inherited_locks() -> None:
-    """Or the child would hold them on, if its parent were killed."""
-    for lock in list(_exclusive_locks):
+    """Or the child would hold them on if its parent were killed, and keep tables with erased records."""
+    for lock in list(_locks):
         lock.close()
 
 
@@ -124,7 +124,7 @@ os.register_at_fork(after_in_child=_close_inherited_locks)
 
 def try_lock(path: Path, *, shared: bool = False, create: bool = False) -> Descriptor | None:
     """Held until the descriptor closes. It never waits, since the holder may be stopped."""
-    descriptor = (Descriptor if shared else _ExclusiveLock)(path, os.O_RDONLY | (os.O_CREAT if create else 0))
+    descriptor = _Lock(path, os.O_RDONLY | (os.O_CREAT if create else 0))
     try:
         fcntl.flock(descriptor.number, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Error
 from bucketlog.local.view import Columns, LocalView
 from bucketlog.questions.conditions import Condition, require_conditions
 from bucketlog.questions.fields import only_fields, require_fields
@@ -83,7 +83,7 @@ class Search(Source):
         question: Question,
         env: Environment,
         folder: Path | None,
-        damaged: Callable[[Corrupt], Corrupt],
+        damaged: Callable[[Corrupt], Error],
     ) -> None:
         super().__init__(env)
         self.fields = question.fields

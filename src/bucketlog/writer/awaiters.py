@@ -6,20 +6,37 @@ private attributes say that, and this is the one module that reads them.
 
 import asyncio
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import cache, partial
 from itertools import filterfalse
 from traceback import walk_tb
 from types import FrameType
 from typing import Any, Final
 from weakref import WeakKeyDictionary, WeakSet
 
+from bucketlog.protocol.write_state import WriteState
+
 Node = asyncio.Future[Any] | asyncio.TaskGroup
 
 IDS: Final = "bucketlog_write_ids"  # an attribute of exceptions
 _NESTED: Final = "bucketlog_nested"  # an attribute of gatherings and groups
+_UNDER_WAY: Final = "bucketlog_under_way"  # an attribute of tasks and gatherings
+_ENDED_WITH: Final = "bucketlog_ended_with"  # an attribute of tasks
 _MOST_LOOSE_IDS: Final = 2000
+
+
+class UnderWay:
+    """Stands for the ids of a call that a shield keeps going. It may draw others until `fix_ids` is called."""
+
+    def __init__(self, fix_ids: Callable[[], list[WriteState]]) -> None:
+        self.fix_ids = fix_ids
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return UnderWay, ([WriteState.sent_as(write.id) for write in self.fix_ids()].copy,)
+
+
+Id = str | UnderWay
 
 
 class _Ids:
@@ -28,20 +45,26 @@ class _Ids:
     def __init__(self) -> None:
         self._packed: list[bytes] = []
         self._loose: list[str] = []
+        self._under_way: dict[UnderWay, None] = {}
 
-    def extend(self, ids: Iterable[str]) -> None:
-        self._loose += ids
+    def extend(self, ids: Iterable[Id]) -> None:
+        for id in ids:
+            if isinstance(id, str):
+                self._loose.append(id)
+            else:
+                self._under_way[id] = None
         if len(self._loose) > _MOST_LOOSE_IDS:
             self._packed.append(zlib.compress(" ".join(self._loose).encode()))
             self._loose = []
 
-    def __iter__(self) -> Iterator[str]:
+    def __iter__(self) -> Iterator[Id]:
         for packed in self._packed:
             yield from zlib.decompress(packed).decode().split()
         yield from self._loose
+        yield from self._under_way
 
     def __bool__(self) -> bool:
-        return bool(self._loose or self._packed)
+        return bool(self._loose or self._packed or self._under_way)
 
 
 _ids_under: WeakKeyDictionary[Node, _Ids] = WeakKeyDictionary()
@@ -55,14 +78,14 @@ class _Nested:
     def __init__(self) -> None:
         self._nodes: list[Node] = []
         self._kept = 0
-        self._lost: list[str] = []  # the ids of those that have failed
+        self._lost: list[Id] = []  # the ids of those that have failed
 
     def add(self, node: Node) -> None:
         if len(self._nodes) > 2 * self._kept:
             self._forget_ended()
         self._nodes.append(node)
 
-    def ids(self) -> list[str]:
+    def ids(self) -> list[Id]:
         self._forget_ended()
         return self._lost + [id for node in self._nodes for id in _ids_under[node]]
 
@@ -75,15 +98,98 @@ class _Nested:
 class _Dropped(str):
     """The message of a cancellation that took the place of these writes' result."""
 
-    ids: list[str]
+    ids: list[Id]
 
 
-def tell_of_failure(ids: Sequence[str]) -> None:
-    """The current task's writes were cut short. Tell those above it that are being cancelled with it.
+def _with_ids(message: object, ids: Iterable[Id]) -> object:
+    if not (ids and isinstance(text := message or "", str)):
+        return message
+    named = _Dropped(text)
+    named.ids = list(ids)
+    return named
+
+
+def keep_on_task(ids: Sequence[str]) -> None:
+    """The current task ends with the news of these. Nothing would lead to it from a gathering that is made later."""
+    if ids and (task := asyncio.current_task()):
+        setattr(task, _ENDED_WITH, kept := getattr(task, _ENDED_WITH, None) or _Ids())
+        kept.extend(ids)
+        _look_at_new_gatherings()
+
+
+@cache
+def _look_at_new_gatherings() -> None:
+    def note_ended(gathering: Any, *args: Any, **kwargs: Any) -> None:
+        original(gathering, *args, **kwargs)
+        ended = [child for child in getattr(gathering, "_children", ()) if child.done()]
+        if ids := [id for child in ended for id in _ended_with(child)]:
+            _note(gathering, ids)
+            gathering.get_loop().call_soon(_tell_those_above, gathering)  # nothing awaits it yet
+
+    if kind := getattr(asyncio.tasks, "_GatheringFuture", None):
+        original, kind.__init__ = kind.__init__, note_ended
+
+
+def _ended_with(child: asyncio.Future[Any]) -> list[Id]:
+    return _unheard_under(child) if _is_gathering(child) else list(getattr(child, _ENDED_WITH, ()))
+
+
+@contextmanager
+def naming_to_shields(call: UnderWay) -> Iterator[None]:
+    """Whoever is cancelled as they await the current task through `asyncio.shield` is told of the call."""
+    futures = _futures_over(asyncio.current_task())
+    for future in futures:
+        if calls := getattr(future, _UNDER_WAY, None):
+            calls[call] = None
+        else:
+            _watch_shields(future, {call: None})
+    try:
+        yield
+    finally:
+        for future in futures:
+            del (calls := getattr(future, _UNDER_WAY))[call]
+            if not calls:
+                del future.add_done_callback  # which refers to the future
+
+
+def _watch_shields(future: Any, calls: dict[UnderWay, None]) -> None:
+    """Both those that it has and those that it gets."""
+
+    def unheard() -> list[Id]:
+        return [*_ended_with(future), *calls]
+
+    def add_done_callback(fn: Any, **options: Any) -> None:
+        if (shield := _outer_of("shield.", fn)) is not None:
+            _name_when_cancelled(shield, unheard)
+        type(future).add_done_callback(future, fn, **options)
+
+    setattr(future, _UNDER_WAY, calls)
+    future.add_done_callback = add_done_callback
+    for shield in _shields_of(future):
+        _name_when_cancelled(shield, unheard)
+
+
+def _name_when_cancelled(shield: Any, unheard: Callable[[], list[Id]]) -> None:
+    """Afterwards nothing says who awaited it."""
+
+    def cancel(msg: object = None) -> Any:
+        tell_of_failure(unheard(), shield)
+        return type(shield).cancel(shield, _with_ids(msg, unheard()))
+
+    if shield.cancelled():  # before the call's first step
+        shield._cancel_message = _with_ids(shield._cancel_message, unheard())
+    else:
+        if hasattr(shield.cancel, "__self__"):  # it is still the shield's own method
+            shield.add_done_callback(lambda _: delattr(shield, "cancel"))  # which refers to the shield
+        shield.cancel = cancel
+
+
+def tell_of_failure(ids: Sequence[Id], task: asyncio.Future[Any] | None) -> None:
+    """The task's writes were cut short. Tell those above it that are being cancelled with it.
 
     So is every gathering told, since it passes on only its first child's error.
     """
-    nodes: list[Node] = [task] if (task := asyncio.current_task()) else []
+    nodes: list[Node] = [task] if task else []
     for gathering in _gatherings_above(task) if ids else ():
         _note(gathering, ids)
     for node in nodes:
@@ -108,7 +214,7 @@ def tell_gatherers(ids: Sequence[str]) -> None:
 
 def is_left_by(error: BaseException, task: asyncio.Task[Any] | None) -> bool:
     """Whether a `gather` above the task has ended with that error. Its other children run on."""
-    return any(getattr(gathering, "_exception", None) is error for gathering in _gatherings_above(task))
+    return any(_is_gathering(it) and getattr(it, "_exception", None) is error for it in _futures_over(task))
 
 
 def first_frame(task: asyncio.Future[Any]) -> FrameType | None:
@@ -119,7 +225,7 @@ def first_frame(task: asyncio.Future[Any]) -> FrameType | None:
     return frame
 
 
-def ids_dropped_by(error: BaseException) -> list[str]:
+def ids_dropped_by(error: BaseException) -> list[Id]:
     """Those of the children of each construct that the error has passed through."""
     for gathering in _gatherings.copy():  # whoever awaited one wakes before its other callbacks run
         if gathering.done():
@@ -138,7 +244,7 @@ def passed_through(error: BaseException) -> list[object]:
     ]
 
 
-def _unheard_under(node: Node) -> list[str]:
+def _unheard_under(node: Node) -> list[Id]:
     return [*_ids_under.get(node, ()), *getattr(node, _NESTED, _Nested()).ids()]
 
 
@@ -152,8 +258,16 @@ def _has_failed(node: Node) -> bool:
     return _is_stopping(node) or getattr(node, "_exception", None) is not None or node in _dropped_results
 
 
-def _gatherings_above(task: asyncio.Task[Any] | None) -> list[Node]:
+def _gatherings_above(task: asyncio.Future[Any] | None) -> list[Node]:
     return list(filter(_is_gathering, _all_above(task))) if task else []
+
+
+def _futures_over(task: asyncio.Task[Any] | None) -> list[asyncio.Future[Any]]:
+    """The task, and all that wait for it, even through shields."""
+    nodes: list[Node] = [task] if task else []
+    for node in nodes:
+        nodes += [above for above in dict.fromkeys([*_awaiters(node), *_shields_of(node)]) if above not in nodes]
+    return [node for node in nodes if isinstance(node, asyncio.Future)]
 
 
 def _all_above(first: Node) -> list[Node]:
@@ -163,22 +277,27 @@ def _all_above(first: Node) -> list[Node]:
     return nodes[1:]
 
 
-def _note(node: Node, ids: Sequence[str]) -> None:
+def _note(node: Node, ids: Sequence[Id]) -> None:
     is_new = node not in _ids_under
     _ids_under.setdefault(node, _Ids()).extend(ids)
-    if is_new and not isinstance(node, asyncio.Task):
-        for outer in _all_above(node):
-            if not isinstance(outer, asyncio.Task):
-                setattr(outer, _NESTED, nested := getattr(outer, _NESTED, None) or _Nested())
-                nested.add(node)
-                _note(outer, ())
     if isinstance(node, asyncio.Future) and _is_gathering(node) and node not in _gatherings:
         _gatherings[node] = None
         node.add_done_callback(_hand_on)
+    if is_new and not isinstance(node, asyncio.Task):
+        _tell_those_above(node)
+
+
+def _tell_those_above(node: Node) -> None:
+    for outer in _all_above(node):
+        if not isinstance(outer, asyncio.Task):
+            setattr(outer, _NESTED, nested := getattr(outer, _NESTED, None) or _Nested())
+            nested.add(node)
+            _note(outer, ())
+    if isinstance(node, asyncio.Future) and _is_gathering(node):
         _name_if_result_is_dropped(node, _ids_under[node])
 
 
-def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Iterable[str]) -> None:
+def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Iterable[Id]) -> None:
     """A task that is cancelled between the future's end and its own waking gets a new exception in place of the result.
 
     Only its message can be chosen, and only at the last moment, so this goes just ahead of each waking.
@@ -187,9 +306,7 @@ def _name_if_result_is_dropped(future: asyncio.Future[Any], ids: Iterable[str]) 
     def look_at(awaiter: Any, _: object) -> None:
         if awaiter._must_cancel:
             _dropped_results.add(future)
-        if awaiter._must_cancel and ids and isinstance(text := awaiter._cancel_message or "", str):
-            awaiter._cancel_message = message = _Dropped(text)
-            message.ids = list(ids)
+            awaiter._cancel_message = _with_ids(awaiter._cancel_message, ids)
 
     callbacks = list(getattr(future, "_callbacks", None) or ())
     for callback, _ in callbacks:
@@ -247,8 +364,8 @@ def _woken_by(callback: Any) -> list[Node]:
     return [it for it in held if isinstance(it, asyncio.Future | asyncio.TaskGroup)]
 
 
-def _shields_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
-    """Only a result is followed through one, since nothing beyond it may withdraw the write."""
+def _shields_of(future: Node) -> list[asyncio.Future[Any]]:
+    """They are no `_awaiters`, since a cancellation beyond one does not reach the write."""
     outers = (_outer_of("shield.", callback) for callback, _ in getattr(future, "_callbacks", None) or ())
     return [outer for outer in outers if outer is not None]
 

@@ -11,8 +11,9 @@ import os
 import sys
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from contextvars import ContextVar
+from functools import partial
 from itertools import count
 from pathlib import Path
 from traceback import walk_stack
@@ -22,6 +23,7 @@ from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
+from bucketlog.writer.awaiters import UnderWay, naming_to_shields
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
@@ -71,6 +73,7 @@ class Call:
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
         self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
+        self.fixed_ids: set[bytes] | None = None  # it goes on, but only under those, which a caller has been given
         self.is_one_commit = False  # it writes nothing after that
         self.runs_callers_code = False  # whose calls are new ones, though they share its place
         self.rewound: tuple[bytes, bytes] | None = None  # from one lineage to another
@@ -92,7 +95,17 @@ class Call:
     def withdraw(self) -> list[WriteState]:
         """Gives all of its writes that were or may yet be sent."""
         self.is_withdrawn = True  # first: a sender draws an id, and then checks this
-        senders = [sender for commit in list(self.commits) for sender in commit.senders] + self.past_senders
+        return self._writes(self.past_senders)
+
+    def fix_ids(self, past_senders: list["Sender"]) -> list[WriteState]:
+        """Likewise, but they go on for as long as they need no other id. It works after the call's end too."""
+        self.fixed_ids = self.fixed_ids or set()  # first, as above
+        writes = self._writes(past_senders)
+        self.fixed_ids = self.fixed_ids or {write.id for write in writes}
+        return writes
+
+    def _writes(self, past_senders: list["Sender"]) -> list[WriteState]:
+        senders = [sender for commit in list(self.commits) for sender in commit.senders] + past_senders
         return [write for sender in senders if (write := sender.exposed_write())]
 
 
@@ -123,8 +136,10 @@ class Claim(NamedTuple):
 
     def check(self) -> None:
         """Raises unless it may send a write."""
-        if self.commit.call:
-            self.commit.call.check()
+        if call := self.commit.call:
+            call.check()
+            if call.fixed_ids is not None and not (self.sender.write and self.sender.write.id in call.fixed_ids):
+                raise Unavailable(_WITHDRAWN)
         if self.number + 1 in self.commit.history:
             raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
 
@@ -233,12 +248,14 @@ def as_one_call(folder: Path, lineage: CallLineage) -> Iterator[None]:
         lineage = _lineage.get()
     call.depth += 1
     token, lineage_token = _call.set(call), _lineage.set(lineage)
+    under_way = UnderWay(partial(call.fix_ids, call.past_senders))
     try:
-        yield
+        with naming_to_shields(under_way) if call.depth == 1 else nullcontext():
+            yield
     finally:
         call.depth -= 1
         if not call.depth:
-            call.past_senders.clear()  # tasks that were started within it have a copy of the context
+            call.past_senders = []  # tasks that were started within it have a copy of the context
             call.task = None
             del call.run.calls[call]
             if not call.run.calls:

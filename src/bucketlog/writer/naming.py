@@ -15,9 +15,11 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
 from bucketlog.writer.awaiters import (
     IDS,
+    Id,
     first_frame,
     ids_dropped_by,
     is_left_by,
+    keep_on_task,
     passed_through,
     tell_gatherers,
     tell_of_failure,
@@ -85,12 +87,15 @@ def naming_to_awaiters() -> Iterator[None]:
             yield
         except (*_INTERRUPTIONS, Exception) as error:
             if not _is_internal.get():
-                tell_of_failure([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+                tell_of_failure(ids := [it.id.hex() for it in calls[-1] if _may_be_saved(it)], asyncio.current_task())
+                if _is_whole_task():
+                    keep_on_task(ids)
                 if isinstance(error, _INTERRUPTIONS) and isinstance(error.__context__, KeyboardInterrupt | SystemExit):
                     name_in(error.__context__, calls[-1])  # `asyncio.run` is ending its tasks
             raise
         if not _is_internal.get() and _is_whole_task():
-            tell_gatherers([write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+            tell_gatherers(ids := [write.id.hex() for write in calls[-1] if _may_be_saved(write)])
+            keep_on_task(ids)
 
 
 def _is_whole_task() -> bool:
@@ -175,14 +180,18 @@ def write_ids(error: BaseException) -> list[str]:
 
     It takes a `KeyboardInterrupt`, a `CancelledError`, the `TimeoutError` of `asyncio.timeout`, or any other.
     """
-    errors, ids = [error], list[str]()
+    errors, ids = [error], list[Id]()
     for each in errors:
         if _IS_INTERNAL not in vars(each):
             _withdraw_calls_left_by(each)
             ids += [each.id] if isinstance(each, OutcomeUnknown) else []
             ids += [*ids_dropped_by(each), *getattr(each, IDS, ())]
         errors += [hidden for hidden in _hidden_by(each) if not any(hidden is seen for seen in errors)]
-    return list(dict.fromkeys(ids))
+    return list(dict.fromkeys(id for each in ids for id in _spelled_out(each)))
+
+
+def _spelled_out(id: Id) -> list[str]:
+    return [id] if isinstance(id, str) else [write.id.hex() for write in id.fix_ids() if _may_be_saved(write)]
 
 
 def _hidden_by(error: BaseException) -> list[BaseException]:

@@ -1,18 +1,25 @@
-"""Open bugs in what a forked child inherits."""
+"""A forked child keeps no erased value in the checkout."""
 
 import asyncio
 import os
 import signal
 from contextlib import contextmanager
 
+import pytest
 from copies.test_erasure_after_recovery import erase
 from copies.test_left_out import idle
 from lease_stage import checkout_of
 from maintenance.test_erasure import SECRET, files_with_secret
-from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
 
 
 @contextmanager
@@ -30,7 +37,6 @@ def idle_child():
         os.waitpid(child, 0)
 
 
-@open_bug("kyle-06")
 @virtual
 async def test_a_child_that_is_forked_while_tables_are_in_use_keeps_no_erased_value(world):
     world.tuning = ON_REQUEST
@@ -47,4 +53,4 @@ async def test_a_child_that_is_forked_while_tables_are_in_use_keeps_no_erased_va
         await asyncio.sleep(60)
         await b.run(b.db.sync())
         await b.run(b.db.close())
-        expect(not files_with_secret(b.machine.path), "the value is still in the checkout")
+        assert not files_with_secret(b.machine.path)
