@@ -10,6 +10,7 @@ from shell import PATIENCE_S, until
 from test_cli_renewer import await_renewals, renewer_of
 from test_cli_runners import define, outcomes, script
 
+from bucketlog.protocol.names import round_of
 from bucketlog_lab.store import Fault
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
@@ -192,6 +193,23 @@ def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teamm
         time.sleep(TTL_S + 1)
     (cli.folder / "write").touch()
     store.set_faults([Fault("match_missing")] if server == "MinIO" else [])  # there a renewal undoes a deletion
+    until((cli.folder / "refused").exists)
+    assert not teammate.get("n").exists
+
+
+@pytest.mark.parametrize("how", ["call", "command", "call with a renewer that is cut off"])
+def test_it_is_refused_though_the_takeover_has_deleted_the_heartbeat_that_it_renewed(cli, teammate, store, url, how):
+    start_blocked(cli, teammate, store, how)
+    await_renewals(store, url, 3)
+    store.set_faults([Fault("outage", client="runner")])
+    heartbeats = {key for key in store.list(f"{url}/leases/") if round_of(key.removeprefix(f"{url}/"))}
+    assert heartbeats
+    define(cli, blocker=script("true"))
+    cli.start("work")
+    assert outcomes(teammate.jobs.wait("blocker", PATIENCE_S)) == ["lost", "done"]
+    until(lambda: heartbeats.isdisjoint(store.list(f"{url}/leases/")))
+    (cli.folder / "write").touch()
+    store.clear_faults()
     until((cli.folder / "refused").exists)
     assert not teammate.get("n").exists
 

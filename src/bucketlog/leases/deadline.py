@@ -96,6 +96,7 @@ class HeartbeatDeadline:
         self.refresh: Callable[[], object] = lambda: None  # has it `adopt` what another process has learnt
         self.on_end: Callable[[], object] = lambda: None  # by `end`, and not by time
         self.ended_by: str | None = None
+        self.has_lapsed = False  # and gone on, as only an `OutlastingDeadline` does
         self.began_at = began_at or env.moment()
         self.renewed_at = self.began_at  # when the newest confirmed bytes were sent
         self.seen_open_at = _PENDING
@@ -178,8 +179,6 @@ class OutlastingDeadline(HeartbeatDeadline):
 
     Those renewals move no deadline of the holder's: once this `has_lapsed`, only its writes may use them.
     """
-
-    has_lapsed = False
 
     @property
     def has_ended(self) -> bool:

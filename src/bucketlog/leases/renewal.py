@@ -157,6 +157,8 @@ class Renewal:
             await self._confirm(counter, reply.etag, place, timeout_s)
             return
         self._side.note_failure("renew a lease", reply)
+        if reply.hint is Hint.MISSING and self._deadline.has_lapsed:
+            self._etag = CREATE  # a write waits for a renewal, and only then asks the log if there was a takeover
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
             place = self._side.bucket
             match await self._heartbeat.read(timeout_s):
