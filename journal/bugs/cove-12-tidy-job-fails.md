@@ -11,6 +11,6 @@ Cause: The result's folder was empty, and any change of its date counted as a de
 
 Fix: It holds a hidden file with the same date. If that has changed too, the folder's date shows nothing.
 
-Cost: If a result alone is deleted, and all dates are set too, the job is taken to have left none.
+Later: That hid deleted results, so [dune-07](dune-07-dates-hide-a-deleted-result.md) replaced it with a watch.
 
 Test: `test_a_job_may_prune_empty_folders_and_set_dates` in `tests/cli/test_cli_verdicts.py`.

@@ -8,10 +8,21 @@ Showed: A job touched its workspace's files, and its result was deleted. It ende
 
 Cause: The fix of cove-12 ignored the folder's date whenever the hidden file's had changed.
 
-Fix: It does so only if the two are equal.
+Failed attempt: Ignoring it only if the two were equal still lost a result if everything was given one date.
 
-Test: `test_a_touch_of_every_file_hides_no_deleted_result` in `tests/cli/test_cli_verdicts.py`.
+Fix: On Linux the runner has the kernel watch the folder (`jobs/output/creation_watch.py`), so it knows whether anything
+was made there, whatever the dates. With no watch, any change of the folder's date fails a job that leaves no result.
+That is so on macOS, on a network share, once the user's inotify limits are reached, and when a hung runner's renewer
+saves the end.
 
-Still open: The result is still lost if files and folders are all given one date after its deletion. And a job with no
-result fails if the folder is given a date of its own. Watching the folder, in place of dating it, was not tried. The
-test of this is in `tests/known_issues/test_open_job_output.py`.
+Rejected: A placeholder in the result's place. `[ -e "$BUCKETLOG_RESULT" ] || ...` and `mv -n` would then write nothing,
+in silence. `cp` refuses a link that leads nowhere. The folder's ctime cannot be set, but `chmod -R` changes it.
+
+Cost: One inotify instance for each process that runs commands as jobs.
+
+Test: `test_a_touch_of_every_file_hides_no_deleted_result` and `test_a_job_may_prune_empty_folders_and_set_dates` in
+`tests/cli/test_cli_verdicts.py`.
+
+Still open: With no watch, a job with no result fails if the folder's date is set, and a deleted result is missed if
+exactly its old date is put back. A kqueue could watch on macOS, and was not tried, for want of a Mac. The test of this
+is in `tests/known_issues/test_open_job_output.py`.

@@ -9,6 +9,11 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+SHARED_FILE_SYSTEMS = (
+    *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),
+    *("smbfs", "afpfs", "webdav"),  # macOS's names
+)
+
 _MOUNTS = "/proc/self/mounts"
 _MOUNT_COMMAND = ["/sbin/mount"]
 _MOUNT_TIMEOUT_S = 10.0  # it can hang on a share that has gone

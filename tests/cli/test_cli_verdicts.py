@@ -329,7 +329,8 @@ def test_a_runner_that_is_stopped_marks_what_a_stalled_reader_misses(cli, teamma
     "tidying",
     [
         f"find .bucketlog/results -type d -empty -delete; {RESULT}",
-        "find .bucketlog/results -exec touch -t 202001010000 {} +",
+        pytest.param("find .bucketlog/results -exec touch -t 202001010000 {} +", marks=needs_proc),
+        pytest.param("find .bucketlog/results -type d -exec touch {} +", marks=needs_proc),
         "find .bucketlog/results -type f -exec touch {} +",
     ],
 )
@@ -352,9 +353,17 @@ def test_a_stop_that_ends_a_filter_after_its_job_is_marked(cli, teammate):
     assert "[processes that the job left" in "".join(part.text for part in teammate.jobs.logs("one"))
 
 
-def test_a_touch_of_every_file_hides_no_deleted_result(cli, teammate):
-    touching = "find .bucketlog/results -type f -exec touch -t 202001010000 {} +"
-    define(cli, task=script(f'{RESULT}; rm "$BUCKETLOG_RESULT"; {touching}'))
+@pytest.mark.parametrize(
+    "touching",
+    [
+        "find .bucketlog/results -type f -exec touch -t 202001010000 {} +",
+        "find .bucketlog/results -exec touch -t 202001010000 {} +",
+        pytest.param('touch -r before "$folder"', marks=needs_proc),
+    ],
+)
+def test_a_touch_of_every_file_hides_no_deleted_result(cli, teammate, touching):
+    noting = 'folder=$(dirname "$BUCKETLOG_RESULT"); touch -r "$folder" before'
+    define(cli, task=script(f'{noting}; {RESULT}; rm "$BUCKETLOG_RESULT"; {touching}'))
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     assert teammate.jobs.show("one").state == "failed"

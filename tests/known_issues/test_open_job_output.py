@@ -1,9 +1,12 @@
 """Open bugs in which some of a job's output is lost."""
 
+from types import SimpleNamespace
+
 from cli.shell import PATIENCE_S
 from open_bugs import expect, open_bug
 
 import bucketlog
+from bucketlog.jobs.output import creation_watch
 
 
 @open_bug("hang-18")
@@ -21,10 +24,10 @@ def test_a_reader_of_the_runners_standard_error_misses_nothing_by_stalling(cli):
 
 
 @open_bug("dune-07")
-def test_a_deleted_result_is_not_taken_for_none_once_all_dates_are_set(cli):
-    script = 'echo {} > "$BUCKETLOG_RESULT"; rm "$BUCKETLOG_RESULT"; '
-    script += "find .bucketlog/results -exec touch -t 202001010000 {} +"
+def test_a_job_with_no_result_may_set_all_dates_where_no_folder_can_be_watched(cli, monkeypatch):
+    monkeypatch.setattr(creation_watch, "sys", SimpleNamespace(platform="darwin"))
+    script = "find .bucketlog/results -exec touch -t 202001010000 {} +"
     with bucketlog.open(cli.folder) as db:
         db.jobs.submit("job", "one")
         db.work({"job": bucketlog.JobDefinition(command=["sh", "-c", script])}, until_idle=True)
-        expect(db.jobs.show("one").state == "failed", "it is done, with no result")
+        expect(db.jobs.show("one").state == "done", "it failed")

@@ -20,17 +20,12 @@ from bucketlog.errors import CannotStart, Error, InvalidInput, NeedsUpgrade, Not
 from bucketlog.jobs.definitions import read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
-from bucketlog.operating_system import file_system_of
+from bucketlog.operating_system import SHARED_FILE_SYSTEMS, file_system_of
 from bucketlog.places.residence import describe_copy, require_format
 from bucketlog.places.whereabouts import original_of
 from bucketlog.resets.head_status import examine
 from bucketlog.stored_log.put_back import PutBack, require_not_put_back
 from bucketlog.stored_log.spares import is_emptied
-
-_SHARED_FILE_SYSTEMS = (
-    *("virtiofs", "9p", "fakeowner", "fuse.grpcfuse", "vboxsf", "nfs", "nfs4", "cifs", "smb3"),
-    *("smbfs", "afpfs", "webdav"),  # macOS's names
-)
 
 
 @takes(Option("[URL]", "s3://bucket/prefix; this checkout's store unless given"))
@@ -101,7 +96,7 @@ def _examine_disk(folder: Path) -> list[Diagnosis]:
     if not (kind := file_system_of(folder)):
         question = f"whether {folder} is on a network share"
         return [not_checked("disk", question, "the system lists no mounts", "Keep the checkout on a local disk.")]
-    if kind not in _SHARED_FILE_SYSTEMS:
+    if kind not in SHARED_FILE_SYSTEMS:
         return []
     summary = f"{folder} is on {kind}, where two processes' appends to one file can overwrite each other."
     advice = "Keep the checkout on a local disk. In a dev container, mount a volume at .bucketlog."

@@ -11,7 +11,9 @@ from typing import Any, Final
 from bucketlog.checkout import Checkout
 from bucketlog.config_file import read_utf8
 from bucketlog.errors import InvalidInput
+from bucketlog.jobs.output.creation_watch import CreationWatch
 from bucketlog.local.disk import entries
+from bucketlog.operating_system import SHARED_FILE_SYSTEMS, file_system_of
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_transaction
 
 _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
@@ -24,8 +26,8 @@ _BACKDATING_S: Final = 10  # more than a tick of any file system's dates
 class ResultFile:
     """In a folder of one attempt's own, which also has a file with the job's id.
 
-    The result is in a backdated subfolder, whose date tells one that was deleted from one that was never written. A
-    hidden file there keeps that from being pruned as empty, and shows if everything has been given one date.
+    The result is in a watched subfolder, which tells one that was deleted from one that was never written. Where no
+    watch can tell, the subfolder must still have its old date. A hidden file has that, and keeps it from being empty.
     """
 
     def __init__(self, checkout: Checkout, generation: int) -> None:
@@ -33,6 +35,7 @@ class ResultFile:
         self.folder = _folder(checkout) / str(generation)
         self.path = self.folder / "result" / "result.json"
         self._witness = self.path.with_name(".date")
+        self._watch: CreationWatch | None = None
         self.exit = self.folder / "exit"  # from its keeper. While that is there, nothing else has been removed.
         self.bystander = self.folder / "bystander"  # the id of a process that only a signal to the whole service ends
         self.unstarted = self.folder / "unstarted"  # there until a function has been loaded
@@ -45,8 +48,8 @@ class ResultFile:
         (holder := self.path.parent).mkdir()
         date = int(holder.stat().st_mtime - _BACKDATING_S) & ~1  # some file systems keep only even seconds
         self._witness.write_text(str(date))
-        for path in holder, self._witness:
-            os.utime(path, (date, date))
+        os.utime(holder, (date, date))
+        self._watch = CreationWatch.begin(holder)
 
     def remove(self) -> None:
         with suppress(OSError):
@@ -66,15 +69,19 @@ class ResultFile:
     def _is_large(self) -> bool:
         return self.path.exists() and self.path.stat().st_size > _SMALL_RESULT_BYTES
 
-    def _seems_unused(self) -> bool:
+    def _is_unused(self) -> bool:
+        if self._watch and not self._watch.saw_nothing:
+            return False
         with suppress(FileNotFoundError, NotADirectoryError, ValueError):
-            date = int(self._witness.read_text())
-            return self.path.parent.stat().st_mtime in (date, self._witness.stat().st_mtime)
+            if self.path.parent.stat().st_mtime == int(self._witness.read_text()):
+                return True
+            # A watch misses what other machines do to a share.
+            return self._watch is not None and file_system_of(self.folder) not in SHARED_FILE_SYSTEMS
         return False
 
     def _read(self) -> Any:
         if self.path not in entries(self.path.parent):
-            if self._seems_unused():
+            if self._is_unused():
                 return None
             raise InvalidInput(
                 "The folder of BUCKETLOG_RESULT was emptied or changed, so it may have had one. "
