@@ -386,3 +386,19 @@ async def test_no_job_starts_again_though_nobody_could_commit_while_leases_were_
     await asyncio.sleep(outage_s)
     world.bucket.heal()
     assert (outcomes(await db.jobs.wait("one", 100)), starts.ids) == (["done"], ["x", "one"])
+
+
+@virtual
+async def test_a_runner_that_alone_cannot_commit_gives_up_all_its_ended_jobs_together(world, starts):
+    db = (await world.start("director", max_staleness=0)).db
+    await db.commit(submit=[{"name": "job", "id": str(number), "args": {"seconds": 20}} for number in range(16)])
+    await start_runner(world, "holder", starts.definition(), concurrency=16)
+    await until(lambda: len(starts) == 16)
+    await start_runner(world, "other", starts.definition(), concurrency=16)
+    world.bucket.inject("internal", None, "lineages/", client="holder")
+    for prefix in "head", "inbox/":
+        world.bucket.inject("internal", "PUT", prefix, client="holder")
+    for number in range(100):
+        await db.put("k", number)
+        await asyncio.sleep(2)
+    assert len(starts) == 32

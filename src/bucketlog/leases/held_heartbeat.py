@@ -68,6 +68,7 @@ class HeldHeartbeat(Generic[L]):
         self.leases: dict[str, L] = {}  # by token, for as long as their grants are open or may yet be
         self.ended: dict[str, L] = {}  # those of them that it no longer keeps
         self._kept: dict[str, L] = {}  # the rest
+        self.leaving: Exclusions = {}  # of those that end if a swap, which is under way, comes to name them
         self._renewal = Renewal(side, self)
         self._is_renewing = self._has_woken = self._has_new_ends = self._is_withdrawn = False
         self._delegate: Delegate | None = None
