@@ -22,11 +22,18 @@ Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` 
 Second fix: A process that has itself seen both dates leap, by any amount, takes the leap off every age until the `keep`
 or an hour has passed. The test is `test_a_process_that_sees_both_dates_leap_expires_nothing_early`.
 
-Still open: A process that starts after a leap of under two hours believes it, so a record can go that much early. No
-fix exists. Take one run in which a store is silent for 90 minutes, and one in which both dates leap by 90 minutes. A
-new process finds the same bytes and the same dates in both. In the first, `gc` must delete a record that is kept for an
-hour, and so it does in the second. A smaller bound than two hours would only move the line, and break the promise that
-expiry is late by at most a tenth of the `keep`. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.
+Third fix: A reviewer, a model, saw that a checkout could show a leap to its next process. The copy's stamp already has
+the boot clock and the date, so the state now keeps the last eight `leaps` between stamps. For the `keep` or an hour
+after one, expiry goes by the date from before it. The test is
+`test_a_checkout_that_was_used_before_both_dates_leapt_expires_nothing_early`.
 
-Review: Another model found that argument sound only for a new checkout, or after a reboot. A checkout could store its
-boot's id, that boot's clock and the date, which would show such a leap to its next process. That is left to try.
+Its cost: The stamp lacks the bucket's date. So if the machine's date was only put right, or its boot clock stood still
+in a sleep, that checkout expires records late for as long.
+
+Still open: A checkout with no stamp from before the leap believes one of under two hours, so a record can go that much
+early. That is a new checkout, one whose machine has restarted, or one whose copy has since been replaced from a
+snapshot. The last could carry its stamp over, which was not tried. For the others no fix exists. Take one run in which
+a store is silent for 90 minutes, and one in which both dates leap by 90 minutes. A new checkout finds the same bytes
+and the same dates in both. In the first, `gc` must delete a record that is kept for an hour, and so it does in the
+second. A smaller bound than two hours would only move the line, and break the promise that expiry is late by at most a
+tenth of the `keep`. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.

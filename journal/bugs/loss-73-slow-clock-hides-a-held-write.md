@@ -1,6 +1,6 @@
 # loss-73: a bucket's clock that is behind hides the delay of a write
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -28,5 +28,13 @@ one in which it is held for 7 s while the bucket's clock is 7 s behind. Let the 
 same bytes and dates, so a later `gc` must do the same in both. In the first it must delete the record once its `keep`
 is over. Dating each round only by the next would never expire the last write of a quiet store.
 
-Review: Another model found that argument sound only if the writer dies and nobody watches. A writer that survives could
-state the delay that it measured in its next round. That is left to try.
+Review: Another model found that argument sound only if the writer dies and nobody watches.
+
+Second fix: A process that has seen the bucket's date step back by over 3 s adds that step to the date of `head` for an
+hour, though never past the present (`Timekeeper.fall_s`). So its next round states the true delay, and its own sweeps
+wait. The test is `test_a_writer_that_saw_the_bucket_go_back_under_its_write_says_so_in_its_next_round`.
+
+Failed attempt: Timing the writer's own swap. A swap that is held for so long has timed out, and lands unheard.
+
+Still open: The step is unknown if the next round or sweep is by a process that did not see it. One that did could make
+an empty round to tell of it. That was not built: it would race the others, and a reader may not write.

@@ -115,6 +115,15 @@ class Timekeeper:
         leap_s = max((min(self._newest_offset_s - buckets, own_s - own) for buckets, own, _ in recent), default=0.0)
         return leap_s + _AGREEMENT_S if leap_s > _AGREEMENT_S else 0.0
 
+    def fall_s(self) -> float:
+        """The furthest that this process has seen the bucket's date step back behind this machine's, within an hour."""
+        since, highest_s, fall_s = self._env.now() - PROOF_S, -math.inf, 0.0
+        for buckets, own, end in self._offsets:
+            if end > since:
+                highest_s = max(highest_s, buckets)
+                fall_s = max(fall_s, min(highest_s, own) - buckets)
+        return fall_s + _ROUNDING_S if fall_s > _AGREEMENT_S else 0.0
+
     def note_stamp(self, stamp: float) -> None:
         """A time that the bucket has just given without rounding it. Its clock has reached that, whatever its dates."""
         if self.is_settled and _agree(stamp, self.latest_likely()):

@@ -34,6 +34,13 @@ async def wait_out_rounding(checkout: Checkout) -> None:
     await asyncio.sleep(checkout.clock.fine_time() - checkout.clock.time())
 
 
+def _date_before_leaps(checkout: Checkout, within_s: float) -> float:
+    """What this machine's would be, but for leaps that this checkout has seen in so many seconds or the last hour."""
+    now, status = checkout.env.now(), checkout.local.status()
+    recent = [leap.before for leap in (status.leaps if status else ()) if leap.seen_at > now - min(within_s, PROOF_S)]
+    return min((before.wall + now - before.uptime for before in recent), default=math.inf)
+
+
 class Expired:
     """Those with versions up to `horizon`, less any that a rewind has put back since."""
 
@@ -55,7 +62,8 @@ class Expired:
         made_by = partial(commit_surely_made_by, checkout, head)
         if now <= believable or dated._horizon > await made_by(now - PROOF_S):  # made since the silence
             believable = now
-        if (believable := min(believable, now - checkout.clock.leap_s(within_s=keep_s))) == now:
+        believable = min(believable, now - checkout.clock.leap_s(within_s=keep_s), _date_before_leaps(checkout, keep_s))
+        if believable == now:
             return dated
         horizon = await made_by(believable - keep_s)
         return cls(checkout, rules, prefix, horizon, is_held_back=horizon < dated._horizon)

@@ -82,7 +82,8 @@ class Sweep:
                 most = max(1.0, len(found) / 4)  # or steady writes to old records could refuse every batch
         if expired.is_held_back:
             if not self._takes_turns:
-                logger.warning("The log was long silent, so more under %r may expire in an hour.", self._prefix)
+                cause = "The log was long silent, or the date has leapt"
+                logger.warning("%s, so more under %r may expire in an hour.", cause, self._prefix)
             await self._note_due(began_at + min(interval_s(keep_s), PROOF_S + CLAIM_S))  # that commit ends the silence
         else:
             await self._put_off(began_at + interval_s(keep_s))
