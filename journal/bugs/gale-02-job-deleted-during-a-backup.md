@@ -17,3 +17,8 @@ Test: `tests/copies/test_job_output.py`.
 
 Still open: If a job ends and is deleted during each of four passes, the backup warns, and lacks that output. Trying
 without end hung it (holm-06). The test of this is in `tests/known_issues/test_open_bugs_of_copies.py`.
+
+No backup can have it all. Let another job end, and the last be deleted, just before each read of an output arrives.
+Then every `head` since the call lists a job whose output the backup cannot read, and it must copy one of them. Only
+holding deletions back would help, but `job delete` must erase at once, and a backup may have keys that only read. What
+is left to try is a note in the backup that the output was deleted, so that `verify` passes.

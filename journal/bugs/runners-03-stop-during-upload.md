@@ -1,6 +1,6 @@
 # runners-03: a stop while a finished job's output is uploading makes the job run again
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `runners`, a model.
 
@@ -16,5 +16,9 @@ Test: `test_a_runner_that_must_end_saves_the_verdict_before_the_output` in `test
 
 Second fix: What is left waits in the checkout, and any runner there uploads it (`jobs/output/outbox.py`). The attempt
 is stored with `is_output_late`, so readers get a mark until the output's end is in the bucket. The claim says whether
-output is shared, so a dead runner's attempt is marked too. A throw-away checkout still loses the rest, and `job show`
-elsewhere gives no late output. The tests are in `tests/jobs/test_job_late_output.py`.
+output is shared, so a dead runner's attempt is marked too. `job show` elsewhere looks for late output too, which costs
+two requests for each such attempt. The tests are in `tests/jobs/test_job_late_output.py`.
+
+Still open: If no runner starts in that checkout again, as on a throw-away machine, the rest is lost, with a mark. A
+runner that must end within 10 s cannot send more than its link takes in that time. The test of this is in
+`tests/known_issues/test_open_missing_extras.py`.

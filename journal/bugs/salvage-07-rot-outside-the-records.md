@@ -1,6 +1,6 @@
 # salvage-07: a rotted output, trail or anchor blocks `backup` or `recover`
 
-State: fixed
+State: partly fixed
 
 Found by: the tester of the fixes to salvage, a model.
 
@@ -18,6 +18,9 @@ Cost: A failed read proves no loss, so `move` and `gc` still stop until a rotted
 Test: `tests/copies/test_unreadable_objects.py`.
 
 Later: `gc` and `move` advised only trying again. They now name the object, and say to delete it if it is lost, after
-which they go on. That refusal stays, and breaks no promise: a rotted object answers as a throttled one does, so going
-on would drop the only copy of an output, or leave a hole in the trail, for a failed read.
-`tests/maintenance/test_trail_beside_others.py` follows the advice.
+which they go on. `tests/maintenance/test_trail_beside_others.py` follows the advice.
+
+Still open: Until someone does, no history is collected, and no move ends. A rotted object answers as a throttled one
+does, so going on would drop the only copy of an output, or leave a hole in the trail, for a failed read. A trail of
+several objects would let `gc` go on. That changes the format, and was not tried. The test of this is in
+`tests/known_issues/test_open_missing_extras.py`.

@@ -45,6 +45,7 @@ async def test_it_is_shared_once_the_bucket_takes_it_again(world, size):
     world.bucket.heal()
     await asyncio.sleep(120)
     assert (await logs(db)).endswith(f"first {'x' * size} last\n") and not unsent(holder)
+    assert (await db.jobs.show("one")).attempts[0].output.endswith(" last\n")
 
 
 @pytest.mark.parametrize("how", ["stopped", "cancelled"])

@@ -141,15 +141,20 @@ def _is_pruned(view: LocalView, id: str | None, generation: int) -> bool:
 
 async def _filled(checkout: Checkout, id: str, attempt: Attempt) -> Attempt:
     tail = read_kept(checkout, id, attempt.generation)
-    if tail is None and attempt.is_output_shared:
-        try:
+    try:
+        if tail is None and (attempt.is_output_shared or await _has_come_late(checkout, id, attempt)):
             tail = await read_shared(checkout.client, id, attempt.generation)
-        except (Unavailable, Corrupt) as error:
-            return replace(attempt, error=f"{attempt.error} Its output is unknown. {error}".lstrip())
+    except (Unavailable, Corrupt) as error:
+        return replace(attempt, error=f"{attempt.error} Its output is unknown. {error}".lstrip())
     if tail is None or tail.id != id:
         return attempt
     exception = tail.exception if attempt.outcome == "failed" else ""
     return replace(attempt, output=tail.output, error=exception or attempt.error)
+
+
+async def _has_come_late(checkout: Checkout, id: str, attempt: Attempt) -> bool:
+    end = prefix_of(id, attempt.generation) + END
+    return attempt.is_output_late and await checkout.client.listed(end) is not None
 
 
 def _read_local(path: Path) -> Tail | None:
