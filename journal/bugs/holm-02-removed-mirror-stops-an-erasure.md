@@ -9,6 +9,7 @@ Showed: The store moved to another server within 16 minutes of `mirror remove`. 
 
 Cause: Since the fix of tide-04 it stays among the former mirrors, which are looked for on the present server.
 
-Fix: None was tried. A move could forget the mirrors that it has emptied.
+Fix: None was tried. If a move forgot the mirrors that it has emptied, a late post could outlive an erasure that reports
+success, as in tide-04. Nothing on the new server can make the second pass, so the move would have to wait for it.
 
 Test: `tests/known_issues/test_open_bugs_of_copies.py`.

@@ -8,6 +8,7 @@ Showed: In a mixed fleet, that `log` did not list the erasure's commit.
 
 Cause: It takes a commit with a key that it does not know, here `second-pass/uploads`, for the system's own.
 
-Fix: None was tried. The second pass could be stated in a commit of its own.
+Fix: Stating the second pass in a commit of its own was tried, and undone. It shifted the commit numbers after each
+erasure, and a dry run no longer agreed with the real one. Five tests failed.
 
-Test: none, since it needs that release's program.
+Test: `tests/known_issues/test_open_mixed_logs.py`.

@@ -1,6 +1,6 @@
 # holm-09: a recovery unlists the store's only endpoint, after a move and a renaming
 
-State: open
+State: partly fixed
 
 Found by: the tester `holm`, a model.
 
@@ -9,7 +9,13 @@ Showed: A checkout from before the move recovered through the removed name. Writ
 Cause: What gale-12 left. Since holm-01, a later home that shares no name with the remembered one is taken for another
 server's.
 
-Fix: Believing any later home caused holm-01 and holm-05. The records of departures state whether a move changed
-servers. Going by those was not tried.
+Fix: The `home` record also lists the names that were removed on that server, and those count as shared. Believing any
+later home caused holm-01 and holm-05. The records of departures were not used, since a forced recovery changes servers
+without one.
 
-Test: In `tests/known_issues/test_open_second_stores.py`.
+Cost: A field that older releases pass over.
+
+Test: `test_a_renaming_of_the_server_since_a_move_is_kept`, in `tests/copies/test_outdated_recoverers.py`.
+
+Still open: A change of endpoints by release 0.3.0 states no removed names. The test is in
+`tests/known_issues/test_open_second_stores.py`.

@@ -1,6 +1,6 @@
 # kyle-02: an outage at a proven alias is taken for a copy
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -11,9 +11,7 @@ Cause: Each process tests a remembered alias again, and a test with no answer ra
 Fix: It raises `Unavailable`. A test that shows a clone still raises `NotLive`.
 
 Cost: A runner makes the test as it starts. In an outage at that moment it exits 7, as it does if its first sync fails.
+That breaks no promise: only a runner that has started outlasts outages. If it waited, one whose listed name is gone for
+good would never end.
 
-Test: `tests/copies/test_clones.py`.
-
-Still open: A runner tests the alias as it starts, and exits 7 if that gets no answer.
-
-Test: none for that. It was found too late.
+Test: `tests/copies/test_clones.py`, which has the runner's start too.

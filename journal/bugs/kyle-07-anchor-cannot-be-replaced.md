@@ -1,6 +1,6 @@
 # kyle-07: no recovery lands if the anchor cannot be replaced
 
-State: open
+State: partly fixed
 
 Found by: the tester `kyle`, a model.
 
@@ -12,6 +12,12 @@ Cause: A regression from the fixes of [buoy-01](buoy-01-head-from-an-earlier-hom
 [buoy-02](buoy-02-head-from-before-the-wait.md). Nothing waives `raise_anchor`, in `_Recovery.run` or
 `_anchor_earlier_rounds`.
 
-Fix: None was tried.
+Fix: `--without URL/lineages/anchor` covers the raising too. The recovery ends, and the store can be read and joined.
+Writes are refused until a writer can raise the anchor, since an earlier `head` could otherwise take writes too.
 
-Test: In `tests/known_issues/test_open_recoveries.py`.
+Cost: None.
+
+Test: In `tests/copies/test_recovery_evidence.py`.
+
+Still open: Such a write's error gives the 403, but not the request that got it. The test is in
+`tests/known_issues/test_open_recoveries.py`.

@@ -16,9 +16,15 @@ Cost: One small record for each move. Older releases carry it like any other.
 
 Test: `test_a_checkout_that_joined_later_knows_where_the_store_has_been`, in `tests/copies/test_departures.py`.
 
-Later: `upgrade` writes the record from its checkout's own note, for a move by an older release. The test is in
-`tests/copies/test_recovery_evidence.py`.
+Later: `upgrade` writes the record for a move by an older release. It goes by its checkout's own note, and by the moves
+in the kept history, so any checkout will do while that has them. A commit's message only says where to look: the place
+is recorded if it has this store's forwarding address. A commit of its own for that made a distant upgrade from format 1
+time out, so it goes in the upgrade's. For this, `upgrade` reads the kept log up to an hour after the home was made. The
+tests are in `tests/copies/test_recovery_evidence.py`.
 
-Still open: Until `upgrade` has run in a checkout that followed such a move, a later joiner can still start a second
-store. The move's commit names the old place in its message, but only while that history is kept. After that, nothing
-that the joiner can read names it. The test of this is in `tests/known_issues/test_open_second_stores.py`.
+Still open: A later joiner can start a second store until `upgrade` has run. Only reading the history at every join
+would end that.
+
+No fix exists once the move's commit is dropped, if no checkout that followed it upgrades the store. Older releases name
+the old place only in that commit and in those checkouts. The joiner's disk and the new place then hold nothing that names
+it, and it may be any prefix of any bucket. The test of both is in `tests/known_issues/test_open_second_stores.py`.

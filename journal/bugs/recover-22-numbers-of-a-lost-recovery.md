@@ -31,5 +31,13 @@ numbers is among the guarantees' assumptions.
 Test: `tests/copies/test_recovery_numbers.py`.
 
 Still open: Within that limit, commit numbers and fencing tokens can repeat, and `sync --to` a bare number succeeds for
-a lost write (wrong-15). Refusing a bare number in a store that was lost whole would end the second, and was not tried.
-The test of this is in `tests/known_issues/test_open_rollbacks.py`.
+a lost write (wrong-15). No fix exists for either that keeps the promises of 0.3.0:
+
+- Without the jump of a billion, the date alone would order all recoveries. But that jump is part of the format, and
+  0.3.0's `require_kept` needs it to refuse a number that an unknown recovery skipped.
+- Take two stores that were lost whole, and recovered from the same checkout at the same date. Only one had had further
+  recoveries. Their buckets and checkouts are now alike, and so is `sync --to N`, for an N that both have since given. In
+  the one that had none it waits for a saved write, and must succeed. So refusing bare numbers would fail every such wait, for
+  ever, in any store that was once restored.
+
+The test is in `tests/known_issues/test_open_rollbacks.py`.

@@ -283,3 +283,17 @@ async def test_an_alias_that_still_leads_to_the_server_takes_a_recovery_and_a_dr
         far.heal(denied)
         await recover_to(b, None)
         await (await world.start("c")).db.put("k", 1)
+
+
+@pytest.mark.parametrize("failing", ["head", "probe/"])
+@virtual
+async def test_a_runner_that_starts_at_an_alias_fails_as_in_any_outage(failing):
+    with World() as world:
+        await with_remembered_alias(world)
+        b = await start_at(world, "b", HOME, FAR, follow=False)
+        place = world.bucket.place(HOME, FAR) if failing == "head" else world.bucket
+        outage = place.inject("slow_down", "GET", failing)
+        with pytest.raises(Unavailable):
+            await b.run(b.db.work({"job": print}, until_idle=True))
+        place.heal(outage)
+        await b.run(b.db.work({"job": print}, until_idle=True))

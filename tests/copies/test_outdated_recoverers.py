@@ -152,3 +152,28 @@ async def test_another_servers_endpoints_are_not_taken_for_the_remembered_ones(w
     far.delete("head")
     await (recover_to(there, None) if has_followed else recover_to(op, NEW, endpoint=FAR))
     assert await takes_writes(world, FAR, NEW)
+
+
+async def renamed_after_a_move(world):
+    """Gives a checkout from before both. `head` is lost."""
+    world.bucket.endpoint = THIRD_NAME  # one that can be removed
+    world.bucket.places = {(THIRD_NAME, HOME): world.bucket}
+    a = await world.start("a", follow=False)
+    alias(world)
+    op = await closed_checkout(world)
+    await a.run(a.db.move(NEW))
+    await a.db.endpoints(add=[FAR])
+    await (b := await start_at(world, "b", NEW, FAR, follow=False)).db.endpoints(remove=[THIRD_NAME])
+    world.bucket.place(NEW, other := "http://other.example").objects = world.bucket.place(NEW).objects
+    await b.db.endpoints(add=[other])
+    world.bucket.place(NEW).delete("head")
+    return op
+
+
+@virtual
+async def test_a_renaming_of_the_server_since_a_move_is_kept(world):
+    op = await renamed_after_a_move(world)
+    with pytest.raises(NotLive, match="is not among the store's endpoints"):
+        await recover_to(op, NEW)
+    await recover_to(world.machine("b").nodes[0], None)
+    assert await takes_writes(world, FAR, NEW)

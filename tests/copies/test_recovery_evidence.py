@@ -4,16 +4,18 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
+from copies.places import FAR, HOME, NEW, recover_to, start_at
 from copies.test_late_spares import lose_head_during_a_write
 from copies.test_left_out import idle
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import ON_REQUEST, joined_records, records
 
-from bucketlog import Conflict, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog import Conflict, Diverged, Error, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.bucket.interface import WHATEVER
 from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
 
 
@@ -140,14 +142,20 @@ async def test_it_keeps_a_write_whose_spare_was_collected_while_its_swap_was_hel
     assert set(await joined_records(world)) == {"first", "saved"}
 
 
+@pytest.mark.parametrize("upgrader", ["followed the move", "joined later"])
 @virtual
-async def test_an_upgrade_tells_later_joiners_of_a_move_by_an_older_release(world, monkeypatch):
+async def test_an_upgrade_tells_later_joiners_of_a_move_by_an_older_release(world, upgrader, monkeypatch):
     [a] = await idle(world, "a")
     await a.db.put("k", 1)
     earlier = dict(world.bucket.objects)
     with monkeypatch.context() as older_release:
         older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
         await a.run(a.db.move(NEW))
+    if upgrader == "joined later":
+        a = await start_at(world, "upgrader", NEW, follow=False)
+    else:  # only its own note is left
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
     await a.db.upgrade()
     joiner = await start_at(world, "joiner", NEW, follow=False)
     await asyncio.sleep(1)
@@ -155,3 +163,76 @@ async def test_an_upgrade_tells_later_joiners_of_a_move_by_an_older_release(worl
     world.bucket.place(NEW).objects.clear()
     with pytest.raises(NotLive, match="takes writes again"):
         await recover_to(joiner, None)
+
+
+@pytest.mark.parametrize("old_url", ["is empty", "is denied"])
+@virtual
+async def test_an_upgrade_takes_no_place_of_another_server_for_one_of_this(world, old_url, monkeypatch):
+    [a] = await idle(world, "a")
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+        await a.run(a.db.move(NEW, endpoint=FAR))
+    if old_url == "is denied":
+        world.bucket.place(HOME, FAR).fault_for = lambda *_: Fault("denied")
+    await (b := await start_at(world, "b", NEW, FAR, follow=False)).db.upgrade()
+    world.bucket.place(NEW, FAR).delete("head")
+    assert await recover_to(b, None)
+
+
+@virtual
+async def test_it_can_do_without_an_anchor_that_cannot_be_replaced_and_no_write_is_saved_until_that_is(world):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    world.bucket.delete("head")
+    world.bucket.inject("denied", "PUT", names.ANCHOR)
+    await recover_to(a, None, without=[f"{HOME}/{names.ANCHOR}"])
+    assert set(await joined_records(world)) == {"k"}
+    with pytest.raises(Unavailable, match="Nothing was written"):
+        await a.db.put("later", 1)
+    world.bucket.heal()
+    assert await a.db.put("later", 1, if_absent=True)
+    assert world.bucket.read(names.ANCHOR) != FIRST_ANCHOR
+
+
+async def lose_a_race(world, fault):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("k", 1)
+    await b.db.sync()
+    world.bucket.delete("head")
+    first = world.bucket.inject("hold", "PUT", "head", client="a")
+    winning = asyncio.ensure_future(recover_to(a, None))
+    await first.reached()
+    swap = world.bucket.inject(fault, "PUT", "head", client="b")
+    losing = asyncio.ensure_future(recover_to(b, None))
+    await swap.reached()
+    world.bucket.heal(first)
+    await winning
+    with pytest.raises(Conflict):
+        await losing
+    return a, b
+
+
+@virtual
+async def test_one_that_was_throttled_and_lost_a_race_holds_up_no_erasure(world):
+    a, _ = await lose_a_race(world, "slow_down")
+    await a.db.snapshot()
+    assert await a.db.gc(keep_history=0)
+
+
+@pytest.mark.parametrize("meets_a_write", [False, True])
+@virtual
+async def test_the_late_swap_of_one_that_lost_a_race_loses_no_write(world, meets_a_write):
+    world.bucket.is_behind_proxy = True
+    a, b = await lose_a_race(world, "hold")
+    await a.db.put("saved", 1)
+    world.bucket.delete("head")
+    world.bucket.heal()
+    await asyncio.sleep(0.5)
+    assert world.bucket.read("head")
+    with pytest.raises(Error):
+        await world.start("early")
+    if meets_a_write:
+        with pytest.raises(Unavailable, match="Nothing was written"):
+            await b.db.put("saved", 2, if_absent=True)
+    await recover_to(a, None)
+    assert set(await joined_records(world)) == {"k", "saved"}

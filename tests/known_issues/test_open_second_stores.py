@@ -3,15 +3,20 @@
 import asyncio
 from contextlib import suppress
 
-from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_endpoints import THIRD_NAME, alias, takes_writes
+import pytest
+from copies.places import FAR, NEW, open_places, recover_to, start_at
+from copies.test_endpoints import takes_writes
 from copies.test_left_out import idle
-from copies.test_outdated_recoverers import closed_checkout
+from copies.test_outdated_recoverers import renamed_after_a_move
 from copies.test_rival_rounds import in_step
+from msgspec import json
 from open_bugs import expect, open_bug
 
 from bucketlog import Error, NotLive
 from bucketlog.places.departures import recording
+from bucketlog.protocol.places import HOME_KEY
+from bucketlog.protocol.records import Writes
+from bucketlog.resets import noted_home
 from bucketlog_lab.simulation import virtual
 
 
@@ -44,15 +49,21 @@ async def test_a_server_that_ignores_the_conditions_of_a_swap_and_its_spare_give
 
 
 @open_bug("loss-82")
+@pytest.mark.parametrize("is_history_dropped", [False, True])
 @virtual
-async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeypatch):
+async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, is_history_dropped, monkeypatch):
     [a] = await idle(world, "a")
     await a.db.put("k", 1)
     earlier = dict(world.bucket.objects)
     with monkeypatch.context() as older_release:
         older_release.setattr("bucketlog.copies.move.recording", lambda _: recording([]))
         await a.run(a.db.move(NEW))
+    if is_history_dropped:
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
     joiner = await start_at(world, "joiner", NEW, follow=False)
+    if is_history_dropped:
+        await joiner.db.upgrade()
     await asyncio.sleep(1)
     world.bucket.objects = earlier
     world.bucket.place(NEW).objects.clear()
@@ -63,16 +74,9 @@ async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeyp
 
 @open_bug("holm-09")
 @virtual
-async def test_a_recovery_keeps_a_renaming_of_the_server_since_a_move(world):
-    world.bucket.endpoint = THIRD_NAME  # one that can be removed
-    world.bucket.places = {(THIRD_NAME, HOME): world.bucket}
-    a = await world.start("a", follow=False)
-    alias(world)
-    op = await closed_checkout(world)
-    await a.run(a.db.move(NEW))
-    await a.db.endpoints(add=[FAR])
-    await (await start_at(world, "b", NEW, FAR, follow=False)).db.endpoints(remove=[THIRD_NAME])
-    world.bucket.place(NEW).delete("head")
+async def test_a_recovery_keeps_an_older_releases_renaming_of_the_server_since_a_move(world, monkeypatch):
+    monkeypatch.setattr(noted_home, "noting", lambda _, before, home: Writes([HOME_KEY], [json.encode(home)]))
+    op = await renamed_after_a_move(world)
     with suppress(NotLive):
         await recover_to(op, NEW)
         expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")

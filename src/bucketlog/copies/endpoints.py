@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import aclosing, nullcontext
+from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
@@ -41,7 +42,8 @@ async def change_endpoints(
             home = cast(Home, (head := await checkout.head()).index.home)
             if (wanted := await _changed(checkout, home, added, removed, force)) != home:
                 message = f"Set the endpoints to {wanted.shown_endpoints}{', by force' * force}"
-                request = Request(noted_home.noting(wanted), message=message)
+                copy = await checkout.read(partial(noted_home.noting, before=home, home=wanted), None)
+                request = Request(copy, message=message)
                 await checkout.commit(request, fences, large=_Relisting(head.position, home, wanted, force))
         checkout.residence.notice(home := wanted)
     return list(map(show_endpoint, home.endpoints))

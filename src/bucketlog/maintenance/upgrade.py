@@ -25,6 +25,7 @@ from bucketlog.leases.heartbeat import outdating
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.floor import state_floor
+from bucketlog.maintenance.older_moves import unrecorded_moves
 from bucketlog.places.departures import recording_noted
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
@@ -35,7 +36,7 @@ from bucketlog.protocol.frames import Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
+from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Request, Turn, new_id
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back
@@ -60,6 +61,7 @@ class Upgrader:
         self._looked_at = -math.inf  # when the last look began
         self._watched_since: dict[str, float] = {}  # by grant: with no gap in which its holder may have been cut off
         self._dead: set[str] = set()
+        self._moves: dict[str, str] = {}
         self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
@@ -87,6 +89,8 @@ class Upgrader:
             raise not_home(bucket, home)
 
     async def run(self, head: Head, force: bool, wait_s: float, on_wait: Callable[[list[Grant]], object]) -> Position:
+        if head.index.home:
+            self._moves = await unrecorded_moves(self._checkout, head.index.home)
         try:
             if head.format != FORMAT_VERSION:
                 await self._checkout.require_write_access()
@@ -104,7 +108,7 @@ class Upgrader:
             head = await self._checkout.head()  # an older release may have changed its index during the wait
             await self._checkout.confirm(head)
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
-            await self._checkout.update(lambda view: recording_noted(view, self._checkout.folder), max_staleness_s=None)
+            await self._checkout.update(self._recording_moves, max_staleness_s=None)
             await self._state_older_floor(head)
         except Unavailable as error:
             if not self._may_have_landed:
@@ -112,6 +116,9 @@ class Upgrader:
             problem = f"The upgrade may have taken effect, but has not finished. {error.problem}"
             raise Unfinished(problem, advice="Run `bucketlog upgrade` again.") from error
         return at
+
+    def _recording_moves(self, view: LocalView) -> Request | None:
+        return recording_noted(view, self._checkout.folder, self._moves)
 
     async def _state_older_floor(self, head: Head) -> None:
         stated = await read_anchor(self._client, head.position.store_id) or Reached()
@@ -196,7 +203,8 @@ class Upgrader:
                 await spare_unsealed(client, head)
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=home)
-            body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning).encode()
+            left = moves.writes if (moves := self._recording_moves(view)) else None
+            body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning, added=left).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
             self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
             if isinstance(reply, Stored):

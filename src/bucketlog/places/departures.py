@@ -45,7 +45,7 @@ class Departure(Struct, frozen=True):
 
 
 def recording(departures: Iterable[Departure]) -> Writes:
-    records = {each.key: json.encode(each) for each in departures}
+    records = {each.key: json.encode(each) for each in sorted(departures, key=lambda each: each.key)}
     return Writes(list(records), [*records.values()])
 
 
@@ -67,11 +67,15 @@ def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> N
         replace_file(folder / _NOTE, json.encode(_recall(folder) | {left: went_to}), str(env.process_id()))
 
 
-def recording_noted(state: State, folder: Path) -> Request | None:
-    """For the moves of older releases that this checkout has seen, so that those who join later know them too."""
-    recorded = {each.url for each in _recorded(state)}
-    noted = [Departure(left, went_to, 0, b"") for left, went_to in _recall(folder).items() if left not in recorded]
+def recording_noted(state: State, folder: Path, found: dict[str, str]) -> Request | None:
+    """For the moves of older releases that this checkout has seen or `found`, so that later joiners know them too."""
+    recorded, steps = recorded_places(state), found | _recall(folder)
+    noted = [Departure(left, went_to, 0, b"") for left, went_to in steps.items() if left not in recorded]
     return Request(recording(noted), message="note the places that the store has left") if noted else None
+
+
+def recorded_places(state: State) -> set[str]:
+    return {each.url for each in _recorded(state)}
 
 
 def places_before(state: State, folder: Path, urls: Collection[str], endpoints: set[str]) -> list[str]:

@@ -1,21 +1,36 @@
 """A copy among the records of the store's home, made when its endpoints change: followers seldom read the index."""
 
+from collections.abc import Sequence
 from typing import Final
 from weakref import WeakKeyDictionary
 
 from msgspec import json
+from msgspec.structs import asdict
 
 from bucketlog.checkout import Checkout
 from bucketlog.places.whereabouts import recall_whereabouts
 from bucketlog.protocol.places import HOME_KEY, Home
 from bucketlog.protocol.proposals import Expectation
-from bucketlog.protocol.records import Entry, Writes
+from bucketlog.protocol.records import Entry, State, Writes
 
 _examined: Final = WeakKeyDictionary[Checkout, Entry | None]()  # the copy as each last compared it with `head`
 
 
-def noting(home: Home) -> Writes:
-    return Writes([HOME_KEY], [json.encode(home)])
+class _NotedHome(Home, frozen=True):
+    removed: Sequence[str] = ()  # the names that its server has had. Older releases pass over this.
+
+    def shares_a_name(self, home: Home) -> bool:
+        return any(map(home.lists, [*self.endpoints, *self.removed]))
+
+
+def _noted_in(state: State) -> _NotedHome | None:
+    return json.decode(entry[0], type=_NotedHome) if (entry := state.get(HOME_KEY)) else None
+
+
+def noting(state: State, before: Home, home: Home) -> Writes:
+    earlier = noted.removed if (noted := _noted_in(state)) and noted.shares_a_name(before) else []
+    removed = [name for name in dict.fromkeys([*earlier, *before.endpoints]) if not home.lists(name)]
+    return Writes([HOME_KEY], [json.encode(_NotedHome(**asdict(home), removed=removed))])
 
 
 async def require_listed(checkout: Checkout) -> Expectation:
@@ -32,9 +47,9 @@ async def require_listed(checkout: Checkout) -> Expectation:
 
 def remembered_home(checkout: Checkout) -> Home | None:
     """What stands in for the home that a lost `head` named."""
-    known, entry = recall_whereabouts(checkout.folder), checkout.local.view().get(HOME_KEY)
-    home, noted = known and known.home_for(checkout.bucket), entry and json.decode(entry[0], type=Home)
+    known, noted = recall_whereabouts(checkout.folder), _noted_in(checkout.local.view())
+    home = known and known.home_for(checkout.bucket)
     # On one server, a later home has a lower id. The checkout may not have followed a move to the noted one.
-    if home and noted and (noted.id == home.id or (noted.id < home.id and any(map(home.lists, noted.endpoints)))):
+    if home and noted and (noted.id == home.id or (noted.id < home.id and noted.shares_a_name(home))):
         return home.listing(noted.endpoints)
     return home or None

@@ -222,7 +222,7 @@ class _Recovery:
         write = WriteState()
         write.id, mark = id, recovery_mark(start.round)
         with naming_writes(write):
-            async with self._withdrawn_if_refused(uploaded):
+            async with self._withdrawn_if_refused(uploaded, found):
                 kept = await self._before_replacing(client, found, found)
                 for fence in fences:  # no log is left to judge them
                     fence.check()
@@ -247,7 +247,10 @@ class _Recovery:
                 await self._survey.stop_if_overtaken(landed)
                 with nullcontext() if was_here else suppress(Unavailable):  # where no write can be under way
                     await mark_ends(client, held, waited, found, mark, self._survey.waivers)
-                await raise_anchor(client, held.store_id, Reached.by(landed))
+                try:
+                    await raise_anchor(client, held.store_id, Reached.by(landed))
+                except Unavailable as error:  # the next writer must then
+                    self._survey.waivers.do_without(client, names.ANCHOR, error)
             write.decide(frame.decision_on(id))
             await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
             # The checkout's settings still lead to the old server, where a copy of the new lineage would be ahead.
@@ -317,20 +320,27 @@ class _Recovery:
         return found
 
     @asynccontextmanager
-    async def _withdrawn_if_refused(self, uploaded: Uploaded) -> AsyncIterator[None]:
+    async def _withdrawn_if_refused(self, uploaded: Uploaded, surveyed: HeadStatus) -> AsyncIterator[None]:
         """Those objects may be named above every floor to come, where no collection or erasure would reach them."""
         self._kept_here.clear()  # a `head` that it has stopped already is nowhere else
         try:
             yield
         except (Conflict, Diverged, LeaseLost, NotLive):
             with suppress(Unavailable):
+                found, own = await examine(self._client), names.lineage_of(uploaded.key)
                 # After a forwarding address, this one may have landed, and been moved since.
-                if not (self._unanswered or (found := await examine(self._client)).forward):
+                if not found.forward and (not self._unanswered or self._has_lost_race(own, surveyed, found)):
                     if found.head and found.head.index.history_round >= self._survey.held.round:
                         await self._client.delete(self._kept_here)  # they may have come after an erasure
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
-                    await self._client.delete([names.origin(names.lineage_of(uploaded.key))])
+                    await self._client.delete([names.origin(own)])
             raise
+
+    def _has_lost_race(self, own: bytes, surveyed: HeadStatus, found: HeadStatus) -> bool:
+        """To another recovery. If its swap still landed, it would lack that one's writes, and must not be joined."""
+        lineages = found.head.index.lineages if found.head and not is_same_state(surveyed, found) else []
+        later = [each.id for each in lineages if each.cause == "recover" and each.commit > self._survey.held.commit]
+        return bool(later) and own not in later
 
     async def _swap(
         self, found: HeadStatus, kept: str | None, new_head: Callable[[], Head], id: bytes, fences: Sequence[Fence]

@@ -130,7 +130,7 @@ class RecoverySurvey:
         bucket, folder, home = self._origin.bucket, self._checkout.folder, remembered_home(self._checkout)
         was_listed = (known := recall_whereabouts(folder)) and known.is_home and known.endpoint == bucket.endpoint
         if was_listed and home and listed_name(bucket, home, folder) is None:
-            raise not_home(bucket, home)
+            raise not_home(bucket, replace(home, url=bucket.url))  # the checkout's client may be elsewhere
 
     async def _look_here(self, remembered: Home | None) -> Place:
         client = self._client

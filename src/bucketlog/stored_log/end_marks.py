@@ -36,16 +36,16 @@ async def has_round_after(client: BucketClient, last: Position) -> bool:
 
 
 async def is_overtaken(client: BucketClient, head: Head) -> bool:
-    """Whether it is a recovery's, and the old log took a round that the recovery never saw. It only reads."""
-    return bool(
-        (fork := head.recovered_end)
-        and head.needs_end_mark
-        and not await client.listed(names.opened(head.position.lineage))
+    """Whether it is a recovery's, and the log went on without that. It only reads."""
+    if not ((fork := head.recovered_end) and head.needs_end_mark):
+        return False
+    # One that loses a race deletes its snapshot. That is looked for first: a collection states the opening before.
+    is_withdrawn = not await client.listed(head.index.snapshots[-1].key) and bool(await client.listed(names.ANCHOR))
+    return not await client.listed(names.opened(head.position.lineage)) and (
+        is_withdrawn
+        or await has_round_after(client, fork)
         # The anchor is read last: a collection raises it before it deletes any spare.
-        and (
-            await has_round_after(client, fork)
-            or await last_stated_round(client, fork.store_id, fork.round + RECOVERY_GAP) > fork.round
-        )
+        or await last_stated_round(client, fork.store_id, fork.round + RECOVERY_GAP) > fork.round
     )
 
 
