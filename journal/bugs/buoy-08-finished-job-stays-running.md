@@ -27,3 +27,6 @@ Cost: The job runs again elsewhere, as after any runner that is cut off.
 
 Test: `test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended` and the next, in
 `tests/jobs/test_job_outages.py`. The open part is in `tests/known_issues/test_open_sound_jobs.py`.
+
+Left to try: The holder could ask in its heartbeat for a commit, in a way that 0.3.0 ignores. A newer sweeper would make
+one, which is the evidence that a quiet store lacks.

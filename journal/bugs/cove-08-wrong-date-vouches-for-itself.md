@@ -1,6 +1,6 @@
 # cove-08: the bucket's wrong date starts a delayed job early, once it has dated some commits
 
-State: open
+State: fixed
 
 Found by: the tester `cove`, a model.
 
@@ -10,7 +10,15 @@ delay of 125 s after 72.
 Cause: What [job-57](job-57-wrong-date-in-a-quiet-store.md) left. Rounds are dated by the bucket, even by a process that
 disputes its date. After half of the error, a new runner takes them for proof that its own date is behind.
 
-Fix: None was built. Dating a disputing runner's rounds by its own clock would only narrow it, since any new command
-dates one by the bucket. A new runner needs a fact: how far each round's maker found its own date from the bucket's.
+Fix: The index states since when every builder has found the bucket's date ahead of its own (`ahead_since`). For an hour
+from then, those rounds prove nothing to a new runner. On real processes, a job with a delay of 100 s started after 67
+s, and now does after 101. After that hour the bucket's date is the store's time, as for a runner that saw it jump.
 
-Test: In `tests/known_issues/test_open_wrong_dates.py`.
+Rejected: Dating a disputing runner's rounds by its own clock. Any new command dates one by the bucket.
+
+Cost: One more field in the index, of a byte while the clocks agree. If all writers' dates are behind, a runner that
+starts in that hour is late by its error, as in job-57. Earlier releases drop the field when they write, so their rounds
+still count as proof.
+
+Test: `test_a_date_that_is_ahead_shortens_no_delay_though_it_has_dated_commits` and the next, in
+`tests/jobs/test_job_clocks.py`.

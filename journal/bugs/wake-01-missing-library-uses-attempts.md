@@ -25,3 +25,6 @@ Test: `tests/jobs/test_job_loading.py`, and `test_runners_that_lack_a_library_le
 Still open: A module that makes any other call before the failed import uses an attempt. No fix exists that also keeps
 to `attempts`: that call may be what makes the import work, so a runner must make it to learn that it lacks the library,
 and it may equally be the job's work. The test of this is in `tests/known_issues/test_open_job_terms.py`.
+
+Left to try: That argument covers only the first runner's attempt. The attempt could name the missing library, so that
+other runners which cannot find it leave the job alone for a while. That would not help with `attempts = 1`.

@@ -475,3 +475,30 @@ async def test_a_runner_whose_date_is_fast_adds_nothing_to_a_backoff_once_the_bu
     await runner.db.jobs.submit("job")
     await until(lambda: len(starts) == 2, 100)
     assert 5 <= starts[1][2] - starts[0][2] < 10
+
+
+@virtual
+async def test_a_date_that_is_ahead_shortens_no_delay_though_it_has_dated_commits(world, starts):
+    me, began_at = await world.start("me", follow=False), true_time()
+    await me.db.jobs.submit("job", delay=200)
+    world.bucket.clock_error_s = 60
+    await start_runner(world, "first", starts.definition())
+    await asyncio.sleep(35)
+    await start_runner(world, "second", starts.definition())
+    await until(lambda: starts, 300)
+    assert 199 <= true_time() - began_at < 205
+
+
+@virtual
+async def test_a_new_runner_follows_a_bucket_that_every_writer_has_found_ahead_for_an_hour(world, starts):
+    await (await world.start("me", follow=False)).db.close()
+    world.bucket.clock_error_s = 600
+    writer = await world.start("writer", follow=False)
+    for number in range(65):
+        await writer.db.put("k", number)
+        await asyncio.sleep(60)
+    await writer.db.jobs.submit("job", delay=60)
+    began_at = true_time()
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 700)
+    assert 59 <= true_time() - began_at < 65

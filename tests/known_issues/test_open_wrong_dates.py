@@ -50,16 +50,3 @@ async def test_a_delay_that_is_submitted_to_a_silent_log_under_a_date_that_is_be
     await start_runner(world, "runner", starts.definition())
     await until(lambda: starts, 700)
     expect(starts[0][2] - began_at >= 540, f"it started after {starts[0][2] - began_at:.0f} s")
-
-
-@open_bug("cove-08")
-@virtual
-async def test_a_date_that_is_ahead_shortens_no_delay_though_it_has_dated_commits(world):
-    me, starts, began_at = await world.start("me", follow=False), Starts(), true_time()
-    await me.db.jobs.submit("job", delay=200)
-    world.bucket.clock_error_s = 60
-    await start_runner(world, "first", starts.definition())
-    await asyncio.sleep(35)
-    await start_runner(world, "second", starts.definition())
-    await until(lambda: starts, 300)
-    expect((waited_s := true_time() - began_at) >= 199, f"it started after {waited_s:.0f} s")

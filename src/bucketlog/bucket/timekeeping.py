@@ -129,12 +129,15 @@ class Timekeeper:
         if self.is_settled and _agree(stamp, self.latest_likely()):
             self._stamp, self._stamp_heard_at = stamp, self._env.now()
 
-    def note_log(self, times: Iterable[float]) -> float:
+    def note_log(self, times: Iterable[float], ahead_since: int) -> float:
         """Gives the seconds for which work must wait for this machine's date, unless the log shows that to be behind.
 
-        The newest times do not count, since the same wrong dates may have gone into them.
+        The newest times do not count, since the same wrong dates may have gone into them. Nor, for the first hour, do
+        those of rounds whose builders all found the bucket ahead too.
         """
         own, date = self._env.wall_time(), self.time()
+        if ahead_since > date - PROOF_S:
+            times = [time for time in times if time < ahead_since]
         older = [time for time in times if time <= date - min((date - own) / 2, PROOF_S)]
         if self.is_proven or date <= own or max(older, default=math.inf) > own + _AGREEMENT_S:
             return 0.0
@@ -216,6 +219,12 @@ class Timekeeper:
         """The most by which the bucket's date is behind this machine's; 0 if its rounding explains the difference."""
         lag_s = self._env.wall_time() - (self.bucket.time() or self.time())
         return math.ceil(lag_s) if lag_s > _ROUNDING_S else 0
+
+    def ahead_since(self, stated: int) -> int:
+        """What this machine's round is to say, given what the last one did."""
+        if self.time() <= self._env.wall_time() + _AGREEMENT_S:
+            return 0
+        return stated or int(self.time() - _ROUNDING_S)
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""

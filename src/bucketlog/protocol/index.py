@@ -91,6 +91,7 @@ class Index(Struct, frozen=True, array_like=True):
     waits_for_spares: bool = True  # a write is saved only once its round is stored outside `head` too
     layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
     date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
+    ahead_since: int = 0  # the bucket's date since which every round's builder has found it ahead of its own
 
     @property
     def first_round(self) -> int:

@@ -25,8 +25,10 @@ async def check_clock(checkout: Checkout) -> None:
 
 async def check_date(checkout: Checkout) -> list[str]:
     """Asks the log which is right, if this machine disagrees with the bucket. Gives any warning."""
-    clock = checkout.clock
-    if clock.is_proven or not (wait_s := clock.note_log(time for time, _ in dated_rounds(await checkout.head()))):
+    if (clock := checkout.clock).is_proven:
+        return []
+    head = await checkout.head()
+    if not (wait_s := clock.note_log((time for time, _ in dated_rounds(head)), head.index.ahead_since)):
         return []
     return [
         "The bucket's date is ahead of both this machine's and the log's. "
