@@ -4,16 +4,17 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, HOME, NEW, recover_to, start_at
+from copies.places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_late_spares import lose_head_during_a_write
 from copies.test_left_out import idle
 from copies.test_rival_rounds import in_step
-from upkeep_helpers import ON_REQUEST, joined_records, records
+from upkeep_helpers import ON_REQUEST, head_of, joined_records, records
 
 from bucketlog import Conflict, Diverged, Error, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.bucket.interface import WHATEVER
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
+from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
@@ -236,3 +237,66 @@ async def test_the_late_swap_of_one_that_lost_a_race_loses_no_write(world, meets
             await b.db.put("saved", 2, if_absent=True)
     await recover_to(a, None)
     assert set(await joined_records(world)) == {"k", "saved"}
+
+
+@pytest.mark.parametrize("twist", [None, "the original is rolled back", "an older release made it"])
+@virtual
+async def test_the_recovery_of_a_rehearsal_leaves_the_places_of_the_original_alone(world, twist, monkeypatch):
+    [a] = await idle(world, "a")
+    earlier = dict(world.bucket.objects)
+    await a.run(a.db.move(NEW))
+    await a.run(a.db.backup(BACKUP))
+    await (drill := await start_at(world, "drill", BACKUP, follow=False)).db.close()
+    if twist == "an older release made it":
+        monkeypatch.setattr("bucketlog.resets.recovery.forgetting", lambda _: Writes(), raising=False)
+    await recover_to(drill, THIRD, force=True)
+    drill = await start_at(world, "drill", THIRD, follow=False)
+    if twist == "the original is rolled back":
+        world.bucket.objects = earlier
+    before = open_places(world)
+    world.bucket.place(THIRD).delete("head")
+    await recover_to(drill, None)
+    assert open_places(world) == before
+
+
+@virtual
+async def test_one_that_caught_up_through_an_erasure_leaves_a_trail_for_those_who_are_behind(world):
+    a, behind, eraser = await idle(world, "a", "behind", "eraser")
+    await a.db.put("token", 1)
+    await behind.db.sync()
+    await eraser.db.delete("token")
+    await eraser.db.snapshot()
+    await eraser.db.gc(keep_history=0)
+    await eraser.db.put("k", 1)
+    await a.db.sync()
+    await a.db.close()
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    await behind.db.sync()
+    assert not list(behind.machine.path.glob(".bucketlog/kept/*"))
+
+
+@pytest.mark.parametrize("first_mark", ["the recovery's", "the move's"])
+@virtual
+async def test_the_end_mark_decides_between_it_and_a_move_whose_forwarding_address_was_lost(world, first_mark):
+    def hold_mark(client):
+        return world.bucket.inject("hold", "PUT", client=client, when=lambda key: key == mark)
+
+    a, b = await idle(world, "a", "b")
+    await b.db.put("k", 1)
+    mark = names.spare_after(head_of(world).position)
+    marks, moving = [hold_mark("a"), hold_mark("b")], a.spawn(a.db.move(NEW))
+    await marks[0].reached()
+    world.bucket.delete("head")
+    recovering = asyncio.ensure_future(recover_to(b, THIRD))
+    await marks[1].reached()
+    rivals = [*zip(marks, (moving, recovering), (NEW, THIRD), strict=True)]
+    (first, winning, url), (second, losing, _) = rivals if first_mark == "the move's" else rivals[::-1]
+    world.bucket.heal(first)
+    await winning
+    world.bucket.heal(second)
+    with pytest.raises(Conflict, match=url):
+        await losing
+    with pytest.raises(Conflict):
+        await recover_to(b, THIRD)
+    assert open_places(world) == [url]

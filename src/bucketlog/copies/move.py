@@ -40,7 +40,7 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
-from bucketlog.protocol.places import STOP_NOTICE, Forward, Handover, Home, closed_head, handover_in
+from bucketlog.protocol.places import STOP_NOTICE, Forward, Handover, Home, closed_head, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import Proposal, Request, new_id
 from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
@@ -59,7 +59,7 @@ from bucketlog.resets.head_status import (
 from bucketlog.resets.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.anchor import Reached, raise_anchor, read_anchor
-from bucketlog.stored_log.end_marks import has_round_after
+from bucketlog.stored_log.end_marks import read_end_mark
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import Progress, run_all, run_each
@@ -118,6 +118,10 @@ async def _drop_collected(new: BucketClient, last: Head) -> None:
 def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
     return [key.removeprefix(keys.JOB).decode() for key, _, version in rows if version > commit]
+
+
+def _overtaken(url: str) -> Conflict:
+    return Conflict(f"A recovery has overtaken this move, and taken the store to {url}.")
 
 
 class _Open(Exception):
@@ -458,7 +462,12 @@ class _Mover:
         old, at = self._old, last.position
         mark = closed_head(at.store_id, self._forward_from(at), Handover())
         is_taken = last.index.waits_for_spares and await old.swap(names.spare_after(at), mark, CREATE)
-        is_passed = is_taken and await has_round_after(old, at)
+        other = await read_end_mark(old, at) if is_taken else b""
+        if other and not ((forward := forward_in(other)) and leads_to(old.bucket, forward, self._to.bucket)):
+            await self._require_waiting(at.round)
+            self._may_be_closed = False
+            raise _overtaken((forward or old.bucket).url)
+        is_passed = is_taken and not other
         # The anchor is read last: a collection replaces it before it deletes any spare.
         if is_passed or (await _collected_to(old, at.store_id)).is_beyond(last):
             await self._require_waiting(at.round)
@@ -502,7 +511,7 @@ class _Mover:
                 return found
             if found.forward and found.round >= round + RECOVERY_GAP:
                 self._may_be_closed = False
-                raise Conflict(f"A recovery has overtaken this move, and taken the store to {found.forward.url}.")
+                raise _overtaken(found.forward.url)
             if not found.is_backup:
                 raise _Open
         self._may_be_closed = False

@@ -49,6 +49,11 @@ def recording(departures: Iterable[Departure]) -> Writes:
     return Writes(list(records), [*records.values()])
 
 
+def forgetting(state: State) -> Writes:
+    keys = [each.key for each in _recorded(state)]
+    return Writes(keys, [None] * len(keys))
+
+
 def has_left(state: State, url: str, forward: Forward, last: Head | None) -> bool:
     """Whether these very records went on from the place with that forwarding address and last `head`."""
     found = url, forward.round, last.position.chain if last else b""

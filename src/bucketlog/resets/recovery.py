@@ -12,7 +12,7 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
-from bucketlog.places.departures import note_departure, recording
+from bucketlog.places.departures import forgetting, note_departure, recording
 from bucketlog.places.residence import new_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
 from bucketlog.protocol import names
@@ -25,7 +25,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.resets.head_status import HeadStatus, examine, occupied, replace_head
+from bucketlog.resets.head_status import HeadStatus, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import last_noted_in, noted_in, noting
@@ -177,6 +177,10 @@ class _Recovery:
         if not self._survey.waivers.force:
             departures = self._survey.predecessors.departures(held, start.round)
             records = records.with_writes(recording(each for each in departures if not view.get(each.key)), commit)
+        elif not is_same_address(client.bucket, self._origin.bucket) or self._survey.original_of(
+            remembered_home(checkout)
+        ):
+            records = records.with_writes(forgetting(view), commit)  # those places are still the original's
         await state_origin(client, start.lineage, held)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
@@ -213,8 +217,8 @@ class _Recovery:
         try:
             for stretch in earlier_trails:
                 await extend_trail(client, held.store_id, stretch)
-            if recent:  # so that checkouts that are only behind can prove it
-                await extend_trail(client, held.store_id, salvage.ancestry.leading_to(held))
+            if (own := salvage.ancestry.leading_to(held)).first_round < held.round:
+                await extend_trail(client, held.store_id, own)  # so that checkouts that are only behind can prove it
         except Unavailable as error:
             self._survey.waivers.do_without(client, names.TRAIL, error)
             recent = []

@@ -12,12 +12,12 @@ from bucketlog.errors import Conflict, Unavailable
 from bucketlog.places.departures import Departure, places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
-from bucketlog.protocol.places import Forward, Handover, Home, closed_head
+from bucketlog.protocol.places import Forward, Handover, Home, closed_head, forward_in
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.waivers import Waivers
-from bucketlog.stored_log.end_marks import mark_end
+from bucketlog.stored_log.end_marks import mark_end, read_end_mark
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
 Replacing = Callable[[BucketClient, HeadStatus, HeadStatus], Awaitable[object]]
@@ -117,6 +117,7 @@ class Predecessors:
         met = [each for each in self._seen if self.has_met_target or each != (to.url, to.endpoint)]
         known = [url for url, at in [(own.url, own.endpoint), *met] if at == endpoint]
         urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
+        leading_here = places_before(self._checkout.local.view(), self._checkout.folder, known, set())
         for url in urls:
             if (url, endpoint) not in (*self._seen, *self._former):
                 self._former.add((url, endpoint))
@@ -125,8 +126,10 @@ class Predecessors:
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
                     found += [url] * (place.is_live and is_ours)
                     # A checkout that followed several moves at once noted only the first place.
-                    if is_ours and forward and forward.endpoint is None and forward.url not in (*urls, *known):
+                    leads_here = is_ours and url in leading_here
+                    if leads_here and forward and forward.endpoint is None and forward.url not in (*urls, *known):
                         urls.append(forward.url)
+                        leading_here.append(forward.url)
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
@@ -223,7 +226,8 @@ class Predecessors:
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
-            await mark_ends(old, held, waits, found if found.head else place.found, body, waivers)
+            rival = await mark_ends(old, held, waits, found if found.head else place.found, body, waivers)
+            self._require_seen(place, rival)
             await _keep_address(old, held, forward)
 
     async def finish_closings(
@@ -238,9 +242,17 @@ class Predecessors:
             if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
                 async with aclosing(place.client()) as old:
                     mark = closed_head(held.store_id, forward, Handover())
-                    await mark_ends(old, held, waits, place.found, mark, waivers)
+                    self._require_seen(place, await mark_ends(old, held, waits, place.found, mark, waivers))
                     await _keep_address(old, held, forward)
                     await require_no_late_round(old, place.found, held)
+
+    def _require_seen(self, place: Place, mark: bytes) -> None:
+        """Its maker may open the place that an end mark leads to, even if the forwarding address was lost."""
+        if (forward := forward_in(mark)) and place.onward(forward) not in self._seen:
+            raise Conflict(
+                f"A move or recovery to {forward.url} had closed {place.url} first, so nothing was recovered. "
+                f"Join the store there. If it is not live there, run `bucketlog recover --to {forward.url}`."
+            )
 
 
 async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> None:
@@ -250,15 +262,18 @@ async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> 
 
 async def mark_ends(
     client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes, waivers: Waivers
-) -> None:
-    """A `head` that was lost was probably at the local copy's round."""
+) -> bytes:
+    """A `head` that was lost was probably at the local copy's round. Gives any other mark that follows that round."""
+    others: dict[Position, bytes] = {}
     ends = {held: waits} | ({head.position: head.index.waits_for_spares} if (head := replaced.head) else {})
     for last, is_waited_for in ends.items():
         if is_waited_for:
             try:
-                await mark_end(client, last, mark)
+                if await mark_end(client, last, mark):
+                    others[last] = await read_end_mark(client, last)
             except Unavailable as error:
                 waivers.do_without(client, names.spare_after(last), error)
+    return others.get(held, b"")
 
 
 def is_same_state(before: HeadStatus, now: HeadStatus) -> bool:

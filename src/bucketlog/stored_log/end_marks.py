@@ -19,20 +19,32 @@ PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
 
 
-async def mark_end(client: BucketClient, last: Position, mark: bytes) -> None:
-    """Once `head` is replaced. When it returns, a saved round that follows `last` has its spare, or never will."""
-    await client.swap(names.spare_after(last), mark, CREATE)
+async def mark_end(client: BucketClient, last: Position, mark: bytes) -> bool:
+    """Once `head` is replaced. When it returns, a saved round that follows `last` has its spare, or never will.
+
+    True if something else has the name.
+    """
+    return bool(await client.swap(names.spare_after(last), mark, CREATE))
+
+
+async def read_end_mark(client: BucketClient, last: Position) -> bytes:
+    """Once its name is taken. Empty if that is by a round, or by an object that has rotted."""
+
+    def as_mark(data: bytes) -> bytes:
+        """Raises `Corrupt` if it is neither that nor a round, so that a garbled reply is read again."""
+        if is_end_mark(data):
+            return data
+        unwrap(Kind.SEGMENT, last.store_id, data)
+        return b""
+
+    try:
+        return await client.read(names.spare_after(last), as_mark)
+    except DamagedObject:
+        return b""
 
 
 async def has_round_after(client: BucketClient, last: Position) -> bool:
-    def is_round(data: bytes) -> bool:
-        """Raises `Corrupt` if it is neither that nor a mark, so that a garbled reply is read again."""
-        return not is_end_mark(data) and bool(unwrap(Kind.SEGMENT, last.store_id, data))
-
-    try:
-        return bool(await client.listed(key := names.spare_after(last))) and await client.read(key, is_round)
-    except DamagedObject:
-        return True
+    return bool(await client.listed(names.spare_after(last))) and not await read_end_mark(client, last)
 
 
 async def is_overtaken(client: BucketClient, head: Head) -> bool:
