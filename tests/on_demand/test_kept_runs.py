@@ -263,3 +263,23 @@ async def test_small_runs_are_merged_though_their_keys_only_ascend():
         assert len(checkout_of(node.db).local.view().tables.runs) < 20
         assert await scanned(node.db, "new/") == await scanned(full.db, "new/")
         await node.db.verify()
+
+
+@pytest.mark.parametrize("user", ["a follower", "short commands"])
+@virtual
+async def test_ascending_keys_leave_few_files_with_no_help(user):
+    with World(tuning=SHORT_TAILS) as world:
+        full = await varied_store(world)
+        node, counts = await on_demand(world, keep=["new/"], follow=user == "a follower"), []
+        for number in range(50):
+            for third in range(3 * number, 3 * number + 3):
+                await full.db.commit(put=dict.fromkeys((f"new/{third:03}/{n}" for n in range(8)), 1))
+            await make_layer(full)
+            await node.db.sync()
+            if user == "short commands":
+                await node.db.close()
+                await node.open(follow=False)
+            await asyncio.sleep(2)
+            counts.append(len(checkout_of(node.db).local.view().tables.runs))
+        assert 3 < max(counts) < 20, counts
+        assert await scanned(node.db, "new/") == await scanned(full.db, "new/")

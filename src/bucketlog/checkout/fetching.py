@@ -93,8 +93,7 @@ class Fetching:
         if self._local.needs_newer_snapshot():
             await self._while_progressing(self._log.fetcher.shorten_tail())
             self._log.replica.advanced.notify()
-            if not quick:
-                await self._log.fetcher.merge_runs()
+            await self._log.fetcher.merge_runs(quick=quick)
 
     async def move_on_in_parting(self) -> None:
         """What it has fetched in the time stays in the cache, so a few short commands finish it between them."""

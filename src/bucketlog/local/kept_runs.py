@@ -28,7 +28,7 @@ from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import Changes
 from bucketlog.tuning import Tuning
 
-_MOST_LEVELS: Final = 32  # only short commands leave so many, since they merge none
+_MOST_LEVELS: Final = 32  # only short commands leave so many, since they merge only small runs
 _MOST_SMALL_RUNS: Final = 8
 _SMALL_RUN_BYTES: Final = 256 << 10
 
@@ -70,14 +70,14 @@ def move_by_tail(files: Files, index: Index) -> bool:
     return files.consistently(move)
 
 
-def merge_kept_runs(files: Files) -> None:
-    """By the rule for a full copy's runs. Small ones are merged too, since no fold will take them in."""
+def merge_kept_runs(files: Files, quick: bool) -> None:
+    """Small ones, since no fold will take them in. Unless it must be `quick`, others too, as in a full copy."""
 
     def merge_runs(state: CopyState) -> None:
         tables = files.tables(state)
         if state.keep is None or not state.manifest:
             return
-        if (first := _first_to_merge(tables, files.env.tuning)) is not None:
+        if (first := _first_to_merge(tables, files.env.tuning, quick)) is not None:
             older, stream = tables.runs[:first], merge(kept_streams(tables.runs[first:], state.keep))
             made = _write(table_set := files.new_table_set(), tables.parts, older, until(files.closed, stream))
             runs = seal_on_demand(table_set, [*older, *made], state.base)
@@ -86,11 +86,11 @@ def merge_kept_runs(files: Files) -> None:
     files.consistently(merge_runs)
 
 
-def _first_to_merge(tables: Tables, tuning: Tuning) -> int | None:
+def _first_to_merge(tables: Tables, tuning: Tuning, quick: bool) -> int | None:
     def is_small(run: Table) -> bool:
         return run.ref.size < _SMALL_RUN_BYTES and 2 * run.ref.count < tuning.part_records
 
-    if (first := first_to_merge(tables.levels, tuning)) is not None:
+    if not quick and (first := first_to_merge(tables.levels, tuning)) is not None:
         return first
     small = len(list(takewhile(is_small, reversed(tables.runs))))
     return len(tables.runs) - small if small > _MOST_SMALL_RUNS else None

@@ -91,11 +91,11 @@ class Fetcher:
             if isinstance(tables := files.consistently(files.tables), SplitTables):
                 await self._ranges.fetch([tables.manifest], Need())
 
-    async def merge_runs(self) -> None:
-        """Slow, but it makes no request."""
+    async def merge_runs(self, *, quick: bool = False) -> None:
+        """It makes no request."""
         from bucketlog.local.kept_runs import merge_kept_runs
 
-        await self._rewrite(partial(merge_kept_runs, self._local.files))
+        await self._rewrite(partial(merge_kept_runs, self._local.files, quick))
 
     async def _move_by_tail(self, head: Head) -> bool:
         from bucketlog.local.kept_runs import move_by_tail
