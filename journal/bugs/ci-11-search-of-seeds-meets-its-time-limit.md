@@ -1,6 +1,6 @@
 # ci-11: a search for a planted bug can meet the tests' time limit
 
-State: partly fixed
+State: fixed
 
 Found by: a run of the tests on an overloaded machine.
 
@@ -12,9 +12,13 @@ task is running, and the simulation reports it as that task's exception. A short
 times in three. The search is long since this plant is first caught by its 44th seed, and a seed takes about 7 s of CPU.
 The store itself is not at fault.
 
-Fix: The plant now takes `Reprieve.test` out too, and its fifth seed catches it. It still needs aiming until one seed in six catches it. With no first reprieve and short TTLs, none of
-32 did. With half the machines 0.3 s further away, 1 of 16 did. With `Reprieve.test` taken out too, 2 of 15 did.
+Fix: Searches of seeds have no limit of wall time. Each seed is limited by virtual time and by 600 s of CPU, and each
+plant's search by 1,200 s of CPU.
 
-Test: none. It would have to run that search a second time.
+Tried: Aiming the plant. With no first reprieve and short TTLs, none of 32 seeds caught it. With half the machines 0.3 s
+further away, 1 of 16 did. With `Reprieve.test` taken out too, 2 of 15 did, but that is a larger bug. So a second plant
+breaks `left_s` alone, in runs whose watchers test the bucket without a round. 2 of 18 seeds catch it.
 
-Review: Another model has since found the new plant weaker: nothing now shows that the simulation catches a broken `left_s` alone.
+Cost: A seed that blocks in a system call would hang until CI's own limit.
+
+Test: none. It would need an overloaded machine.

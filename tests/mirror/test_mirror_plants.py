@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 from lab.planted.plants import Plant
+from lab.planted.search import require_caught, searches_seeds
 from mirror import test_mirror_polls as polls
 from mirror import test_mirror_safety as safety
 from msgspec.structs import replace
@@ -30,6 +31,7 @@ SEEDS = range(200 if os.environ.get("CI") == "true" else 20)
 MOST_SEEDS = 60
 
 
+@searches_seeds
 def test_no_seed_with_a_mirror_breaks_a_promise():
     results = simulate_all(SEEDS, len(os.sched_getaffinity(0)), has_mirror=True)
     broken = {(result.seed, violation.rule): violation for result in results for violation in result.violations}
@@ -78,14 +80,10 @@ FOUND_BY_SEEDS = {
 }
 
 
+@searches_seeds
 @pytest.mark.parametrize("name", FOUND_BY_SEEDS)
 def test_the_simulation_catches(name):
-    bug = FOUND_BY_SEEDS[name]
-    with bug.planted():
-        seed = next((seed for seed in range(MOST_SEEDS) if bug.broken_rules(seed) & bug.breaks), None)
-    assert seed is not None
-    print(f"{name}: seed {seed}")
-    assert bug.broken_rules(seed) == set()
+    require_caught(FOUND_BY_SEEDS[name], MOST_SEEDS)
 
 
 def rounds_need_no_vouch(take_version, self, found, label, etag, asked):

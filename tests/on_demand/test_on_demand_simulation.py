@@ -5,6 +5,7 @@ from contextlib import nullcontext
 
 import pytest
 from lab.planted.plants import Plant
+from lab.planted.search import require_caught, searches_seeds
 from msgspec.structs import replace
 
 from bucketlog import Unavailable
@@ -23,6 +24,8 @@ from bucketlog_lab.simulation.command import simulate_all
 SEEDS = range(200 if os.environ.get("CI") == "true" else 20)
 MOST_SEEDS = 60
 COLD = {"empty disk", "spoilt pieces", "snapshot"}
+
+pytestmark = searches_seeds
 
 
 async def a_failed_fetch_shows_an_empty_table(fetch, fetcher, miss):
@@ -133,8 +136,4 @@ def test_no_seed_breaks_a_promise():
 
 @pytest.mark.parametrize("name", PLANTS)
 def test_the_simulation_catches(name):
-    plant = PLANTS[name]
-    with plant.planted():
-        seed = next((seed for seed in range(MOST_SEEDS) if plant.broken_rules(seed) & plant.breaks), None)
-    print(f"{name}: seed {seed}")
-    assert seed is not None and plant.broken_rules(seed) == set()
+    require_caught(PLANTS[name], MOST_SEEDS)

@@ -24,7 +24,7 @@ class OnDemandStorm(Storm):
 
     def _draw_faults(self):
         kind, probability = self.random.choice(FAILURES), self.random.choice([0, 0, 0.5, 1])
-        fetches = Fault(kind, "GET", f"{self.world.url}/lineages/", probability=probability, seconds=2)
+        fetches = Fault(kind, "GET", f"{self.home}/lineages/", probability=probability, seconds=2)
         return [*super()._draw_faults(), fetches]
 
 

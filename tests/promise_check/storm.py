@@ -124,7 +124,7 @@ class Storm:
 
     def __init__(self, world, seed):
         self.world, self.folder, self.random = world, world.folder, random.Random(seed)
-        self.seed = seed
+        self.seed, self.home = seed, world.url
         self.done, self.faults, self.kinds, self.members = collections.Counter(), [], [], []
         world.environ["PYTHONPATH"] = str(Path(__file__).parents[1])
         (self.folder / "events").mkdir()

@@ -11,6 +11,7 @@ import pytest
 from promise_check.audit import Audit
 from promise_check.crowd import STRIKES, Crowd
 from promise_check.mirrored import MirroredStorm
+from promise_check.mixed import MixedStorm
 from promise_check.on_demand import OnDemandStorm
 from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, SEED, World
@@ -107,6 +108,12 @@ def test_promises_hold_for_checkouts_on_demand(tmp_path, monkeypatch, full):
     with LocalStore(tmp_path / "bucket", profile="s3") as store:
         world = World(tmp_path, store.url("storm"), store.environ(), store)
         weather(world, monkeypatch, SECONDS / 3, OnDemandStorm, members=OnDemandStorm.on_demand + full)
+
+
+def test_promises_hold_with_every_feature_through_two_moves(tmp_path, monkeypatch):
+    with LocalStore(tmp_path / "bucket", profile="s3", is_like_minio=True) as store:
+        world = World(tmp_path, store.url("storm"), store.environ(), store)
+        weather(world, monkeypatch, SECONDS / 3, MixedStorm, members=10)
 
 
 def sees_a_sealed_post(store, url, ended):

@@ -106,6 +106,13 @@ class Logged(_Event):
     recovered_from: int | None = None  # the commits between that one and this are lost
 
 
+class Kept(_Event):
+    """The store was given a rule of expiry, which it keeps from then on."""
+
+    prefix: str
+    seconds: float
+
+
 class Started(_Event):
     """Work began under a grant."""
 
@@ -217,7 +224,7 @@ class Calm(_Event):
 
 
 _Answer = Sent | Reply | Read | Watched | Failed | Logged | Started | Stopped | Renewed | Raised | Held | JobEnded
-Event = _Answer | Offered | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
+Event = _Answer | Kept | Offered | Due | Terms | Scheduled | Troubled | Frozen | Leapt | BucketLost | Calm
 
 _decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

@@ -8,9 +8,11 @@ from collections.abc import Iterable
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 
-from bucketlog_lab.checker.events import Event, Frozen, Logged, Read, Reply, Sent, Started, Watched
+from bucketlog_lab.checker.events import Event, Frozen, Kept, Logged, Read, Reply, Sent, Started, Watched
 
 E = TypeVar("E")
+
+EXPIRY = "expire records"  # begins the messages of its commits
 
 
 class Violation(NamedTuple):
@@ -45,6 +47,7 @@ class History:
         self.write_at: dict[int, Sent] = {}
         self.commits_of: dict[str, list[int]] = defaultdict(list)
         self._lost = [(entry.recovered_from, n) for n, entry in self.log.items() if entry.recovered_from is not None]
+        self.expiries: list[Logged] = []
         self._place_writes()
         self.recoveries = [commit for _, commit in self._lost]
         self.freezes: dict[str, list[Frozen]] = defaultdict(list)  # by checkout
@@ -98,6 +101,11 @@ class History:
                 sent = results.get(_fingerprint(entry.put))
             if sent is not None:
                 self._place(sent, commit)
+            elif entry.message.startswith(EXPIRY) and self.all(Kept):
+                self.expiries.append(entry)
+                self.write_at[commit] = Sent(at=self.all(Kept)[0].at, id=entry.message, delete=entry.delete)
+                if entry.put:
+                    self.fail("invented write", f"expiry only deletes, yet {entry}")
             elif (entry.put or entry.delete) and entry.rewound_to is None and entry.recovered_from is None:
                 self.fail("invented write", f"nobody sent {entry}")
         for reply in self.all(Reply):

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from bucketlog_lab.checker.causes import check_causes
 from bucketlog_lab.checker.events import Calm, Event, Failed, Read, Started, Watched
+from bucketlog_lab.checker.expiry import check_expiry
 from bucketlog_lab.checker.history import History, Violation
 from bucketlog_lab.checker.jobs import Jobs, check_jobs
 from bucketlog_lab.checker.leases import check_leases
@@ -55,6 +56,7 @@ def check(events: Iterable[Event], *, clock_error_s: float = 0.0, knows_troubles
     model = Model(history)
     check_writes(history, model)
     check_reads(history, model)
+    check_expiry(history, model)
     check_leases(history)
     check_jobs(history, jobs := Jobs(history))
     check_causes(history, jobs, knows_troubles)

@@ -12,6 +12,7 @@ from bucketlog import write_ids
 from bucketlog_lab.checker import Violation
 from bucketlog_lab.checker.events import Event, Reply, Troubled
 from bucketlog_lab.checker.recorder import Recorder
+from bucketlog_lab.simulation.bucket import StoredObject
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.world import Machine, Node, World
 
@@ -34,6 +35,7 @@ class Stage:
     is_fault_phase: bool = True
     is_bucket_lost: bool = False  # until it has been recovered
     was_bucket_lost: bool = False
+    lost_outputs: dict[str, StoredObject] = field(default_factory=dict)  # of jobs, to a rollback
     is_history_shortened: bool = False  # somebody has asked collection to keep less than the default
     snapshot_commit: int = 0  # the newest of which somebody has asked for a snapshot, and got it
     erased_round: int = 0  # the last before an erasure that has finished

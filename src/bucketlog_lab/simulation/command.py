@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
+from typing import Any
 
 from bucketlog_lab.checker import Report
 from bucketlog_lab.simulation.scenario import Result, simulate
@@ -21,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     seeds.add_argument("--seeds", type=_seed_range, default=range(200), metavar="A:B", help="from A up to B (0:200)")
     seeds.add_argument("--seed", type=int, help="replay one seed")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)), help="default: one a core")
+    parser.add_argument("--plain", action="store_true", help="on a server like Amazon S3, with no features mixed in")
     parser.add_argument("--mirror", action="store_true", help="give each store a mirror, with faults of its own")
     parser.add_argument("--on-demand", action="store_true", help="have some or all checkouts fetch records on demand")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
@@ -34,19 +36,18 @@ def _seed_range(text: str) -> range:
     return range(int(first), int(end))
 
 
-def simulate_all(
-    seeds: range, processes: int, has_mirror: bool = False, has_on_demand: bool = False
-) -> Iterator[Result]:
+def simulate_all(seeds: range, processes: int, **options: Any) -> Iterator[Result]:
     with multiprocessing.get_context("spawn").Pool(max(1, processes), gc.freeze, (), _SEEDS_PER_WORKER) as pool:
-        yield from pool.imap_unordered(partial(simulate, has_mirror=has_mirror, has_on_demand=has_on_demand), seeds)
+        yield from pool.imap_unordered(partial(simulate, **options), seeds)
 
 
 def run(args: argparse.Namespace) -> int:
+    options = {"is_mixed": not args.plain, "has_mirror": args.mirror, "has_on_demand": args.on_demand}
     if args.seed is not None:
-        result = simulate(args.seed, verbose=args.verbose, has_mirror=args.mirror, has_on_demand=args.on_demand)
+        result = simulate(args.seed, verbose=args.verbose, **options)
         print(*result.trace, Report(result.violations, result.endings), f"fingerprint {result.fingerprint}", sep="\n")
         return 1 if result.violations else 0
-    results = simulate_all(args.seeds, args.processes, args.mirror, args.on_demand)
+    results = simulate_all(args.seeds, args.processes, **options)
     if args.fingerprints:
         for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in results):
             print(seed, fingerprint)
@@ -72,5 +73,6 @@ def run(args: argparse.Namespace) -> int:
     print(f"\n{Report([], endings)}")
     print(f"{len(args.seeds):,} seeds in {time.monotonic() - began:.0f} s, {len(failed):,} failed")
     if failed:
-        print(f"Replay one with: bucketlog-lab simulate --seed {min(failed)} --verbose")
+        flags = " --plain" * args.plain + " --mirror" * args.mirror + " --on-demand" * args.on_demand
+        print(f"Replay one with: bucketlog-lab simulate{flags} --seed {min(failed)} --verbose")
     return 1 if failed else 0

@@ -42,6 +42,7 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     has_second_copies = bucket.is_versioned or HeadBytes(bucket.objects[names.HEAD].body).whole().index.waits_for_spares
     if is_rolled_back:
         stage.note("the bucket is rolled back")
+        stage.lost_outputs = {key: bucket.objects[key] for key in bucket.keys(names.OUTPUTS) if key not in backup}
         bucket.objects = backup
         # Until the recovery, a checkout that is behind could give old commit numbers new contents. Nothing can
         # prevent that but shutting writers out, as the operator does here.

@@ -83,9 +83,15 @@ class Fleet:
         self._stage.note(f"{name} starts with {f'the disk of {source.name}' if source else 'an empty disk'}")
         return member.machine
 
+    def new_node(self, member: Member) -> Node:
+        """One that may crash."""
+        node = member.machine.new_node()
+        node.on_crash.append(partial(self._stage.note_trouble, node.name, _FOR_GOOD_S))
+        return node
+
     async def in_new_process(self, member: Member, timeout_s: float, max_staleness: float | None) -> Client | None:
         node = member.machine.new_node()
-        opening = node.spawn(self._open(member, node, timeout_s, max_staleness, follow=True))
+        opening = node.spawn(self.open(member, node, timeout_s, max_staleness, follow=True))
         return opening.result() if await ends(node, opening) else None
 
     @contextmanager
@@ -128,13 +134,12 @@ class Fleet:
                 await asyncio.sleep(1)
                 continue
             self.set_aside_if_refused(member)
-            node = member.machine.new_node()
-            node.on_crash.append(partial(self._stage.note_trouble, node.name, _FOR_GOOD_S))
+            node = self.new_node(member)
             if await ends(node, node.spawn(self._live(member, node))) and self._stage.is_fault_phase:
                 node.crash()  # it has exited
             await asyncio.sleep(self._rng.expovariate(1 / self._gap_s))
 
-    async def _open(
+    async def open(
         self, member: Member, node: Node, timeout_s: float, max_staleness: float | None, *, follow: bool
     ) -> Client | None:
         with self.tolerating_errors(member, node):
@@ -153,7 +158,7 @@ class Fleet:
         is_one_shot = rng.random() < 0.15
         timeout_s, max_staleness = rng.choice(self._plan.timeouts_s), rng.choice(self._plan.stalenesses_s)
         self._stage.note(f"{node.name} starts: {timeout_s=} {max_staleness=} {is_one_shot=}")
-        client = await self._open(member, node, timeout_s, max_staleness, follow=not is_one_shot)
+        client = await self.open(member, node, timeout_s, max_staleness, follow=not is_one_shot)
         if client is None:
             return
         if is_one_shot:

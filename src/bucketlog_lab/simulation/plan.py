@@ -98,6 +98,9 @@ STRICT_THEMES: dict[str, tuple[str, ...]] = {
 }
 RELOCATE = "back up and move"
 _SCHEDULE_STRETCH = 20  # slots are minutes apart
+_MACHINE_DATE_FAULTS = "clock jump", "wrong machine date", "freeze", "oust a holder", "stall a holder"
+_BUCKET_DATE_FAULTS = "wrong date", "bucket clock jump"
+KEEP_S = 10  # the shortest that a rule of expiry may have
 
 
 @dataclass(frozen=True)
@@ -126,6 +129,8 @@ class Plan:
     mirror_copies: int = 0  # none if the store has no mirror
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
     is_like_minio: bool = False
+    expiring: tuple[str, ...] = ()  # prefixes
+    has_throwaways: bool = False  # runners, beside the members
     holds_a_swap: bool = False  # until `head` is lost, which makes a rival round on such a server
     errands: int = 8  # of the operator who does that, roughly
     timeouts_s: Sequence[float] = (2.0, 5.0, 10.0, 30.0)  # each process draws one
@@ -194,6 +199,30 @@ class Plan:
             faults=self.faults | ({} if self.theme in STRICT_THEMES and not only else fearing),
             keeps=[rng.choice(kinds), rng.choice(kinds[:4]), *rng.choices(kinds, k=4)],
             tuning=msgspec.structs.replace(self.tuning, fetch_ahead_bytes=rng.choice((1, 30, 200, 32 << 10))),
+        )
+
+    def mixed(self, seed: int) -> "Plan":
+        """On a server like MinIO, with expiry and throw-away runners, and far more often rewound, lost or moved."""
+        rng = Random(f"mixed {seed}")
+        plan = replace(
+            self,
+            is_like_minio=True,
+            expiring=rng.choice(((), ("key/",), ("key/", "bulk/", "result/"))),
+            has_throwaways=rng.random() < 0.5 and KEEP_SCHEDULE not in self.activities,
+            fault_phase_s=max(self.fault_phase_s, 2 * KEEP_S),
+        )
+        if plan.expiring and self.faults.keys() & _MACHINE_DATE_FAULTS:  # with both wrong, expiry is early: sieve-01
+            plan = replace(
+                plan, faults={name: it for name, it in self.faults.items() if name not in _BUCKET_DATE_FAULTS}
+            )
+        if self.theme in STRICT_THEMES:
+            return plan
+        upheaval, weight = rng.choice(("loss", "loss", "moves", "moves", "")), sum(self.activities.values()) / 12
+        return replace(
+            plan,
+            activities={name: weight for name in ("put", "rewind", "erase") if rng.random() < 0.6} | self.activities,
+            loses_bucket=upheaval == "loss",
+            relocates=upheaval == "moves",
         )
 
     def keep_of(self, member: int) -> tuple[str, ...] | None:

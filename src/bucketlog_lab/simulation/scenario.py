@@ -4,12 +4,14 @@ import asyncio
 import gc
 import logging
 import os
+import signal
 import traceback
 from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from hashlib import sha256
+from random import Random
 from typing import Any
 from unittest import mock
 
@@ -18,7 +20,7 @@ from bucketlog.errors import HistoryGone
 from bucketlog.protocol.proposals import parse_id, window_of
 from bucketlog.writer import timing
 from bucketlog_lab.checker import Violation, check
-from bucketlog_lab.checker.events import Calm, JobEnded, encode
+from bucketlog_lab.checker.events import Calm, JobEnded, Kept, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
 from bucketlog_lab.simulation import holding, mirror, on_demand, pipelines, records, schedules, upkeep
@@ -28,9 +30,10 @@ from bucketlog_lab.simulation.disaster import lose_and_recover
 from bucketlog_lab.simulation.faults import FAULTS, FaultPhase
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member
 from bucketlog_lab.simulation.loop import Stuck, run, running_loop, true_time
-from bucketlog_lab.simulation.plan import Plan
+from bucketlog_lab.simulation.plan import KEEP_S, Plan
 from bucketlog_lab.simulation.probes import counting
 from bucketlog_lab.simulation.relocation import Relocator
+from bucketlog_lab.simulation.throwaways import run_throwaways
 from bucketlog_lab.simulation.witness import Witness
 from bucketlog_lab.simulation.world import Node, World
 
@@ -38,6 +41,7 @@ ACTIVITIES = records.ACTIVITIES | holding.ACTIVITIES | pipelines.ACTIVITIES | sc
 
 _BACKOFFS_END_S = 9.0
 _TIME_LIMIT_S = 2000.0
+_CPU_LIMIT_S = 600.0
 _WARNING_HEEDED_S = 600.0
 
 
@@ -58,10 +62,15 @@ def simulate(
     only: Collection[str] = (),
     has_mirror: bool = False,
     has_on_demand: bool = False,
+    is_mixed: bool = False,
     **settings: Any,
 ) -> Result:
     """`only` names the activities and faults, and `settings` any more of the plan, in place of what the seed draws."""
     plan = Plan.of(seed, ACTIVITIES, FAULTS, only)
+    if is_mixed:
+        plan = plan.mixed(seed)
+        has_on_demand |= Random(f"has on demand {seed}").random() < 0.5
+        has_mirror |= Random(f"has mirror {seed}").random() < 0.5
     plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
@@ -70,6 +79,7 @@ def simulate(
     bucket.is_like_minio = plan.is_like_minio
     with (
         _without_cycle_collection(),
+        _limiting_cpu(),
         World(seed, plan.tuning, bucket, plan.waits_for_spares) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),
@@ -109,6 +119,8 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     await (node := founder.machine.new_node()).run(node.init())
     if plan.mirror_copies:
         await node.run(_set_mirror(stage, node, plan.mirror_copies))
+    if plan.expiring:
+        await node.run(_set_expiry(stage, node, plan.expiring))
     node.crash()
     founder.must_join = False
     if founder.keep is not None:
@@ -118,6 +130,8 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
         working.append(asyncio.create_task(lose_and_recover(stage, plan, fleet)))
     if plan.relocates:
         working.append(asyncio.create_task(Relocator(stage, plan, fleet).run()))
+    if plan.has_throwaways:
+        working.append(asyncio.create_task(run_throwaways(stage, plan, fleet)))
     await FaultPhase(stage, plan, fleet).run(FAULTS | mirror.FAULTS | on_demand.FAULTS)
     stage.is_fault_phase = False
     stage.note("the fault phase is over")
@@ -135,6 +149,7 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     # The tiny tuning never lets upkeep rest, and `verify` would chase it.
     for machine in stage.world.machines.values():
         machine.reboot()
+    stage.world.bucket.objects |= stage.lost_outputs  # from a backup, as `verify` would advise: no checkout has them
     await (node := newcomer.machine.new_node()).run(_verify(node))
 
 
@@ -142,6 +157,14 @@ async def _set_mirror(stage: Stage, node: Node, copies: int) -> None:
     async with await node.open(follow=False) as db:
         mirror.MirrorWitness(stage, checkout_of(db).store_id)
         await db.set_mirror(mirror.URLS[0], copies=copies)
+
+
+async def _set_expiry(stage: Stage, node: Node, prefixes: Collection[str]) -> None:
+    config = stage.world.folder / "expiry.toml"
+    config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{KEEP_S}s"\n' for prefix in prefixes))
+    stage.events += [Kept(at=true_time(), prefix=prefix, seconds=KEEP_S) for prefix in prefixes]
+    async with await node.open(follow=False) as db:
+        await db.apply(config=config, allow_expiry=True)
 
 
 async def _verify(node: Node) -> None:
@@ -235,6 +258,22 @@ def _without_cycle_collection() -> Iterator[None]:
         yield
     finally:
         gc.enable()
+
+
+@contextmanager
+def _limiting_cpu() -> Iterator[None]:
+    """Ends code that loops without an await, which virtual time cannot. A busy machine does not bring it nearer."""
+
+    def give_up(*_: object) -> None:
+        raise RuntimeError(f"One seed has used {_CPU_LIMIT_S:.0f} s of CPU.")
+
+    earlier = signal.signal(signal.SIGPROF, give_up)
+    signal.setitimer(signal.ITIMER_PROF, _CPU_LIMIT_S, 1)  # again and again, since a task may swallow it
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, earlier)
 
 
 @contextmanager

@@ -20,6 +20,7 @@ from bucketlog.protocol.manifest import decode_manifest
 from bucketlog.protocol.places import RECOVERING_NOTICE, STOP_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.checker.events import Logged, Troubled
+from bucketlog_lab.checker.history import EXPIRY
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
@@ -261,6 +262,8 @@ class Witness:
                 jobs={id: json.loads(value).get("state", "pending") for id, value in jobs.items() if value},
             )
             self._stage.events.append(entry)
+            if entry.delete and note.message.startswith(EXPIRY):
+                self._stage.reached["log: records expired"] += 1
             self._stage.reached.update(f"granted: {name.partition('/')[0]}" for name in entry.granted)
             if entry.granted:
                 running_loop().call_outside(0, self._ask_holders)

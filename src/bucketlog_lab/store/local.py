@@ -9,7 +9,7 @@ from typing import Self
 
 from bucketlog_lab.store.control import StoreControl, StoreError
 from bucketlog_lab.store.server.ports import endpoint_of, reserved_port
-from bucketlog_lab.store.settings import Settings
+from bucketlog_lab.store.settings import MINIO_VARIABLE, Settings
 
 
 class LocalStore(StoreControl):
@@ -23,11 +23,13 @@ class LocalStore(StoreControl):
         host: str = "127.0.0.1",
         port: int = 0,
         seed: int = 0,
+        is_like_minio: bool = False,
     ) -> None:
         self.folder = os.fspath(folder)
         self.host = host
         self.port = port
         self._workers = workers
+        self._is_like_minio = is_like_minio
         self._settings = Settings(profile, seed)
         self._process: subprocess.Popen[bytes] | None = None
         self._reservation = ExitStack()
@@ -77,7 +79,10 @@ class LocalStore(StoreControl):
         command += [f"--folder={self.folder}", f"--host={self.host}", f"--port={self.port}"]
         command += [f"--workers={self._workers}", f"--seed={self._settings.seed}"]
         command += [f"--profile={self._settings.profile or 'none'}"]
-        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+        environ = os.environ | {MINIO_VARIABLE: "1"} if self._is_like_minio else None
+        self._process = subprocess.Popen(
+            command, env=environ, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True
+        )
         if not (self._process.stdout and self._process.stdout.readline()):
             self.kill()
             raise StoreError(f"the test store in {self.folder} did not start; it gave the reason on standard error")

@@ -1,6 +1,7 @@
 """What the store and those who drive it agree on."""
 
 import math
+import os
 import re
 from typing import Final
 
@@ -15,6 +16,8 @@ CONFIGS: Final = "versioning", "lifecycle", "object-lock"  # the documents that 
 REGION: Final = "us-east-1"
 SECRET_KEY: Final = "bucketlog-lab-dummy-secret"
 READ_ONLY_CLIENT: Final = "read-only"
+MINIO_VARIABLE: Final = "BUCKETLOG_LAB_LIKE_MINIO"
+IS_LIKE_MINIO: Final = bool(os.environ.get(MINIO_VARIABLE))  # then it gives that name, and has `match_missing`
 
 # Requests with this header bypass signatures, faults and counts. A web page cannot send it to another origin.
 CONTROL_HEADER: Final = "x-bucketlog-lab"

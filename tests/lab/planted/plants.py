@@ -238,16 +238,25 @@ async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences
     return await commit(committer, request, fences, timeout_s, claim)
 
 
-@plant(
-    Reprieve,
-    "__init__",
-    breaks=NEEDLESS,
-    needs=["work", "submit", "whole outage"],
-    processes=[1] * 6,
-    fault_gap_s=5,
-    fault_phase_s=35,
-    latency_s=0.004,
-)
+WATCHING = {
+    "needs": ["work", "submit", "whole outage"],
+    "processes": [1] * 6,
+    "fault_gap_s": 5,
+    "fault_phase_s": 35,
+    "latency_s": 0.004,
+}
+
+
+def a_watchers_test_needs_no_round():
+    return mock.patch.object(Reprieve, "_may_need_commits", lambda *_: False)
+
+
+@plant(Reprieve, "left_s", breaks=NEEDLESS, given=a_watchers_test_needs_no_round, **WATCHING)
+def a_watcher_tests_the_bucket_but_gives_no_reprieve(left_s, *args, **kwargs):
+    return 0.0
+
+
+@plant(Reprieve, "__init__", breaks=NEEDLESS, **WATCHING)
 def a_watcher_takes_over_as_soon_as_the_bucket_is_back(init, reprieve, *args, **kwargs):
     init(reprieve, *args, **kwargs)
     reprieve.left_s = lambda *_, **__: 0.0

@@ -16,6 +16,7 @@ import httptools
 from bucketlog_lab.store.s3.errors import S3Error
 from bucketlog_lab.store.s3.messages import FileSlice, Reply, Request, http_date
 from bucketlog_lab.store.server.links import TURN_BYTES, Wire
+from bucketlog_lab.store.settings import IS_LIKE_MINIO
 
 MAX_BODY_BYTES: Final = 1 << 30  # a body is held in memory; larger objects go up in parts
 MAX_HEADER_BYTES: Final = 1 << 20
@@ -23,7 +24,8 @@ COPIED_BYTES: Final = 64 * 1024  # up to here, a copy costs less than a second s
 PACING_STEP_S: Final = 0.0125
 STATUS_LINES: Final = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 # S3 sends these with every reply. They are about half of an idle poll's bytes, so the counts need them.
-S3_HEADERS: Final = f"x-amz-id-2: {'0' * 76}\r\nx-amz-request-id: {'0' * 16}\r\nServer: bucketlog-lab\r\n"
+_SERVER: Final = "MinIO" if IS_LIKE_MINIO else "bucketlog-lab"
+S3_HEADERS: Final = f"x-amz-id-2: {'0' * 76}\r\nx-amz-request-id: {'0' * 16}\r\nServer: {_SERVER}\r\n"
 
 
 class Connection(asyncio.Protocol):

@@ -28,7 +28,7 @@ from bucketlog_lab.store.server.connection import COPIED_BYTES, Connection, slee
 from bucketlog_lab.store.server.injector import READS, Armed, Injector
 from bucketlog_lab.store.server.links import Wire
 from bucketlog_lab.store.server.meter import Meter
-from bucketlog_lab.store.settings import site_of
+from bucketlog_lab.store.settings import IS_LIKE_MINIO, site_of
 from bucketlog_lab.store.stats import NO_REPLY
 
 HASHED_ON_LOOP_BYTES: Final = 256 * 1024
@@ -178,9 +178,10 @@ class Exchange:
     async def _weaken_request(self) -> None:
         request = self._request
         is_swap = request.kind == "PUT" and "if-match" in request.headers
-        if is_swap and any(armed.fault.kind == "match_missing" for armed in self._faults):
+        if is_swap and (IS_LIKE_MINIO or any(armed.fault.kind == "match_missing" for armed in self._faults)):
             look = replace(request, method="HEAD", kind="HEAD", headers={}, body=b"")
-            if (await self._backend.perform(look, is_limited=False)).status == 404 and self._strike(("match_missing",)):
+            is_missing = (await self._backend.perform(look, is_limited=False)).status == 404
+            if is_missing and (IS_LIKE_MINIO or self._strike(("match_missing",))):
                 del request.headers["if-match"]
         for kind, header in IGNORED_HEADERS.items():
             if header in request.headers and self._strike((kind,)):
