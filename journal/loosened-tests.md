@@ -123,8 +123,7 @@ A model that wrote none of them found these less strict. Another has checked wha
 | The storms and property tests | New cases in each run | They keep their seeds. Fresh ones are drawn [outside CI](testing-0.4.0.md#checks). |
 | The starved holders, and the promise check's strains | Nothing, but CI skipped them | CI runs them, and names what it skips. |
 
-Nothing has been done about these: `test_full_hosts.py` goes by a median in a burst, the mirror's limits follow its slower pace, and the test of
-timeouts has a job block the loop, for wraps-02's sake.
+The median in `test_full_hosts.py`, the mirror's limits and the test of timeouts were [settled later](testing-0.4.0.md#tests-that-are-less-strict-or-unsteady).
 
 Five tests passed by a thin margin. Each was run with 24 other seeds.
 

@@ -30,6 +30,7 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | CI at 975fe93, with a load of about 90, stopped two tests from its end | Three failures: that lucky seed, the same timeout, and [ci-14](bugs/ci-14-blocked-write-was-not-refused.md). |
 | CI at 7c452ae, stopped early | The plant `a_recovery_takes_only_what_the_new_place_holds` could not pass: it left out what the survey now notes of each anchor. |
 | CI at e2ac823, stopped at 90% | kyle-07's test expected `Unavailable`, which the fix of kyle-01 had made `OutcomeUnknown`. CI would also have taken about 25 minutes, so the promise check now runs beside the other tests. |
+| The first 500 mixed seeds | Two failed: [sieve-01](bugs/sieve-01-two-dates-behind-age-earlier-records.md), and one whose rollback took a job's output, which the simulated operator now copies back. |
 | The 356 scripts of earlier finds, at 975fe93 | 337 passed. hang-44, hang-46 and other-49 are open. Two showed regressions, rerun-01 and rerun-02. other-41 needs `--without`. Nine stop in a set-up that needs the wait for spares off. Four were undecided: loss-51, and three that need another user. |
 
 ## Tests that are less strict, or unsteady
@@ -48,16 +49,32 @@ A tester who had not made the change reviewed the changed tests. Those that coul
 | Tests of a write that is saved with no spare | They ask for the wait to be off. Five of them could have a twin with it on, and have none. |
 | The simulation | Only eight fixed seeds have the wait off, which is how a store of 0.3.0 runs until its `upgrade`. |
 | `test_promise_2_turns_never_overlap_under_faults_and_pauses` | It needs over 15 turns. Over 40 seeds, 0.3.0 gave 18 to 28, and the wait gives 14 to 26. Six of the 40 would fail, so a change of timing can fail one of its six. |
-| `test_a_signal_to_the_whole_service_hands_the_job_back` | It signals the bystander first, as a service manager does, so it no longer tries the job first. |
 | The tests of salvage-07, runners-01 and runners-03 | Each asks for something else than it did while the bug was open: a clear refusal, a marked cut, and an upload by the checkout's next runner. A throw-away checkout still loses that output, with a mark. Reviewers would call the first and last only partly fixed. |
-| Those of plain-03, plain-04, core-01, stalls-01 and stalls-12 | Reviewers found each less strict than its expected failure. stalls-08's was deleted, since only the manual was changed. |
 | The storms' judge | Three storms failed on [doubt-01](bugs/doubt-01-write-just-after-a-rewind.md), which it now allows. |
 | A poster's reads of the anchor | The bound rose from 0.5 for each write to 2.5. |
-| Five tests of end marks | They accept a recovery that fails, or needs `--without`. |
-| A test of outages in `test_job_overlap.py` | d04a08d dropped two of its four lengths. |
+| The test of stalls-08 | It was deleted, since only the manual was changed. |
+| Three tests of crowds | They judge six seeds, where each had one lucky seed: [ci-13](bugs/ci-13-writers-limits-hold-for-some-seeds.md). |
+| The mixed seeds | Those with expiry never have both dates wrong, for [sieve-01](bugs/sieve-01-two-dates-behind-age-earlier-records.md). No seed has both a lost bucket and moves. |
+| The storms | Only one is like MinIO and mixes the features. None has a recovery, or an erasure under load: both drop history that the judge needs. |
+
+These have since been made strict again.
+
+| Test | Now | It showed |
+|---|---|---|
+| Outages in `test_job_overlap.py` | All four lengths | Nothing |
+| A signal to the whole service | The job is also signalled first. If it turns that into exit 1, its runner is paused until the rest have theirs, since until then it is a plain failure. | Nothing |
+| Five tests of end marks | Each also runs with `--without`, and its old assertions. Without that option the refusal is the fix of rows-05. | Nothing |
+| plain-03, plain-04 and stalls-01 | Their expected failures are back as tests, with the real limits, less the time that a process takes to start. | Nothing |
+| core-01 | A checkout joins such a store. The expected failure had made an attachment with no pages, which so many keys never give. | Nothing |
+| stalls-12 | A follower, and short commands, with no call that forces a merge | Short commands never merged. That is fixed. |
+| The plant of a hasty watcher | A second plant breaks `left_s` alone. | 2 of 18 seeds catch it. |
+| `test_full_hosts.py` | It judges each checkout, and no median. In a burst the poller and its deputy are left out. | Nothing |
+| Timeouts beside a blocked loop | The program blocks it too. | Nothing |
+| The mirror's polls | The test of rare, large polls is back. The other limits keep their old margins over the pace, which the manual gives as 0.125 s. | Nothing |
 
 ## Leads
 
+- A recovery in place does not say that a rollback took jobs' shared output. Only `verify --bucket` does. Mixed seed 63 met that.
 - The beacon of [sweep-03](bugs/sweep-03-seats-outside-the-budget.md) has run only on the virtual bucket, with 120 runners.
 - 0.3.0 has been run beside this release for reads, writes, moves, takeovers and breaks, but not against a grant with `first_generation`. Its `log` hides the commit of a move by this release.
 - A recovery on another server that is killed just after it opens the store leaves the old mirror full.
@@ -65,7 +82,6 @@ A tester who had not made the change reviewed the changed tests. Those that coul
 - A runner on demand whose result needs a lost file may keep its job for ever. `Forejudgement` keeps only the last of two expectations of one key.
 - Once, just after a recovery, a commit on demand gave `OutcomeUnknown` on a healthy bucket. 45 more recoveries did not repeat it.
 - From reading: a new limit does not count an ended job's thread that runs on, and nothing holds back an old slot that is retried while a newer one runs.
-- The simulation still runs on a server like Amazon S3, unless a test asks for MinIO.
 - A lost block's threads and forks can still write to another store. Typed reads refuse a long float under a date key that ends in `+00:00`.
 - Twelve results of 50 kB on an uplink of 5 kB/s made all twelve jobs run twice, in 0.3.0 too.
 - `follow` took no snapshot for 100 s after the holder of upkeep had stalled. Two runs ended with records overdue for expiry.

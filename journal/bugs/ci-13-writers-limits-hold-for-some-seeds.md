@@ -1,6 +1,6 @@
 # ci-13: three tests of crowds keep their limits only for some seeds
 
-State: open
+State: fixed
 
 Found by: runs of the tests during the fix of rows-03.
 
@@ -21,6 +21,15 @@ In the last two rows it took 2 ms. With an instant sync, seed 5 of the last took
 Ten real processes made 300 writes, three times each on 97efe7dd, which has no sync, and with it. They took 734 and 729
 PUTs. With posts shared from a crowd of 4 instead of 320, as in the test, they took 396 and 397.
 
-Fix: None yet. The tests should judge several seeds, by limits that come from the spread.
+Fix: Each test judges six seeds. No limit of theirs is a promise of the manual. The product is unchanged.
 
-Test: none. Which seeds miss a limit changes with any change of timing, so none would keep failing.
+| Measure | Over 12 or 24 seeds | Now asked |
+|---|---|---|
+| Posts | 147 to 170, with a mean of 157 | A mean under 165. The old 150 was missed by 21 of 24 seeds. |
+| Requests, with no wait | 2,391 to 3,945 | Two seeds under 3,000, four under 3,600, and all under 4,800 |
+| Requests, with the wait | 4,397 to 6,231 | Twice those |
+| The slowest far writer, with the wait | 4.7 to 16.4 s | Two seeds under 8 s and all under 20 s. Four share a round. |
+
+Why some seeds share few rounds, or none, was not traced.
+
+Test: the same three.

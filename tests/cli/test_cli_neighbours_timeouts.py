@@ -59,8 +59,12 @@ async def main():
     jobs["command"] = JobDefinition(command=["sh", "-c", script], timeout=12)
     async with aio.open() as db:
         await db.jobs.submit(sys.argv[1], "one")
-        await db.jobs.submit("block")
-        working = asyncio.create_task(db.work(jobs | {"block": block}, ttl=4, concurrency=2))
+        if sys.argv[2] == "a job":
+            await db.jobs.submit("block")
+            working = asyncio.create_task(db.work(jobs | {"block": block}, ttl=4, concurrency=2))
+        else:
+            working = asyncio.create_task(db.work(jobs, ttl=4))
+            await block(None)
         print((await db.jobs.wait("one")).attempts[0].outcome, flush=True)
         os._exit(0)
 
@@ -78,6 +82,7 @@ def test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_
 @pytest.mark.parametrize(
     ("kind", "outcome"), [("thread", b"timeout"), ("command", b"timeout"), ("ended", b"done"), ("held_up", b"done")]
 )
-def test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_on(cli, kind, outcome):
-    printed, errors = cli.start(command=[sys.executable, "-c", BLOCKED_RUNNER, kind]).communicate(timeout=200)
+@pytest.mark.parametrize("blocker", ["a job", "the program"])
+def test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_on(cli, blocker, kind, outcome):
+    printed, errors = cli.start(command=[sys.executable, "-c", BLOCKED_RUNNER, kind, blocker]).communicate(timeout=200)
     assert printed.strip() == outcome, errors

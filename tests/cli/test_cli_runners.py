@@ -156,22 +156,42 @@ def test_a_runner_that_inherited_an_ended_lease_spends_nothing(cli, teammate):
     assert teammate.jobs.show("one").attempts == []
 
 
+def terminate(pids):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+
+
+def signal_the_bystander_first(runner, job, hides_signal):
+    terminate(sorted(family_of(runner.pid), key=is_bystander)[::-1])
+
+
+def signal_the_job_first(runner, job, hides_signal):
+    """A job that exits 1 has simply failed if its runner sees that before any other signal, so that runner waits."""
+    family = family_of(runner.pid)
+    if hides_signal:
+        runner.send_signal(signal.SIGSTOP)
+        until(lambda: state_of(runner.pid) == "T")
+        terminate([job])
+        until(lambda: not Path(f"/proc/{job}/cwd").exists())
+    terminate(reversed(family))
+    runner.send_signal(signal.SIGCONT)
+
+
 @needs_proc
 @pytest.mark.parametrize(
     ("trap", "attempts", "states"),
     [("", 2, ["pending"] * 3), ("trap 'exit 1' TERM; ", 2, ["pending"]), ("", 1, ["lost"])],
 )
-def test_a_signal_to_the_whole_service_hands_the_job_back(cli, teammate, trap, attempts, states):
+@pytest.mark.parametrize("signal_all", [signal_the_bystander_first, signal_the_job_first])
+def test_a_signal_to_the_whole_service_hands_the_job_back(cli, teammate, signal_all, trap, attempts, states):
     """As systemd does by default. A job that may start only once has had its start."""
     define(cli, task=script(f"{trap}echo $$ >> starts; sleep 600 & wait $!", attempts=attempts))
     teammate.jobs.submit("task", "one")
     for count, state in enumerate(states, 1):
         runner = cli.start("work")
         until(lambda count=count: len(_words(cli.folder / "starts")) == count)
-        # A service's processes are signalled oldest first, so its bystander is before its job. The rest may come last.
-        for pid in sorted(family_of(runner.pid), key=is_bystander)[::-1]:
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGTERM)
+        signal_all(runner, int(_words(cli.folder / "starts")[-1]), bool(trap))
         assert runner.wait(PATIENCE_S) == 0
         job = teammate.jobs.show("one")
         assert (job.state, outcomes(job)) == (state, ["stopped"] * count)

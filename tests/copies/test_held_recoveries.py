@@ -51,15 +51,15 @@ async def kill_after_its_swap(world, operator, recovering, swap):
     assert kind_of(world.bucket.read("head")) == Kind.FRONT
 
 
-@pytest.mark.parametrize("can_mark", [True, False])
+@pytest.mark.parametrize(("can_mark", "without"), [(True, []), (False, []), (False, [f"{HOME}/lineages/"])])
 @pytest.mark.parametrize("discard", [False, True])
 @virtual
-async def test_the_recovery_keeps_the_write(world, discard, can_mark):
-    saver, _, recovering, swap = await save_under_a_held_swap(world, discard=discard)
+async def test_the_recovery_keeps_the_write(world, discard, can_mark, without):
+    saver, _, recovering, swap = await save_under_a_held_swap(world, discard=discard, without=without)
     if not can_mark:
         world.bucket.inject("slow_down", "PUT", client="operator", when=is_spare)
     world.bucket.heal(swap)
-    with nullcontext() if can_mark else pytest.raises(OutcomeUnknown, match="--without"):
+    with nullcontext() if can_mark or without else pytest.raises(OutcomeUnknown, match="--without"):
         await recovering
     await saver.db.put("later", 1)
     assert set(await joined_records(world)) == {"first", "saved", "later"}

@@ -1,7 +1,7 @@
 """`head` is lost while its last round's spare is on the way, and that lands during or after a recovery."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
@@ -13,6 +13,8 @@ from upkeep_helpers import ON_REQUEST, fill, records
 from bucketlog import Conflict, Error, NotLive, OutcomeUnknown, Unavailable, aio
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
+
+MARKS = [f"{url}/lineages/" for url in (HOME, NEW)]
 
 
 async def lose_head_during_a_write(world, fault="hold", after_s=3):
@@ -104,10 +106,11 @@ async def test_a_spare_that_the_server_cannot_read_or_list_stops_writes_since_it
 
 
 @pytest.mark.parametrize("lands_s", [0.1, 0.5, 1, 1.5, 1.9, 2.1, 2.6, 3, 3.5, 4, 5, 6, 8, 12, 20])
-@pytest.mark.parametrize("is_throttled", [False, True])
+@pytest.mark.parametrize(("is_throttled", "without"), [(False, []), (True, []), (True, MARKS)])
 @pytest.mark.parametrize("to", [None, NEW])
 @virtual
-async def test_a_write_that_is_called_saved_is_recovered_whenever_its_spare_lands(to, is_throttled, lands_s):
+async def test_a_write_that_is_called_saved_is_recovered_whenever_its_spare_lands(to, is_throttled, without, lands_s):
+    lacks_its_mark = is_throttled and not without
     with World() as world:
         world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world, after_s=0)
@@ -115,10 +118,10 @@ async def test_a_write_that_is_called_saved_is_recovered_whenever_its_spare_land
             world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
         asyncio.get_running_loop().call_later(lands_s, world.bucket.heal, spare)
         for _ in range(2):
-            with suppress(Conflict, *(OutcomeUnknown, Unavailable) * is_throttled):
-                await recover_to(b, to, discard=is_throttled, timeout=2 if is_throttled else 30)
+            with suppress(Conflict, *(OutcomeUnknown, Unavailable) * lacks_its_mark):
+                await recover_to(b, to, discard=is_throttled, without=without, timeout=2 if is_throttled else 30)
         [ending] = await asyncio.gather(writing, return_exceptions=True)
-        if is_throttled:  # it finishes only with its end mark
+        if lacks_its_mark:
             world.bucket.heal()
             with suppress(Conflict):
                 await recover_to(b, to)
@@ -235,15 +238,16 @@ async def test_a_recovery_that_loses_to_one_further_ahead_does_not_stop_the_stor
         await a.db.put("later", 1)
 
 
+@pytest.mark.parametrize("without", [[], MARKS])
 @virtual
-async def test_a_second_try_shuts_a_late_write_out_of_the_place_that_the_first_closed():
+async def test_a_second_try_shuts_a_late_write_out_of_the_place_that_the_first_closed(without):
     with World() as world:
         world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world)
         marks = world.bucket.inject("slow_down", "PUT", "lineages/", client="b", when=lambda key: "/segments/" in key)
         opening = world.bucket.inject("internal", "PUT", "head", when=lambda _: world.bucket.read("head") is not None)
-        with pytest.raises(Unavailable, match="--without"):
-            await recover_to(b, NEW, timeout=2)
+        with pytest.raises(OutcomeUnknown) if without else pytest.raises(Unavailable, match="--without"):
+            await recover_to(b, NEW, timeout=2, without=without)
         world.bucket.heal(marks, opening)
         await recover_to(b, NEW)
         world.bucket.heal(spare)
@@ -287,14 +291,15 @@ async def test_a_store_that_its_next_write_would_stop_is_not_called_healthy():
         assert set(await records(b.db)) == {"first", "later"}
 
 
+@pytest.mark.parametrize("without", [[], MARKS])
 @virtual
-async def test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_end_mark():
+async def test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_end_mark(without):
     with World() as world:
         world.bucket.is_like_minio = True
         _, b, writing, spare = await lose_head_during_a_write(world)
         world.bucket.inject("slow_down", "PUT", client="b", when=lambda key: "/segments/" in key)
-        with pytest.raises(OutcomeUnknown, match="--without"):
-            await recover_to(b, None, discard=True, timeout=2)
+        with nullcontext() if without else pytest.raises(OutcomeUnknown, match="--without"):
+            await recover_to(b, None, discard=True, timeout=2, without=without)
         world.bucket.heal(spare)
         with pytest.raises(OutcomeUnknown):
             await writing

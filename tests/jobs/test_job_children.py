@@ -175,10 +175,12 @@ def test_a_freeze_for_a_full_disk_does_not_count_towards_the_timeout(db, tmp_pat
     assert db.jobs.show("one").state == "done"
 
 
-def test_a_function_waits_for_as_long_as_the_disk_is_quite_full(db, tmp_path):
+@pytest.mark.parametrize("share_output", [False, True])
+def test_a_function_waits_for_as_long_as_the_disk_is_quite_full(db, tmp_path, share_output):
     (tmp_path / "filler.py").write_text(FULL_FOR_A_MINUTE)
     db.jobs.submit("job", "one")
-    db.work({"job": JobDefinition(function="filler:main")}, until_idle=True)
+    db.work({"job": JobDefinition(function="filler:main", share_output=share_output)}, until_idle=True)
+    assert "No space left" not in repr(db.jobs.show("one"))
     assert (db.jobs.show("one").state, db.get("paid").exists) == ("done", True)
 
 

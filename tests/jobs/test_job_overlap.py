@@ -183,7 +183,7 @@ async def test_nothing_starts_beside_code_that_outlives_a_runner_which_had_to_en
     await until(lambda: len(starts) == 2 - is_cancelled)
 
 
-@pytest.mark.parametrize("outage_s", [20, 35])
+@pytest.mark.parametrize("outage_s", [0, 20, 31, 35])
 @virtual
 async def test_a_dependent_waits_for_code_that_was_cancelled_while_its_runner_was_cut_off(world, starts, outage_s):
     db, deploy = (await world.start("user")).db, Stubborn()

@@ -8,7 +8,7 @@ from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, wat
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
+from bucketlog_lab.simulation.bucket import EXPRESS, Downlink, VirtualBucket
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
 
@@ -236,3 +236,19 @@ async def test_a_slow_download_from_the_mirror_holds_up_no_read_or_write():
         await node.run(node.db.sync())
         await node.run(node.db.put("k", 1))
         assert slow.fired and true_time() - began_at < 3
+
+
+@virtual
+async def test_polls_that_are_large_only_because_they_are_rare_do_not_keep_a_follower_from_the_mirror():
+    with World(tuning=Tuning(quickest_poll_s=2.7, inline_recent_s=7, upkeep_check_s=1e6)) as world:
+        owner, _ = await founder(world, follow=False)
+        world.bucket.downlinks["laptop"] = Downlink(60_000)
+        outage = world.bucket.inject("internal", "GET", EXPRESS, client="laptop")
+        await watcher(world, "laptop")
+        for number in range(250):
+            if number == 100:
+                world.bucket.heal(outage)
+                world.bucket.requests.clear()
+            await owner.run(owner.db.put("key", world.bucket.random.randbytes(2400).hex()))
+            await asyncio.sleep(0.1)
+        assert world.bucket.count("GET", EXPRESS, "laptop") > 50

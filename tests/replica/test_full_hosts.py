@@ -1,7 +1,6 @@
 """A host that is short of cores takes a busy log in fewer advances. Here the shortage is only reported."""
 
 import asyncio
-from statistics import median
 
 import pytest
 
@@ -38,8 +37,8 @@ async def machine_of(world, name, count, core_wait_s=0.0):
     return [await start_watching(world, f"{name}{number}", core_wait_s) for number in range(count)]
 
 
-async def watch_eight_writers(seed, count, tuning):
-    """Gives a full host's advances as a share of an idle host's, and the longest that it took to show a commit."""
+async def watch_eight_writers(seed, count, tuning, of_idle=min):
+    """Gives the advances of each checkout of a full host as a share of an idle one's, and the longest wait for one."""
     with World(seed, tuning, bucket=VirtualBucket(seed, profile="s3")) as world:
         idle, full = await machine_of(world, "idle", count), await machine_of(world, "full", count, 0.05)
         writers, saved = [await world.start(f"writer{number}") for number in range(8)], []
@@ -51,9 +50,8 @@ async def watch_eight_writers(seed, count, tuning):
 
         await asyncio.gather(*(node.run(write(node)) for node in writers))
         await asyncio.sleep(5)
-        # A machine's poller and its deputy see every poll.
-        share = median(len(node.shown) for node in full) / median(len(node.shown) for node in idle)
-        return share, max(
+        usual = of_idle(len(node.shown) for node in idle)
+        return sorted(len(node.shown) / usual for node in full), max(
             next(at for shown, at in node.shown if shown >= commit) - saved_at
             for node in full
             for commit, saved_at in saved
@@ -68,8 +66,8 @@ async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_lo
     gap_s = 3.5 * PACE_S
     monkeypatch.setattr("bucketlog.replica.host_load._LONGER_S_A_WRITER", (gap_s - PACE_S) / 3)
     monkeypatch.setattr("bucketlog.replica.host_load._LARGEST_CROWD", 3)
-    share, longest_s = await watch_eight_writers(seed, count, Tuning(burst_crowd=3))
-    assert share < 0.7
+    shares, longest_s = await watch_eight_writers(seed, count, Tuning(burst_crowd=3))
+    assert max(shares[:-2] or shares) < 0.7  # a machine's poller and its deputy see every poll
     assert longest_s < gap_s + PACE_S / 2
 
 
@@ -77,8 +75,8 @@ async def test_a_full_host_advances_less_often_in_a_burst_but_no_commit_waits_lo
 @pytest.mark.parametrize("count", [1, 7])
 @virtual
 async def test_a_full_host_keeps_pace_in_an_everyday_peak(count, seed):
-    share, longest_s = await watch_eight_writers(seed, count, Tuning())
-    assert share > 0.85
+    shares, longest_s = await watch_eight_writers(seed, count, Tuning(), of_idle=max)
+    assert min(shares) > 0.85
     assert longest_s < 2 * PACE_S
 
 
