@@ -13,11 +13,9 @@ from bucketlog.api.views import View
 from bucketlog.checkout import Checkout, one_timeout
 from bucketlog.checkout.contention import PlaceInQueue, contended_key
 from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown, Unavailable
-from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import show_key
-from bucketlog.replica.fetcher import fetching
 
 _CONFLICTS_BEFORE_QUEUEING = 2
 _CLAIM_SLACK_S = 1.5  # the bucket's clock is known to about a second
@@ -94,14 +92,13 @@ class TransactionRuns:
         left_s = checkout.env.patience(checkout.timeout_s)
         has_fetched = False
 
-        async def fetch(miss: Miss) -> None:
+        def require_time_left() -> None:
             nonlocal has_fetched
             if has_fetched and not left_s():  # a function that is itself so slow would otherwise never get a record
                 problem = "The transaction was still missing records at its timeout, so nothing was written"
                 advice = "Read them with `get_many`, or join with --keep and their prefix."
                 raise Unavailable(problem, advice=advice) from None
             has_fetched = True
-            await checkout.fetching.fetch(miss)
 
         async def run() -> tuple[Transaction, Any]:
             with (views.pop() if views else await checkout.read(lambda it: it, None)).requiring_all_reads() as view:
@@ -113,7 +110,7 @@ class TransactionRuns:
                 self._run_s = checkout.env.work_time() - began_at
             return transaction, value
 
-        return await fetching(run, fetch)
+        return await checkout.fetching.run(run, require_time_left)
 
     async def _queue_for(self, key: bytes) -> None:
         self._place = PlaceInQueue(self._checkout, key, self._left_s)

@@ -42,9 +42,14 @@ class Fetching:
         self.borrow_clock: Callable[[], JobClock | None] = lambda: None  # for a thread that may be a job's
         local.files.waiting = self
 
-    async def run(self, work: Callable[[], Awaitable[T]]) -> T:
+    async def run(self, work: Callable[[], Awaitable[T]], before_fetch: Callable[[], None] = lambda: None) -> T:
         """Run `work` again after each miss. If it takes its view itself, it outlasts a collection."""
-        return await fetching(work, self.fetch)
+
+        async def fetch(miss: Miss) -> None:
+            before_fetch()
+            await self.fetch(miss)
+
+        return await fetching(work, fetch)
 
     async def fetch(self, miss: Miss) -> None:
         """Raises `Collected` if only a newer view can be read."""
