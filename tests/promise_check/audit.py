@@ -4,7 +4,6 @@ import bisect
 import collections
 import itertools
 
-DOUBT_S = 3
 WRITES = {"write", "transact", "import", "rewind", "result"}
 REFUSALS = {"Conflict", "LeaseLost", "Unavailable", "InvalidInput", "NotRestored", "Diverged", "HistoryGone"}
 
@@ -156,8 +155,7 @@ class Audit:
             if write.get("error") == "Conflict":
                 later = landings[bisect.bisect(landings, (write["ended"],)) :]
                 span = anyone.by(write["called"]), later[0][1] if later else len(self.sums)
-                is_in_doubt = self.meets_doubt_01(write, anyone.by(write["called"] - DOUBT_S), span[1])
-                self.require(self.could_conflict(write, *span) or is_in_doubt, "groundless conflict", write)
+                self.require(self.could_conflict(write, *span), "groundless conflict", write)
 
     def checkouts(self):
         """What holds across all the handles and processes of one checkout."""
@@ -182,15 +180,6 @@ class Audit:
             if any(held != version and number < until for number, held in history[start:]):
                 return True
         return self.has_reset(since, until)
-
-    def meets_doubt_01(self, write, since, until):
-        """That open bug refuses a write for a rewind that has not yet returned, and that its client had not seen."""
-        called = write["called"]
-        if "was rewound" not in write.get("text", ""):
-            return False
-        seen = Newest(call for call in self.calls if call.get("client") == write.get("client")).by(called)
-        is_under_way = any(it["called"] < called < it.get("ended", float("inf")) for it in self.by_op["rewind"])
-        return is_under_way and self.has_reset(max(since, seen), until)
 
     def has_reset(self, since, until):
         return any(changes is None and since < number < until for number, changes in self.changes.items())

@@ -100,7 +100,7 @@ async def test_a_reply_to_an_earlier_poll_makes_no_read_current():
 @pytest.mark.parametrize("meanwhile", ["put", "rewind", "own put"])
 @virtual
 async def test_a_reply_that_a_later_one_has_passed_changes_nothing(meanwhile, monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.lineage._DOUBT_S", 0)  # or the held poll would time out during the rewind
+    monkeypatch.setattr("bucketlog.replica.new_lineages.DOUBT_S", 0)  # or the held poll would time out meanwhile
     with World() as world:
         writer, reader = await writer_and_reader(world, max_staleness=None)
         await writer.db.put("k", 2)

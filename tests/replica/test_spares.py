@@ -121,7 +121,7 @@ async def test_a_posted_write_is_not_reported_on_the_word_of_head_alone(world):
 @pytest.mark.parametrize("first", ["put", "rewind"])
 @virtual
 async def test_a_stale_swap_does_not_bring_back_a_deleted_head(world, first, monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.lineage._DOUBT_S", 0)  # or the held swap would time out during the rewind
+    monkeypatch.setattr("bucketlog.replica.new_lineages.DOUBT_S", 0)  # or the held swap would time out meanwhile
     a, b = await start(world, "ab")
     await a.run(fill(a.db, 2))
     swapping = world.bucket.inject("hold", "PUT", "head", client="b", count=1)

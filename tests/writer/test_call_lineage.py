@@ -5,9 +5,10 @@ import io
 
 import pytest
 
-from bucketlog import Conflict, aio
+from bucketlog import Conflict, Corrupt, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.documents import build_request
+from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -256,3 +257,61 @@ async def test_a_retry_does_not_revive_a_job_that_a_rewind_has_cancelled_meanwhi
         world.bucket.heal()
         with pytest.raises(Conflict, match="rewound"):
             await retrying
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.3, 0.6, 0.9])
+@pytest.mark.parametrize("witness", ["a", "follower", "newcomer"])
+@pytest.mark.parametrize("cause", ["rewind", "recover"])
+@virtual
+async def test_a_write_is_saved_as_soon_as_anyone_has_seen_the_lineage(cause, witness, phase_s):
+    with World() as world:
+        late, a = await world.start("late", follow=False), await world.start("a")
+        nodes = {"a": a, "follower": await world.start("follower")}
+        await late.db.put("k", 1)
+        before = await a.db.put("k", 2)
+        await asyncio.sleep(phase_s)
+        world.bucket.inject("unsent", client="late")
+        if cause == "rewind":
+            a.spawn(a.db.rewind(1))
+        else:
+            world.bucket.write("head", b"damaged")
+            a.spawn(aio.recover(a.machine.path, environment=a.env, bucket=a.bucket))
+        while commit_in_head(world) <= before.commit:
+            await asyncio.sleep(0.01)
+        node = nodes.get(witness) or await world.start(witness)
+        assert (await node.run(node.db.sync())).lineage != before.lineage
+        world.bucket.heal()
+        await late.run(late.db.put("k", 3))
+
+
+@pytest.mark.parametrize("call", [lambda db: db.get("k"), lambda db: db.transact(lambda tx: tx.add("n", 1))])
+@virtual
+async def test_a_short_timeout_outlasts_the_wait_for_a_new_lineage(call):
+    with World() as world:
+        a, hasty = await world.start("a"), await world.start("b", follow=False, max_staleness=0, timeout=1)
+        before = await a.db.put("k", 1)
+        a.spawn(a.db.rewind(0))
+        while commit_in_head(world) <= before.commit:
+            await asyncio.sleep(0.01)
+        await hasty.run(call(hasty.db))
+
+
+@virtual
+async def test_nobody_waits_for_an_old_lineage_in_a_busy_log():
+    with World() as world:
+        a, absent = await world.start("a"), await world.start("b", follow=False)
+        await a.db.put("k", 1)
+        await a.db.rewind(0)
+        for n in range(6):
+            await asyncio.sleep(1)
+            await a.db.put("k", n)
+        async with asyncio.timeout(1):
+            await absent.db.sync()
+            await world.start("newcomer")
+
+
+def commit_in_head(world):
+    try:
+        return HeadBytes(world.bucket.read("head")).header.position.commit
+    except Corrupt:
+        return 0

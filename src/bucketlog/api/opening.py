@@ -170,7 +170,8 @@ async def recover_async(
                 recovery = await recover(
                     checkout, message, dry_run, fences, target, waivers, outputs, output_from, empty
                 )
-                if not dry_run:
+                seen = checkout.health.header
+                if not (dry_run or (seen and seen.position.lineage.hex() == recovery.lineage)):
                     await outlast_doubt()
             return recovery
 

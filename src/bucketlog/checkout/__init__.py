@@ -6,6 +6,7 @@ from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
 from bucketlog.checkout.limits import one_timeout as one_timeout
 from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.fetcher import Collected as Collected
+from bucketlog.replica.new_lineages import outlast_doubt as outlast_doubt
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.calls import note_callers_code as note_callers_code
@@ -20,7 +21,6 @@ from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
 from bucketlog.writer.lineage import CallLineage as CallLineage
-from bucketlog.writer.lineage import outlast_doubt as outlast_doubt
 from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt
 from bucketlog.writer.naming import naming_writes as naming_writes

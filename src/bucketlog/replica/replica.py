@@ -31,6 +31,7 @@ from bucketlog.protocol.receipts import MARK_BYTES
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.mirror_trust import MirrorTrust
+from bucketlog.replica.new_lineages import NewLineages
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known, after_round
@@ -78,6 +79,7 @@ class Replica:
         self.applying = 0  # replies that are being taken in, which may mean downloading attachments or a snapshot
         self.lacks_news = False  # the machine has heard of rounds that this copy could not take from it
         self.latest: list[Frame] = []  # the last few rounds that it has seen
+        self._new_lineages = NewLineages(client)
         self._reading_whole = asyncio.Lock()
         self._confirmed_by: Bucket | None = None
         self._bulletin: Bulletin | None = None  # of that bucket
@@ -160,6 +162,7 @@ class Replica:
             if found:
                 if (held := self.copy_to_extend()) is None:
                     return
+                await self._new_lineages.wait_to_show(found, self._client.time(), held)
                 await self._take_relayed(header, found.frames, held, confirmation)
             self.note_mirror(trust)
             self._post(confirmation, found.frames if found else [])
@@ -308,6 +311,7 @@ class Replica:
     async def _take(self, answer: Answer, held: CopyStatus | None) -> None:
         sent, etag, found = answer.sent, answer.etag, answer.found
         if found:
+            await self._new_lineages.wait_to_show(found, self.requests.stored_at(etag), held)
             await self.before_showing(found, etag, held)
             await self._apply(found, held, confirmation := Confirmation.of(found.header, etag, sent.at, sent.wall))
             self._see(found, etag)

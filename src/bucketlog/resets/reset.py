@@ -79,8 +79,8 @@ class Reset(LargeWrite):
                 await checkout.sync()  # while the parts are still here to be adopted
             except Error as error:
                 logger.warning("commit %d is saved, but this checkout has not reached it: %s", decision.commit, error)
-            if self._records.went_back_to is not None:
-                await outlast_doubt()
+                if self._records.went_back_to is not None:
+                    await outlast_doubt()
         return decision
 
     async def _upload(self, lenders: Sequence[SnapshotRef], head: Head) -> None:

@@ -4,7 +4,6 @@ A write does not wait to read `head`: it goes out in the lineage that its checko
 store has another, the call decides once whether that was there before it. Any doubt counts against the call.
 """
 
-import asyncio
 import math
 from contextlib import suppress
 
@@ -16,9 +15,8 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.replica.log import Log
+from bucketlog.replica.new_lineages import ROUNDING_S
 
-_ROUNDING_S = 1.0  # of the bucket's dates
-_DOUBT_S = 3.0  # a lineage's date and a call's are both rounded, and take time to arrive
 _LONGEST_SWAP_S = 17 * 60.0  # from its round's date until its signature has surely expired
 
 
@@ -73,11 +71,6 @@ class CallLineage:
         return min(self._dated_at, now - client.env.age_s(self._made_at)) - self._first_age_s
 
 
-async def outlast_doubt() -> None:
-    """For whoever has just begun a lineage. Afterwards the dates show any new call that the lineage came first."""
-    await asyncio.sleep(_DOUBT_S)
-
-
 async def _had_begun_by(time: float, id: bytes, index: Index, client: BucketClient, log: Log) -> bool:
     """False unless the bucket's dates prove it."""
     started = next((lineage for lineage in index.lineages if lineage.id == id), None)
@@ -91,7 +84,7 @@ async def _had_begun_by(time: float, id: bytes, index: Index, client: BucketClie
         return False
     later = (ref for ref in index.snapshots if ref.position.commit >= started.commit)
     seen_at = (ref.position.time if ref.position.commit > started.commit else ref.time for ref in later)
-    return next(seen_at, math.inf) + _ROUNDING_S <= time
+    return next(seen_at, math.inf) + ROUNDING_S <= time
 
 
 async def _stored_by(reset: SnapshotRef, client: BucketClient, log: Log) -> float:
@@ -99,9 +92,9 @@ async def _stored_by(reset: SnapshotRef, client: BucketClient, log: Log) -> floa
     round, reply = reset.position.round + 1, await client.get_start(names.HEAD, HEADER_ROOM)
     with suppress(Error):
         if isinstance(reply, Fetched) and reply.modified and HeadBytes(reply.body).header.position.round == round:
-            return int(reply.modified) + _ROUNDING_S
+            return int(reply.modified) + ROUNDING_S
     if log.replica.known.round <= round and (await log.whole_head()).position.round <= round:
-        return log.replica.head_stored_at() + _ROUNDING_S
+        return log.replica.head_stored_at() + ROUNDING_S
     own, following = [frame async for frames in log.rounds(round - 1, round + 1) for frame in frames]
-    stored_by = max(reset.time + _ROUNDING_S, own.time + following.previous_delay_s)
-    return min(stored_by, following.time + 2 * _ROUNDING_S)  # the delay also holds any error of its builder's date
+    stored_by = max(reset.time + ROUNDING_S, own.time + following.previous_delay_s)
+    return min(stored_by, following.time + 2 * ROUNDING_S)  # the delay also holds any error of its builder's date
