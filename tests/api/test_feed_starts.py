@@ -122,3 +122,24 @@ async def test_a_feed_that_starts_late_gives_no_old_commit(earlier):
         await feed
         await b.db.put("k", "new")
         assert (await anext(feed)).value == "new"
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+@virtual
+async def test_a_feed_opened_in_an_outage_gives_a_commit_that_was_on_its_way(is_followed):
+    with World() as world:
+        a, b = await world.start("a", max_staleness=0, follow=False), await world.start("b", follow=False)
+        await b.db.put("k", "before")
+        swap = world.bucket.inject("hold", "PUT", "head", client="b")
+        writing = b.spawn(b.db.put("k", "first"))
+        await swap.reached()
+        await asyncio.sleep(3)
+        outage = world.bucket.inject("outage", client="a")
+        feed = a.db.watch()
+        await asyncio.sleep(5)
+        world.bucket.heal(*[swap] if is_followed else [swap, outage])
+        await writing
+        await asyncio.sleep(5)
+        await b.db.put("k", "second")
+        world.bucket.heal()
+        assert (await anext(feed)).value == "first"

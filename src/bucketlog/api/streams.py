@@ -115,7 +115,7 @@ class AsyncWatch(AsyncStream[Event]):
         return self._feed
 
     async def _place_of(self, mark: Mark) -> int | LogPosition:
-        """If the bucket was slow to answer, the feed goes back to the newest commit that is dated before it."""
+        """If the bucket was slow to answer, the feed goes back to the newest commit that was stored before it."""
         from bucketlog.history.dates import commit_at
 
         checkout, found = self._database._checkout, await mark.position()
@@ -123,8 +123,8 @@ class AsyncWatch(AsyncStream[Event]):
             return found
         for margin_s in _PROMPT_S, 0:
             with suppress(HistoryGone):
-                called = datetime.fromtimestamp(checkout.clock.fine_time() - mark.age_s - margin_s, UTC)
-                older = await commit_at(checkout, called)
+                called_at = checkout.clock.fine_time() - mark.age_s
+                older = await commit_at(checkout, datetime.fromtimestamp(called_at - margin_s, UTC), called_at)
                 return found if older >= found.commit else max(older, self._known_commit)
         return self._known_commit
 

@@ -10,7 +10,7 @@ from typing import Final
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone
 from bucketlog.history.archive import Archive, Wanted
-from bucketlog.history.reading import DroppedHistory
+from bucketlog.history.reading import DroppedHistory, commit_before
 from bucketlog.protocol.dates import dates_in
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
@@ -24,16 +24,23 @@ def round_past(head: Head, time: float) -> int:
     return min((segment.last_round for segment in later), default=head.position.round)
 
 
-async def commit_at(checkout: Checkout, when: datetime | timedelta) -> int:
-    """The newest that the log dates no later than that. A time ago is by the bucket's clock, as the log is."""
+async def commit_at(checkout: Checkout, when: datetime | timedelta, stored_by: float = math.inf) -> int:
+    """The newest that the log dates no later than that. A time ago is by the bucket's clock, as the log is.
+
+    Its round is left out if it may have been on its way until after `stored_by`. No earlier one can have been.
+    """
     head = await checkout.head()
     time = when.timestamp() if isinstance(when, datetime) else checkout.clock.fine_time() - when.total_seconds()
-    if time >= head.position.time:
+    newest_stored_by = int(checkout.head_stored_at()) + 1
+    if time >= head.position.time and newest_stored_by <= stored_by:
         return head.position.commit
+    following: Frame | None = None
     async with _rounds_back(checkout, head, head.index.history_round, round_past(head, time)) as frames:
         async for frame in frames:
             if frame.time <= time:
-                return frame.commit
+                latest = min(frame.time + following.previous_delay_s, following.time) if following else newest_stored_by
+                return frame.commit if latest <= stored_by else commit_before(head, frame)
+            following = frame
     if (dropped := DroppedHistory.of(head)) and time < dropped.time:
         raise HistoryGone(str(dropped), advice="Give a later time.")
     return head.index.snapshots[0].position.commit
