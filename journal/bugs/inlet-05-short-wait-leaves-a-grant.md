@@ -1,6 +1,6 @@
 # inlet-05: under heavy throttling, `lock -w 1` gives up on a free lease and leaves its grant open
 
-State: open
+State: fixed
 
 Found by: the tester `inlet`, a model.
 
@@ -9,6 +9,9 @@ stalls-01, none did.
 
 Cause: From reading, that fix cancels the grant's commit at the end of the wait, though it may have landed.
 
-Fix: None yet. The limit could be lifted once a grant has been sent.
+Fix: The limit is lifted while a grant is being committed. It still ends a wait whose reads have all failed for 3 s, which
+leaves nothing open.
 
-Test: none. It was found too late for one to be written.
+Cost: An outage that begins during the grant's commit holds the call past its wait, as it did in 0.3.0.
+
+Test: `test_a_short_wait_does_not_abandon_a_grant_that_it_has_sent` in `tests/api/test_time_limits.py`.

@@ -56,3 +56,18 @@ async def test_a_short_wait_gets_a_free_lease_from_a_slow_bucket(world, trip_s):
     world.bucket.distances_s["a"] = trip_s
     async with a.db.lease("x", ttl=120, wait=1):
         pass
+
+
+@virtual
+async def test_a_short_wait_does_not_abandon_a_grant_that_it_has_sent(world):
+    def refuse_once_granted(key, _):
+        if key == "head":
+            world.bucket.on_write = None
+            asyncio.get_running_loop().call_later(12, world.bucket.heal, world.bucket.inject("slow_down"))
+
+    a = await world.start("a", follow=False)
+    await a.db.put("k", 1)
+    world.bucket.on_write = refuse_once_granted
+    world.bucket.inject("lost_reply", "PUT", "head", count=1)
+    async with a.db.lease("x", ttl=120, wait=1):
+        pass

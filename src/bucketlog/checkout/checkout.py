@@ -198,7 +198,7 @@ class Checkout:
 
         return ended_by_silence(self.client, after_s, is_silent)
 
-    def keeping_to(self, wait_s: float | None) -> AbstractAsyncContextManager[None]:
+    def keeping_to(self, wait_s: float | None, unless: Callable[[], bool] = bool) -> AbstractAsyncContextManager[None]:
         """For a wait for others. One of 0 is a single look, and has the whole timeout, as a slow bucket does."""
         client, failures = self.client, self.client.failures
 
@@ -209,7 +209,7 @@ class Checkout:
 
         if not wait_s or wait_s == math.inf:
             return nullcontext()
-        return ended_by_silence(client, wait_s + SILENCE_S, is_refusing)
+        return ended_by_silence(client, wait_s + SILENCE_S, lambda: is_refusing() and not unless())
 
     def show_restores(self, progress: Progress) -> None:
         self._replica.catch_up.progress = progress

@@ -148,7 +148,7 @@ async def acquire(
     ttl_s = grants.require_ttl(ttl_s, checkout.env.tuning.max_ttl_s)
     contender = _Contender(checkout, name, ttl_s, fences, on_wait)
     try:
-        async with checkout.keeping_to(wait_s):
+        async with checkout.keeping_to(wait_s, unless=lambda: contender.is_claiming):
             await checkout.require_home()
             with internal_writes():
                 return await contender.acquire(wait_s)
@@ -172,6 +172,7 @@ class _Contender:
         self._observations = Observations(checkout)
         self._retry = Retry(self._env)
         self.line = Line(checkout, name)
+        self.is_claiming = False  # and a grant that was given up might stay open for its whole TTL
         self._look_at = -math.inf  # when the heartbeat is next read
         self._answered_at = math.inf  # when a try last found the lease held
         self._spares_until = -math.inf  # a job's lock, after an outage
@@ -262,12 +263,14 @@ class _Contender:
             if self.line.must_yield(self._poll_s):
                 return None
             try:
-                passing = self.line.passing()
+                passing, self.is_claiming = self.line.passing(), True
                 return await claim(checkout, self._name, self._ttl_s, passing, fences=self._fences, revoked=grant)
             except Conflict as conflict:
                 if conflict.key not in (None, show_key(grants.lease_key(self._name)), show_key(RECOVERY)):
                     raise
                 return None
+            finally:
+                self.is_claiming = False
 
     def _read(self, view: LocalView) -> tuple[LocalView, Grant | None, int]:
         self.line.look(view)
