@@ -1,6 +1,6 @@
 # doubt-01: a write that begins just after a rewind is refused
 
-State: open
+State: fixed
 
 Found by: the promise check's storms.
 
@@ -9,10 +9,13 @@ Showed: Nine writes in three storms were a `Conflict`, though someone had seen t
 Cause: The fix of wrong-41 counts any doubt against the write, and the bucket's dates leave up to 3 s of it. Before,
 such doubt let a write pass a rewind.
 
-Fix: None was tried. That fix stays, since a refusal is safer. The storms' judge now allows that one error, for 3 s
-after anyone first saw the rewind. That is less strict than it was.
+Fix: A call that has read nothing cannot tell a rewind just before its start from one just after, so no rule in the writer
+can be right for both. Instead nobody sees a new lineage until the doubt is over. A checkout holds the reply back for up
+to 3 s, unless the dates in it show that the lineage is older. `rewind` and `recover` wait in the same way. The writer's
+rule is as it was, so wrong-41 stays fixed.
 
-Test: In `tests/known_issues/test_open_rewind_doubt.py`.
+Cost: A rewind or a recovery pauses every checkout's writes and current reads for up to 3 s, which can take a call past
+a short timeout.
 
-Review: Another model found the old judge right, and the first exception too wide. It now covers only a client that had not
-seen the rewind, before `rewind` has returned. The exception must go when this is fixed.
+Test: `test_a_write_is_saved_as_soon_as_anyone_has_seen_the_lineage` in `tests/writer/test_call_lineage.py`. The storms'
+judge allowed this error for a while, and no longer does.

@@ -1,6 +1,6 @@
 # inlet-02: slow answers to PUTs hold up a burst on a wide link
 
-State: open
+State: fixed
 
 Found by: the tester `inlet`, a model.
 
@@ -10,9 +10,15 @@ was lost.
 
 Cause: A regression from the fix of [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md). By reading,
 `Posting.note_upload` takes all of a PUT's time beyond the quickest answer for transfer, so a fixed delay keeps the
-window small. The refusals were not traced.
+window small.
 
-Fix: None was tried. The window could shrink only after a post that filled it and took over 3 s, less the time of a
-small PUT.
+Fix: While bulky posts are slow, a small PUT goes just ahead of each one that has the link to itself. Its time is taken
+off the posts' before the window is sized, and added to their timeout. They had also timed out over and over, since quick
+polls kept that timeout short. On real processes, with 3 s added to one writer's PUTs, the burst took 11 s in place of 67.
 
-Test: In `tests/known_issues/test_open_windows.py`.
+Tried: A small PUT ahead of every bulky post. On a narrow link it queued behind earlier posts, so the window grew and
+hang-37 came back.
+
+Cost: Up to one more PUT for each slow bulky post.
+
+Test: In `tests/writer/test_windows.py`.

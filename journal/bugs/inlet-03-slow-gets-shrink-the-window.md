@@ -1,6 +1,6 @@
 # inlet-03: slow answers to GETs keep a holder of a lease behind on a wide link
 
-State: open
+State: fixed
 
 Found by: the tester `inlet`, a model.
 
@@ -11,6 +11,9 @@ Cause: A regression from the fix of [job-52](job-52-own-downloads-cost-a-lease.m
 download takes over 2 s while under 1 MiB/s moves. But little moves because the window is small, so a delay passes for a
 narrow link.
 
-Fix: None was tried. It could time only the body, or shrink only if a small request was slow meanwhile.
+Fix: Once a download has lasted a second, the holder asks for a few bytes of `head`. If they come promptly, so would the
+replies that its leases need, and the window goes on growing. On real processes the put was saved in 14 s.
 
-Test: In `tests/known_issues/test_open_windows.py`.
+Cost: Up to two small GETs a second during a holder's slow downloads.
+
+Test: In `tests/writer/test_windows.py`.

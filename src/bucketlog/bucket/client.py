@@ -440,6 +440,11 @@ class BucketClient:
         reply = await self.bucket.put(SPOT_CHECK, b"probe", replaces=WHATEVER, timeout_s=self._timeout_s(Action.LIST))
         return reply if isinstance(reply, Unknown) and not 400 <= reply.status < 500 else None
 
+    async def time_small_write(self) -> float:
+        """How long one takes to be answered; 0 if it is not."""
+        began_at = self.env.now()
+        return self.env.now() - began_at if await self._try_small_write() is None else 0.0
+
     async def _while_answering(self, upload: Awaitable[T]) -> T:
         """An upload that is expected to be silent for long must not hide an outage."""
         task, headway = asyncio.ensure_future(upload), self.headway()

@@ -44,6 +44,7 @@ from bucketlog.writer.timing import (
     shares_posts,
 )
 from bucketlog.writer.turns import Turns
+from bucketlog.writer.upload_delay import UploadDelay
 from bucketlog.writer.vocabulary import (
     Action,
     Ask,
@@ -88,6 +89,7 @@ class Writer:
         self._answerer = Answerer(client, log, self._children)
         self._answer_fetcher = AnswerFetcher(client, local, log, self._pending, self.machine.lag, self._work)
         self._turns = Turns(client, log.replica, self._children, self._work)
+        self._upload_delay = UploadDelay(client, self._children)
         self._driving: asyncio.Task[None] | None = None
         self._listener: MirroredListener | None = None
         self._starvation = Starvation(env, lambda: not is_calm(self._replica.known.combining.crowd))
@@ -366,14 +368,14 @@ class Writer:
         sent_at, size = self._env.now(), sum(write.size for write in writes)
 
         def on_uploaded() -> None:
-            self.machine.note_upload(size, self._env.now() - sent_at - self._client.distance_s)
+            self.machine.note_upload(size, self._upload_delay.transfer_s(self._env.now() - sent_at))
             self._work.set()
 
         async def send() -> None:
             if outbox:
                 gathering_s = GATHERING_S + _GATHERINGS_SHARE * self._poller.advance_gap_s
                 self.machine.posts_gathered(await outgoing.gather_from(outbox, gathering_s))
-            ending = await outgoing.send(on_uploaded)
+            ending = await outgoing.send(self._upload_delay, on_uploaded)
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at
             self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky)

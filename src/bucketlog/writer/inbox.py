@@ -32,11 +32,15 @@ class Inbox:
         """Whether a listing can leave out the posts of earlier rounds. If not, it has all that are not yet deleted."""
         return self._client.bucket.capabilities.sorted_listings
 
-    async def put(self, key: str, body: bytes, replaces: str, may_send: MaySend) -> Stored | Unknown:
+    async def put(
+        self, key: str, body: bytes, replaces: str, may_send: MaySend, delay_s: float = 0.0
+    ) -> Stored | Unknown:
         put = partial(self._client.bucket.put, key, body, may_send=may_send)
         if self._is_mirrors:  # a condition is slower there, and waiting longer would only put off the other inbox
             return await put(replaces=WHATEVER, timeout_s=self.timeout_s)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: put(replaces=replaces, timeout_s=s))
+        return await self._client.with_short_timeout(
+            self.timeout_s + delay_s, lambda s: put(replaces=replaces, timeout_s=s)
+        )
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)

@@ -8,7 +8,7 @@ it seconds late, after an erasure.
 import asyncio
 import math
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from bucketlog.writer import timing
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, SendGuard, Write
+from bucketlog.writer.upload_delay import UploadDelay
 from bucketlog.writer.vocabulary import RequestResult
 
 if TYPE_CHECKING:
@@ -105,10 +106,12 @@ class OutgoingPost:
             self._send_by = self._made_at + _LONGEST_CARRY_S
         return len(intact_envelopes(Kind.POST, carried))
 
-    async def send(self, on_uploaded: Callable[[], object] = bool) -> RequestResult:
+    async def send(self, delay: UploadDelay, on_uploaded: Callable[[], object]) -> RequestResult:
         """`on_uploaded` is called once a bulky post is stored."""
         if self.is_bulky or len(self._puts) == 1:  # a bulky post would arrive long after its ring
-            if isinstance(posted := await self._put(*self._puts[-1]), Stored) and self.is_bulky:
+            put = partial(self._put, *self._puts[-1])
+            posted = await (delay.timing(put) if self.is_bulky else put())
+            if isinstance(posted, Stored) and self.is_bulky:
                 on_uploaded()
             replies = [*[await self._put(*ring) for ring in self._puts[:-1]], posted]
         else:
@@ -126,8 +129,8 @@ class OutgoingPost:
             else RequestResult.DONE
         )
 
-    async def _put(self, key: str, body: bytes, replaces: str) -> Stored | Unknown:
-        return await self._inbox.put(key, body, replaces, self._may_send)
+    async def _put(self, key: str, body: bytes, replaces: str, delay_s: float = 0.0) -> Stored | Unknown:
+        return await self._inbox.put(key, body, replaces, self._may_send, delay_s)
 
     def _may_send(self) -> bool:
         return self._env.now() < self._send_by and self.send_guard.may_send()

@@ -64,6 +64,16 @@ class Write(WriteState, WaitingWrite):
         return self.request is not None and bool(self.request.expect or self.request.ranges)
 
     @property
+    def ends_lease(self) -> bool:
+        return self.request is not None and any(key in self.request.writes.keys for key, _ in self.request.fences)
+
+    @property
+    def changed_keys(self) -> Sequence[bytes] | None:
+        if (request := self.request) is None or request.attachment or request.prefixes or self.large or self.follows:
+            return None
+        return [*request.writes.keys, *(key for key, _ in request.adds + request.patches)]
+
+    @property
     def is_committed(self) -> bool:
         return self.decision is not None and self.decision.verdict is Verdict.COMMITTED
 

@@ -21,7 +21,7 @@ _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have 
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
 _LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 3.0
-_SMALL_BYTES: Final = 2 << 10
+_SMALL_BYTES, _PASSING_BYTES = 2 << 10, 16 << 10
 
 
 class Posting:
@@ -134,10 +134,11 @@ class Posting:
     def _first_in_line(self, facts: Facts) -> list[WaitingWrite]:
         """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""
         most, fit = timing.most_posted(facts.known.combining.crowd), _count_fitting(facts.writes, self._window_bytes)
+        passing = _passing(facts.writes[fit:most])
         return [
             write
             for place, write in enumerate(facts.writes)
-            if write.first_sent_at < math.inf or (place < most and (place < fit or _may_pass(write)))
+            if write.first_sent_at < math.inf or (place < most and (place < fit or write in passing))
         ]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
@@ -188,6 +189,22 @@ def _count_fitting(writes: Sequence[WaitingWrite], room: float) -> int:
     return len(writes)
 
 
-def _may_pass(write: WaitingWrite) -> bool:
+def _passing(behind: Sequence[WaitingWrite]) -> set[WaitingWrite]:
+    """Those that need not wait their turn. Small plain ones have a little room, but pass no change of their keys."""
+    passing, passed_keys, room = set[WaitingWrite](), set[bytes](), _PASSING_BYTES
+    for write in behind if any(write.size < _SMALL_BYTES for write in behind) else ():
+        if _is_urgent(write):
+            passing.add(write)
+        elif room <= 0 or (keys := write.changed_keys) is None:
+            room = 0
+        elif write.size < _SMALL_BYTES and passed_keys.isdisjoint(keys):
+            passing.add(write)
+            room -= write.size
+        else:
+            passed_keys.update(keys)
+    return passing
+
+
+def _is_urgent(write: WaitingWrite) -> bool:
     """A cancellation, a lease or a small transaction, for which those ahead may even be held back."""
-    return not write.size or (write.is_guarded and write.size < _SMALL_BYTES)
+    return not write.size or (write.size < _SMALL_BYTES and (write.is_guarded or write.ends_lease))

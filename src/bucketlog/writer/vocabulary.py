@@ -29,6 +29,15 @@ class WaitingWrite:
         return False
 
     @property
+    def ends_lease(self) -> bool:
+        return False
+
+    @property
+    def changed_keys(self) -> Sequence[bytes] | None:
+        """None if it does not name them all, or must keep its place in a line."""
+        return None
+
+    @property
     def is_withdrawn(self) -> bool:
         """Or for another reason to be posted anew."""
         return self.first_sent_at < math.inf and not self.sends

@@ -1,0 +1,81 @@
+"""The limits on how much a process uploads or downloads at once hold up nothing needlessly."""
+
+import asyncio
+
+import pytest
+from lease_stage import take
+from writer.test_starved_transactions import repeat
+
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.bucket import Downlink
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+async def beside_two_writers(world):
+    laptop = await world.start("laptop")
+    for name in "ab":
+        repeat(await world.start(name), lambda db, n: db.put("team", n), 0.5)
+    await asyncio.sleep(4)
+    await laptop.run(laptop.db.put("first", 1))
+    return laptop
+
+
+def burst(world, node, count):
+    return [node.spawn(node.db.put(f"k/{n}", world.bucket.random.randbytes(10_000).hex())) for n in range(count)]
+
+
+@pytest.mark.parametrize("delay_s", [1.8, 3])
+@virtual
+async def test_slow_answers_to_puts_do_not_hold_up_a_burst_on_a_wide_link(world, delay_s):
+    laptop = await beside_two_writers(world)
+    world.bucket.inject("latency", "PUT", client="laptop", seconds=delay_s)
+    await asyncio.gather(*burst(world, laptop, 400))
+
+
+@virtual
+async def test_slow_answers_to_gets_do_not_keep_a_holder_behind_on_a_wide_link(world):
+    writer, holder = await world.start("writer"), await world.start("holder", timeout=300)
+    await take(holder)
+    world.bucket.inject("drip_body", "GET", "lineages/", client="holder", seconds=2.5)
+    values = [world.bucket.random.randbytes(50_000).hex() for _ in range(50)]
+    await asyncio.gather(*(writer.spawn(writer.db.put(f"k/{n}", value)) for n, value in enumerate(values)))
+    began_at = true_time()
+    await holder.run(holder.db.sync())
+    assert true_time() - began_at < 30
+
+
+def narrow_uplink(node):
+    async def put_slowly(key, body, **options):
+        await uplink.carry(len(body), node.bucket.traffic)
+        return await put(key, body, **options)
+
+    uplink, put, node.bucket.put = Downlink(600_000), node.bucket.put, put_slowly
+
+
+@pytest.mark.parametrize("small", [lambda db, lease: lease.release(), lambda db, lease: db.put("small", 1)])
+@virtual
+async def test_a_release_or_a_small_put_does_not_wait_for_the_whole_of_an_earlier_burst(world, small):
+    laptop = await beside_two_writers(world)
+    lease = await take(laptop)
+    narrow_uplink(laptop)
+    puts = burst(world, laptop, 600)
+    await asyncio.sleep(2)
+    began_at = true_time()
+    await laptop.run(small(laptop.db, lease))
+    took_s = true_time() - began_at
+    await asyncio.gather(*puts)
+    assert took_s < 8
+
+
+@virtual
+async def test_a_small_put_passes_no_earlier_put_of_its_key(world):
+    laptop = await beside_two_writers(world)
+    narrow_uplink(laptop)
+    await asyncio.gather(*burst(world, laptop, 200), laptop.spawn(laptop.db.put("k/199", "last")))
+    assert (await laptop.db.get("k/199")).value == "last"
