@@ -35,7 +35,8 @@ A call that has read nothing cannot tell a rewind just after its start from one 
 | Save the write if the dates are within 2 s | wrong-41: it passed a rewind |
 | Refuse it if a request has failed too | Undone. It refused writes just after a recovery elsewhere, and left the rest open. |
 | Always refuse it | A script that rewinds and then writes in another checkout would fail. |
-| Always refuse it, and have `rewind` and `recover` wait out the doubt before they return | Chosen. They take 3 s longer. |
+| Always refuse it, and have `rewind` and `recover` wait out the doubt before they return | doubt-01: others saw the rewind sooner, and their writes were refused. |
+| Always refuse it, and have every checkout wait out the doubt before it shows the lineage | Chosen. The store pauses for 3 s. |
 
 ## Cost
 

@@ -50,7 +50,7 @@ A tester who had not made the change reviewed the changed tests. Those that coul
 | The simulation | Only eight fixed seeds have the wait off, which is how a store of 0.3.0 runs until its `upgrade`. |
 | `test_promise_2_turns_never_overlap_under_faults_and_pauses` | It needs over 15 turns. Over 40 seeds, 0.3.0 gave 18 to 28, and the wait gives 14 to 26. Six of the 40 would fail, so a change of timing can fail one of its six. |
 | The tests of salvage-07, runners-01 and runners-03 | Each asks for something else than it did while the bug was open: a clear refusal, a marked cut, and an upload by the checkout's next runner. A throw-away checkout still loses that output, with a mark. Reviewers would call the first and last only partly fixed. |
-| The storms' judge | Three storms failed on [doubt-01](bugs/doubt-01-write-just-after-a-rewind.md), which it now allows. |
+| The storms' judge | Three storms failed on [doubt-01](bugs/doubt-01-write-just-after-a-rewind.md), which it allowed until that was fixed. |
 | A poster's reads of the anchor | The bound rose from 0.5 for each write to 2.5. |
 | The test of stalls-08 | It was deleted, since only the manual was changed. |
 | Three tests of crowds | They judge six seeds, where each had one lucky seed: [ci-13](bugs/ci-13-writers-limits-hold-for-some-seeds.md). |

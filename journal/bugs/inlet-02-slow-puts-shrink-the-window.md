@@ -1,6 +1,6 @@
 # inlet-02: slow answers to PUTs hold up a burst on a wide link
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `inlet`, a model.
 
@@ -22,3 +22,7 @@ hang-37 came back.
 Cost: Up to one more PUT for each slow bulky post.
 
 Test: In `tests/writer/test_windows.py`.
+
+Still open: With 2.5 s added to everyone's PUTs, real processes saved all 400 in 67 s and 96 s, where 0.3.0 took 22 s. In
+the simulation most time out. With no window at all it took 63 s, so there is another cause, which was not traced. The
+test of this is in `tests/known_issues/test_open_windows.py`.
