@@ -1,6 +1,6 @@
 # apis-07: calls fail on a loop that starts tasks eagerly
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -16,5 +16,4 @@ Cost: None.
 
 Test: `test_everything_works_on_a_loop_that_starts_tasks_eagerly`, in `tests/api/test_unusual_programs.py`.
 
-Still open: On Python 3.13.0 such a loop still cannot connect. The test runs only there, and was seen to fail there.
-Dialling without `staggered_race` was not tried. The test of this is in `tests/known_issues/test_open_raw_errors.py`.
+Second fix: The dial races its addresses itself, so the test passes on Python 3.13.0 too.

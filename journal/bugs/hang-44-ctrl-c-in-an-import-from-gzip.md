@@ -1,6 +1,6 @@
 # hang-44: Ctrl-C does not end a program that imports from an idle gzip stream
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -10,9 +10,15 @@ open.
 Cause: What [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) left: the exit waits for the import's thread, and
 `transfer/streams.py` can stop a read only of a plain pipe.
 
-Tried: Nothing since the attempt of lead-30.
+Fix: A stream whose descriptor is a pipe, a socket or a terminal is read on a thread that the exit leaves behind. That thread
+refers to `sys.stdin`, so that Python does not close it while it is locked, and abort.
 
-Left to try: Read other streams on a thread that the exit can leave behind. It must not hold the lock of a standard
-stream's buffer, or Python aborts.
+Cost: A thread is started for each read of such a stream.
 
-Test: In `tests/known_issues/test_open_endless_waits.py`.
+Test: `test_ctrl_c_ends_a_program_that_imports_from_an_idle_gzip_stream` in `tests/transfer/test_transfer_processes.py`.
+
+Still open: A program that closes that stream, as a `with` does, waits for the read's lock. The exit also waits for a stream with
+no descriptor, an export to a wrapped pipe, and the opening of a named pipe. The test of this is in
+`tests/known_issues/test_open_endless_waits.py`.
+
+Left to try: A blocking call could read on its caller's thread, where Ctrl-C ends the read itself.

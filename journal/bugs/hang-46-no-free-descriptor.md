@@ -1,6 +1,6 @@
 # hang-46: with no free descriptor, calls raise a raw `OSError`
 
-State: open
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -9,8 +9,11 @@ bucketlog's errors.
 
 Cause: Each imports modules on its first use, and an import must open files.
 
-Tried: No fix.
+Fix: `api/guards.py` wraps the API's calls, and turns that failure into a `DiskError`, on which `write_ids` works. One that
+the program's own function raises passes unchanged.
 
-Left to try: Turn that failure into one of bucketlog's errors, in one place that every call passes.
+Cost: One more frame in each call.
 
-Test: In `tests/known_issues/test_open_raw_errors.py`.
+Test: `test_a_call_with_no_free_descriptor_works_or_raises_an_error_of_bucketlogs` in `tests/api/test_raw_errors.py`.
+
+Still open: `open`, `init` and `recover` are not yet `guarded`. The test of this is in `tests/known_issues/test_open_raw_errors.py`.

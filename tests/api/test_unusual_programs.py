@@ -22,7 +22,6 @@ def test_a_child_is_given_only_the_entries_of_sys_path_that_python_uses(monkeypa
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks came with Python 3.12")
-@pytest.mark.skipif(sys.version_info[:3] == (3, 13, 0), reason="its own staggered_race fails on such a loop")
 @pytest.mark.parametrize("follow", [False, True])
 async def test_everything_works_on_a_loop_that_starts_tasks_eagerly(url, tmp_path, follow):
     asyncio.get_running_loop().set_task_factory(asyncio.eager_task_factory)

@@ -19,8 +19,8 @@ class Announced(gzip.GzipFile):
         print("reading", flush=True)
         return super().read(size)
 
-with bucketlog.open() as db:
-    db.import_file(Announced(fileobj=open(os.pipe()[0], "rb")), format="jsonl")
+with bucketlog.open() as db, open(os.pipe()[0], "rb") as pipe:
+    db.import_file(Announced(fileobj=pipe), format="jsonl")
 """
 WAITS_FOR_ALL_CHILDREN = """
 import os, time, bucketlog
@@ -42,7 +42,7 @@ with bucketlog.open() as db:
 
 @open_bug("lead-30")
 @open_bug("hang-44")
-def test_ctrl_c_ends_a_program_that_imports_from_an_idle_gzip_stream(cli):
+def test_ctrl_c_ends_a_program_that_closes_the_idle_stream_of_its_import(cli):
     program = cli.start(command=[sys.executable, "-c", IMPORTS_GZIP])
     assert program.stdout.readline()
     program.send_signal(signal.SIGINT)

@@ -158,3 +158,24 @@ def test_pipes_carry_what_their_buffers_already_hold(db):
         sed.stdin.write(b"first\n")
         db.export(sed.stdin)
         assert sed.communicate()[0] == b"first\n%d\n" % (len(RECORDS) + 1)
+
+
+IMPORTS_GZIP = """import gzip, os
+    class Announced(gzip.GzipFile):
+        def read(self, size):
+            print("reading", flush=True)
+            return super().read(size)
+    db.import_file(Announced(fileobj=%s), format="jsonl")
+"""
+
+
+@pytest.mark.parametrize("pipe", ["sys.stdin.buffer", "open(os.pipe()[0], 'rb')"])
+def test_ctrl_c_ends_a_program_that_imports_from_an_idle_gzip_stream(db, tmp_path, pipe):
+    command = [sys.executable, "-c", PROGRAM.format(IMPORTS_GZIP % pipe), tmp_path / "a"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        try:
+            assert program.stdout.readline()
+            program.send_signal(signal.SIGINT)
+            assert program.wait(5) == -signal.SIGINT
+        finally:
+            program.kill()

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.administration import AsyncAdministration, keep_up_if_overdue
+from bucketlog.api.guards import guard_methods
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
@@ -36,9 +37,11 @@ from bucketlog.api.results import (
     epoch_seconds,
 )
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
+from bucketlog.api.scans import Scan
 from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
+from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
@@ -655,6 +658,10 @@ class AsyncDatabase(AsyncAdministration):
             return write_to(file, stop)
 
         return Exported(scan.commit, scan.lineage, await in_thread(checkout, write, file))
+
+
+guard_methods(AsyncDatabase, AsyncAdministration, AsyncWrites, AsyncStream, View, Scan)
+guard_methods(AsyncJobLedger, AsyncScheduleBook, AsyncRunners, AsyncQueues)
 
 
 def checkout_of(database: AsyncDatabase) -> Checkout:

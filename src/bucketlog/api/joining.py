@@ -8,6 +8,7 @@ from threading import Thread
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
 
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_client, require_positive
+from bucketlog.api.guards import guarded
 from bucketlog.api.lingering import current_settings, linger
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.interface import Bucket
@@ -129,5 +130,5 @@ def _blocking(plan: Callable[P, _Joining]) -> Callable[P, "Position"]:
     return join
 
 
-join, join_async = _blocking(_plan), _awaitable(_plan)
+join, join_async = guarded(_blocking(_plan)), guarded(_awaitable(_plan))
 join.__qualname__, join_async.__qualname__ = "join", "join_async"  # by which they are pickled

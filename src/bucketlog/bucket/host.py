@@ -6,8 +6,7 @@ import os
 import socket
 import ssl
 import threading
-from asyncio.staggered import staggered_race
-from collections.abc import Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache, partial
@@ -17,7 +16,7 @@ from typing import Any
 
 from bucketlog.bucket.head_start import Dialling
 from bucketlog.errors import InvalidInput
-from bucketlog.tasks import retrieve_failure
+from bucketlog.tasks import retrieve_failure, start_lazily
 
 _Address = tuple[Any, ...]  # an entry of `getaddrinfo`
 
@@ -64,9 +63,7 @@ class Host:
         try:
             first, *others = _by_turns(early[1]) if early else await self._ranked()
             attempts = [partial(attempt, first, early and early[0].detach()), *(partial(attempt, it) for it in others)]
-            winner, _, errors = await staggered_race(attempts, _HEAD_START_S)
-            if winner is None:
-                raise errors[0] or OSError()
+            winner = await _first_to_connect(attempts)
             return winner, connected.pop(winner)
         finally:
             for loser in connected:
@@ -98,6 +95,23 @@ class Host:
 
         threading.Thread(target=ask, name="bucketlog look-up", daemon=True).start()
         _last_found[self._query] = _by_turns(await asyncio.wrap_future(found))
+
+
+async def _first_to_connect(attempts: Sequence[Callable[[], Coroutine[Any, Any, socket.socket]]]) -> socket.socket:
+    """Python's `staggered_race` would do, but in 3.13.0 it fails on a loop that starts tasks eagerly."""
+    waiting, tasks = list(attempts), list[asyncio.Task[socket.socket]]()
+    try:
+        while not (winners := [task for task in tasks if task.done() and not task.exception()]):
+            if waiting:
+                tasks.append(start_lazily(waiting.pop(0)()))
+                tasks[-1].add_done_callback(retrieve_failure)
+            if not (running := [task for task in tasks if not task.done()]):
+                break
+            await asyncio.wait(running, timeout=_HEAD_START_S if waiting else None, return_when=asyncio.FIRST_COMPLETED)
+        return (winners or tasks)[0].result()
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 def _by_turns(found: Sequence[_Address]) -> list[_Address]:

@@ -41,6 +41,7 @@ from bucketlog.leases.leaving import always_left
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.leases.releases import Release, ReleaseWait
+from bucketlog.local.descriptors import raise_if_shortage
 
 _ADVICE = "If this write is no part of that work, make it in `db.unfenced()`."
 
@@ -215,9 +216,13 @@ def running_jobs() -> Iterator[None]:
 
 
 def _wrap_standard_library() -> None:
-    from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
+    try:
+        from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
 
-    wrap_standard_library()
+        wrap_standard_library()
+    except OSError as error:
+        raise_if_shortage(error)
+        raise
 
 
 def borrowing_no_fence(checkout: Checkout) -> AbstractContextManager[None]:

@@ -18,6 +18,12 @@ class LacksFile(Corrupt):
     """As in a clone that was made while its original was replacing files."""
 
 
+def raise_if_interruption(error: OSError) -> None:
+    """A signal's handler may raise `TimeoutError`, which is an `OSError`. The disk's own has a number."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise error
+
+
 def damaged(what: object, kind: type[Corrupt] = Corrupt) -> Corrupt:
     return kind(f"The local copy is damaged: {what}", advice="Run `bucketlog verify` to repair it from the bucket.")
 
@@ -31,6 +37,7 @@ def disk_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        raise_if_interruption(error)
         raise unusable(path, error.strerror or error) from error
 
 

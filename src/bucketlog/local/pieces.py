@@ -14,7 +14,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from bucketlog.environment import Environment
 from bucketlog.errors import DiskError, Error
-from bucketlog.local.disk import Descriptor, disk_errors, entries, require_room
+from bucketlog.local.disk import Descriptor, disk_errors, entries, raise_if_interruption, require_room
 from bucketlog.local.lazy import lazy
 from bucketlog.local.machine_cache import PartPool, private_folder
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
@@ -48,8 +48,8 @@ class Piece(NamedTuple):
             try:
                 if data := self.read_from(Descriptor(path)):
                     return data
-            except OSError:
-                pass
+            except OSError as error:
+                raise_if_interruption(error)
         return None
 
     def read_from(self, file: Descriptor) -> bytes | None:

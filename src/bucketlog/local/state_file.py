@@ -21,7 +21,16 @@ from xxhash import xxh3_64_digest
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
-from bucketlog.local.disk import Descriptor, damaged, disk_errors, entries, require_room, sync, unusable
+from bucketlog.local.disk import (
+    Descriptor,
+    damaged,
+    disk_errors,
+    entries,
+    raise_if_interruption,
+    require_room,
+    sync,
+    unusable,
+)
 
 EVERY_ROUND: Final = 1 << 62
 
@@ -152,6 +161,7 @@ class StateFile:
         except (FileNotFoundError, NotADirectoryError):
             return None
         except OSError as error:
+            raise_if_interruption(error)
             raise unusable(self.path, error.strerror) from error
         except Corrupt as error:
             self._known = None

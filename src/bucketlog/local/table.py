@@ -20,7 +20,7 @@ from typing import Final, Protocol
 from xxhash import xxh3_64_intdigest, xxh3_128
 
 from bucketlog.errors import Corrupt, Error
-from bucketlog.local.disk import Descriptor, LacksFile, damaged, unusable
+from bucketlog.local.disk import Descriptor, LacksFile, damaged, raise_if_interruption, unusable
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, cut
 from bucketlog.protocol.encoding import expand, unpack
@@ -68,6 +68,7 @@ class Table:
         return Table(self._holder, ref)
 
     def failure(self, error: OSError) -> Error:
+        raise_if_interruption(error)
         if error.errno in (errno.ENOENT, errno.EIO, errno.EISDIR):
             return damaged(f"{self.path}: {error.strerror}", LacksFile if error.errno == errno.ENOENT else Corrupt)
         return unusable(self.path, error.strerror)

@@ -8,15 +8,19 @@ import io
 import os
 import select
 import stat
+import sys
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import partial
-from typing import IO, Final
+from typing import IO, Final, TypeVar
 
 from bucketlog.local.workers import raise_if_stopped
 from bucketlog.standard_streams import read_some, wait_until_ready
 from bucketlog.threads import settle, start_daemon
+
+T = TypeVar("T")
 
 _STOP_CHECK_S: Final = 0.1
 
@@ -24,7 +28,8 @@ _STOP_CHECK_S: Final = 0.1
 def read_until_stopped(stream: IO[bytes], stop: threading.Event, most_bytes: int) -> bytes:
     """Empty only at the end. What a pipe's buffer holds waits until the pipe has more, or ends."""
     if (pipe := _pipe_under(stream)) is None:
-        return read_some(stream, most_bytes)
+        read = partial(read_some, stream, most_bytes)
+        return _aside(read, stop) if _wraps_pipe(stream) else read()
     while not wait_until_ready(pipe.fileno(), select.POLLIN, _STOP_CHECK_S):
         raise_if_stopped(stop)
     if isinstance(stream, io.BufferedReader):
@@ -40,20 +45,35 @@ def write_until_stopped(stream: IO[bytes], stop: threading.Event, data: bytes) -
         _write_all(stream, data)
         return
     stream.flush()
-    written = Future[None]()
-    start_daemon("bucketlog export", partial(settle, written, partial(_write_all, pipe, data)))
-    while not wait([written], _STOP_CHECK_S).done:
+    _aside(partial(_write_all, pipe, data), stop)
+
+
+def _aside(work: Callable[[], T], stop: threading.Event) -> T:
+    def run(kept_open: object = (sys.stdin, sys.__stdin__)) -> None:  # the exit would abort as it closed a locked one
+        settle(done, work)
+
+    done = Future[T]()
+    start_daemon("bucketlog stream", run)
+    while not wait([done], _STOP_CHECK_S).done:
         raise_if_stopped(stop)
-    written.result()
+    return done.result()
+
+
+def _wraps_pipe(stream: IO[bytes]) -> bool:
+    with suppress(AttributeError, OSError, ValueError):
+        return _is_pipe(stream.fileno())
+    return False
+
+
+def _is_pipe(descriptor: int) -> bool:
+    mode = os.fstat(descriptor).st_mode
+    return stat.S_ISFIFO(mode) or stat.S_ISSOCK(mode) or os.isatty(descriptor)
 
 
 def _pipe_under(stream: IO[bytes]) -> io.FileIO | None:
     """Only under Python's own file objects: a wrapper's descriptor may say nothing of what the wrapper has to give."""
     raw = getattr(stream, "raw", None) if type(stream) in (io.BufferedReader, io.BufferedWriter) else stream
-    if type(raw) is not io.FileIO:
-        return None
-    mode = os.fstat(raw.fileno()).st_mode
-    return raw if stat.S_ISFIFO(mode) or stat.S_ISSOCK(mode) or raw.isatty() else None
+    return raw if type(raw) is io.FileIO and _is_pipe(raw.fileno()) else None
 
 
 def _write_all(stream: IO[bytes], data: bytes) -> None:

@@ -10,6 +10,7 @@ from contextvars import ContextVar
 from traceback import walk_tb
 
 from bucketlog.errors import Error, OutcomeUnknown, Unfinished
+from bucketlog.local.descriptors import NoDescriptor
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
@@ -232,7 +233,7 @@ def _may_be_saved(write: WriteState) -> bool:
 
 def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
     """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
-    if not isinstance(error, Error) or isinstance(error, Unfinished):
+    if not isinstance(error, Error) or isinstance(error, Unfinished | NoDescriptor):
         _name_in(error, writes)
 
 
