@@ -1,6 +1,6 @@
 # hang-46: with no free descriptor, calls raise a raw `OSError`
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -15,5 +15,3 @@ the program's own function raises passes unchanged.
 Cost: One more frame in each call.
 
 Test: `test_a_call_with_no_free_descriptor_works_or_raises_an_error_of_bucketlogs` in `tests/api/test_raw_errors.py`.
-
-Still open: `open`, `init` and `recover` are not yet `guarded`. The test of this is in `tests/known_issues/test_open_raw_errors.py`.

@@ -39,6 +39,7 @@ CALLS = [
     "db.unfenced().__enter__()",
     "db.status()",
     "db.revert(1)",
+    "bucketlog.open()",
 ]
 
 

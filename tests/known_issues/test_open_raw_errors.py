@@ -7,7 +7,6 @@ import sys
 from contextlib import suppress
 
 import pytest
-from api.test_raw_errors import WITH_NO_DESCRIPTOR
 from open_bugs import expect, open_bug
 from protocol.test_short_of_memory import PROGRAM as SHORT_OF_MEMORY
 
@@ -70,10 +69,3 @@ def test_a_signal_handlers_timeout_error_is_not_lost_as_a_scan_looks_for_indexes
             is_lost = list(view.scan(where=[("n", "==", 1)])) == []
     assert struck
     expect(not is_lost, "the scan went on")
-
-
-@open_bug("hang-46")
-def test_opening_with_no_free_descriptor_raises_an_error_of_bucketlogs(cli):
-    said, errors = cli.start(command=[sys.executable, "-c", WITH_NO_DESCRIPTOR, "bucketlog.open()"]).communicate()
-    assert b"Traceback" not in errors, errors
-    expect(not said, "it raised OSError")

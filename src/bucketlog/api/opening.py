@@ -9,6 +9,7 @@ from bucketlog.api.administration import client_at
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, located, new_client, require_positive
 from bucketlog.api.blocking import Database
 from bucketlog.api.database import AsyncDatabase, checkout_of
+from bucketlog.api.guards import guarded
 from bucketlog.api.lingering import take_client, take_loop
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
@@ -28,6 +29,7 @@ T = TypeVar("T")
 P = ParamSpec("P")
 
 
+@guarded
 async def init_async(
     url: str,
     path: Location | None = None,
@@ -93,6 +95,7 @@ def open_async(
     `timeout` is the seconds that a call may wait for the bucket. `environment` and `bucket` are for simulations.
     """
 
+    @guarded
     async def start() -> AsyncDatabase:
         if max_staleness is not None and max_staleness != 0:
             require_positive(max_staleness, "max_staleness")
@@ -112,6 +115,7 @@ def open_async(
     return Opening(start)
 
 
+@guarded
 async def recover_async(
     path: Location | None = None,
     *,
@@ -200,6 +204,6 @@ def _blocking_open(function: Callable[P, Opening]) -> Callable[P, Database]:
     return open
 
 
-init = _blocking(init_async)
-recover = _blocking(recover_async)
-open = _blocking_open(open_async)
+init = guarded(_blocking(init_async))
+recover = guarded(_blocking(recover_async))
+open = guarded(_blocking_open(open_async))
