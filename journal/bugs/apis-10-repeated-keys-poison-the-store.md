@@ -18,8 +18,12 @@ Cost: A set of each commit's keys.
 Test: `test_a_very_large_commit_keeps_the_last_value_of_a_key_that_its_mapping_repeats`, in
 `tests/api/test_unusual_programs.py`.
 
-Still open: A store that has such a commit is not mended. The test makes the commit with this release's writer, after
-which a snapshot fails on the repeated key. Nothing more was tried. `upgrade` could detect such a store, and say how to
-export it. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.
+Second fix: A reader of an older format's pages keeps the last value of a repeated key, as that commit's digest does. So
+such a store gives one value, takes snapshots and verifies. This was checked on a store that 0.2.0 made. It costs one pass
+over those pages when a process opens them. The tests are in `tests/compatibility/test_repeated_keys.py`.
+
+Still open: If an older release has since written that key, it took the first value out of the digest, which is then
+wrong for good. Only a new lineage from records that fail their digest could mend that, and such records cannot be told
+from damaged ones. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.
 
 Checked: Stores in which 0.1.0 or 0.2.3 made such a commit upgrade, verify and take snapshots.

@@ -30,3 +30,7 @@ process that has stayed open, if its one look for that spare fails, or from the 
 just after storing its own. Listing for a young round was tried: it slowed each takeover by a trip, or made it depend on
 listings. Looking before each swap until there is an answer stopped writes where reads take 20 s. The test is in
 `tests/known_issues/test_open_rollbacks.py`.
+
+Three seconds in place of the minute was tried too, since 0.3.0 waits four before it drops history. That test then passed,
+and so did 265 of spares, takeovers and outages. It is not yet adopted: the rest of the suite has not run on it, and it adds
+a GET to most lone writes. It would only narrow the bug, since a collection that drops no history does not wait.

@@ -351,3 +351,24 @@ async def test_a_backup_ends_though_jobs_keep_being_deleted(caplog):
     with World(tuning=ON_REQUEST) as world:
         assert await back_up_beside_deleted_jobs(world) < 6
         assert "lacks the output" in caplog.text
+
+
+async def move_beside_late_output(world):
+    """Gives the mover, its move, and the output. That arrives just before the closing, and changes no record."""
+    a = await world.start("a", follow=False)
+    await run_job(world, "one")
+    closing = world.bucket.inject("hold", "PUT", "head", when=lambda _: bool(outputs(world.bucket.place(NEW))))
+    moving = a.spawn(a.db.move(NEW))
+    await closing.reached()
+    for key, body in outputs(world.bucket).items():
+        world.bucket.write(key.replace(folder_of("one") + "0", folder_of("one") + "1"), body)
+    world.bucket.heal(closing)
+    return a, moving, outputs(world.bucket)
+
+
+@virtual
+async def test_a_move_takes_output_that_is_sent_late_while_it_runs():
+    with World(tuning=ON_REQUEST) as world:
+        _, moving, sent = await move_beside_late_output(world)
+        await moving
+        assert outputs(world.bucket.place(NEW)) == sent

@@ -1,22 +1,20 @@
 """Open bugs in stores to which release 0.2.0 made a commit that this one would not."""
 
+from compatibility.test_repeated_keys import with_repeated_key
 from open_bugs import expect_no, open_bug
 
-from bucketlog.api.database import checkout_of
-from bucketlog.protocol.documents import build_request
-from bucketlog.tuning import Tuning
+from bucketlog import Conflict
+from bucketlog.protocol.pages import Pages
 from bucketlog_lab.simulation import virtual
 
 
 @open_bug("apis-10")
 @virtual
-async def test_a_store_whose_large_commit_repeated_a_key_takes_a_snapshot(world):
-    world.tuning = Tuning(large_keys=10**6)  # that release judged no commit ahead
-    db = (await world.start("a", follow=False)).db
-    request = build_request({f"k{number:05}": "old" for number in range(50_000)})
-    request.writes.keys.append(b"k00007")
-    request.writes.values.append(b'"new"')
-    await checkout_of(db).commit(request)
-    await db.put("k00007", "later")
-    with expect_no(ValueError, "keys must be distinct"):
+async def test_a_store_takes_a_snapshot_though_an_older_release_overwrote_a_repeated_key(world, monkeypatch):
+    with monkeypatch.context() as older_release:
+        older_release.setattr(Pages, "_repeats_a_key", lambda _: False)
+        async with await with_repeated_key(world, older_release) as db:
+            await db.put("k00007", "later")
+    db = (await world.start("b", follow=False)).db
+    with expect_no(Conflict, "kept spoiling the snapshot"):
         await db.snapshot(full=True)

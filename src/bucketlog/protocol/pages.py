@@ -54,7 +54,19 @@ class Pages(Struct, array_like=True):
     @classmethod
     def read_by_page(cls, payload: bytes) -> "Pages | None":
         """None unless a copy that holds the attachment should read it by its pages."""
-        return pages if (pages := cls.decode(payload)) and pages.is_read_by_page else None
+        if not ((pages := cls.decode(payload)) and pages.is_read_by_page):
+            return None
+        if pages.index or not pages._repeats_a_key():  # only release 0.2.0 let that happen
+            return pages
+        last = dict(zip((writes := pages.whole()).keys, writes.values, strict=True))
+        return cls.of(Writes(list(last), list(last.values())), True)
+
+    def _repeats_a_key(self) -> bool:
+        for number in range(len(self.pages)):
+            keys = self.last_keys[number - 1 : number] + self.page(number).keys
+            if len(set(keys)) < len(keys):
+                return True
+        return False
 
     @property
     def expanded_bytes(self) -> int:

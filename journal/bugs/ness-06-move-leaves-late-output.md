@@ -1,0 +1,20 @@
+# ness-06: a move leaves behind output that is sent late
+
+State: partly fixed
+
+Found by: the tester `ness`, a model.
+
+Showed: A runner sent an ended job's output between a move's listing of `output/` and its closing swap. The move exited 0,
+and `job logs` then showed nothing. No release had this.
+
+Cause: During its pause, a move lists again only the output of jobs whose records have changed. Late output changes none.
+
+Fix: After the opening it lists all output again, and copies what is lacking. Doing that in the pause would stop writes for
+longer with each job that is kept.
+
+Cost: One more listing of `output/`.
+
+Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs`, in `tests/copies/test_job_output.py`.
+
+Still open: If the mover is killed or fails just after the opening, that output stays at the old place, and a second run
+does not fetch it. The test is in `tests/known_issues/test_open_late_output.py`.
