@@ -851,7 +851,20 @@ async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, *
     return await replace_head(client, (await examine(client)).replaces, *rest)
 
 
-@plant(move, "replace_head", breaks=["two live stores"], needs=[*MOVING, "burst"], latency_s=0.05, operations=300)
+def a_move_stores_no_end_mark():
+    """That mark alone decides between a move and any rival."""
+    return mock.patch.object(move._Mover, "_mark_end", mock.AsyncMock())
+
+
+@plant(
+    move,
+    "replace_head",
+    breaks=["two live stores"],
+    needs=[*MOVING, "burst"],
+    given=a_move_stores_no_end_mark,
+    latency_s=0.05,
+    operations=300,
+)
 async def a_move_opens_without_proof_that_it_closed(replace_head, *args):
     return await replace_head(*args) or True
 
