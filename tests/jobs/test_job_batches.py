@@ -4,7 +4,10 @@ import pytest
 from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished, write_ids
+from bucketlog.api.database import checkout_of
 from bucketlog.jobs.ledger import manage
+from bucketlog.leases.acquire import acquire
+from bucketlog.leases.grants import user_lease
 from bucketlog_lab.simulation import virtual
 
 
@@ -37,3 +40,23 @@ async def test_no_error_after_a_saved_batch_says_that_nothing_was_written(world,
     monkeypatch.setattr(manage, "read_off_the_loop", read_until_a_batch_is_saved)
     with pytest.raises(Unfinished, match=message):
         await db.jobs.cancel_many(name="job")
+
+
+@pytest.mark.parametrize("call", ["cancel", "retry", "break"])
+@virtual
+async def test_a_saved_change_that_cannot_be_read_back_is_unfinished(world, monkeypatch, call):
+    db = (await world.start("director")).db
+    await db.commit(submit=[{"name": "job", "id": id} for id in ("cancel", "retry")])
+    await db.jobs.cancel("retry")
+    await acquire(checkout_of((await world.start("holder")).db), user_lease("break"), 30, 0)
+    before = (await db.sync()).commit
+
+    async def read_until_it_is_saved(*arguments, read=checkout_of(db).read):
+        if db.position.commit > before:
+            raise Unavailable("Could not catch up.")
+        return await read(*arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(Unfinished) as stopped:
+        patch.setattr(checkout_of(db), "read", read_until_it_is_saved)
+        await getattr(db.jobs, call, db.break_lease)(call)
+    assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True]

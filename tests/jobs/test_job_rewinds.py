@@ -2,6 +2,9 @@
 
 import asyncio
 
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.listing import submitted_in
+from bucketlog.protocol.records import Changes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -59,3 +62,24 @@ async def test_a_running_job_saves_nothing_after_the_rewind():
         await working
         await a.db.sync()
         assert (await states(a.db), (await a.db.scan()).count()) == ({"1": "cancelled"}, 0)
+
+
+@virtual
+async def test_a_job_that_was_skipped_as_it_was_submitted_is_cancelled(world):
+    db = (await world.start("a")).db
+    await db.jobs.submit("build", "build")
+    before = (await db.jobs.cancel("build")).commit
+    saved = await db.commit(put={"release": "bad"}, submit=[{"name": "deploy", "id": "deploy", "after": ["build"]}])
+    await db.jobs.retry_many(state="cancelled")
+    assert await states(db) == {"build": "pending", "deploy": "pending"}
+    named = (await db.revert(saved.commit, dry_run=True)).jobs
+    await db.rewind(before)
+    assert (named, await states(db)) == (["deploy"], {"build": "pending", "deploy": "cancelled"})
+
+
+def test_a_job_that_a_commit_only_skips_is_none_of_its_submissions():
+    skipped = ledger.encode(ledger.JobRecord("deploy", 1, state="cancelled", after=["build"], reason="It failed."))
+    changes = Changes(
+        [keys.job_key("old"), keys.unmet_key("old"), keys.job_key("new")], [skipped, None, skipped], [7] * 3
+    )
+    assert submitted_in(changes) == ["new"]

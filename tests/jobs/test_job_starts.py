@@ -120,3 +120,19 @@ async def test_until_idle_does_not_wait_for_a_job_that_a_rewind_cancelled(world,
     runner = runner or await start_runner(world, "runner", jobs, until_idle=True)
     await until(runner.working.done)
     assert ((await db.jobs.show("later")).state, starts) == ("cancelled", [])
+
+
+@virtual
+async def test_since_takes_a_job_that_was_just_cancelled_between_its_attempts(world):
+    async def fail(job):
+        return {"fail": "not yet mended"}
+
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "tried")
+    await start_runner(world, "runner", {"job": JobDefinition(function=fail, retries=1, backoff=3600)})
+    await asyncio.sleep(120)
+    assert len((await db.jobs.cancel("tried")).attempts) == 1
+    await asyncio.sleep(30)
+    assert await db.jobs.list(since=world.bucket.time() - 20) == []
+    assert [job.id for job in await db.jobs.list(since=world.bucket.time() - 60)] == ["tried"]
+    assert [job.id for job in await db.jobs.retry_many(state="cancelled", since=world.bucket.time() - 60)] == ["tried"]

@@ -14,6 +14,7 @@ from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
+from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
@@ -320,9 +321,10 @@ class AsyncJobLedger:
             return request
 
         with naming_writes():
-            await checkout.update(plan, ambient_fences(checkout))
+            saved = await checkout.update(plan, ambient_fences(checkout))
             await undo_left_ties(checkout, changed)
-            return await self._load(id, max_staleness=None)
+            with reading_back(f"It changed the job {id!r}", "`bucketlog job show` shows it.", is_saved=bool(saved)):
+                return await self._load(id, max_staleness=None)
 
 
 def _is_stopping(job: Job) -> bool:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from bucketlog.bucket.client import Action, Deadline
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.checkout import Checkout, Fence, naming_writes
+from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import OutcomeUnknown, Unfinished
 from bucketlog.leases import grants
 from bucketlog.leases.deadline import Timing
@@ -50,13 +51,16 @@ async def break_lease(
 
     with naming_writes():
         try:
-            await checkout.update(plan, fences, None)
+            saved = await checkout.update(plan, fences, None)
         except OutcomeUnknown as error:  # whose id would say nothing of the heartbeat
             raise Unfinished(
                 f"The break of {grants.describe(name)} may or may not be saved, and its holder may still be renewing "
                 f"it{checkout.client.reason()}. Break it again to finish."
             ) from error
-        if broken := await checkout.read(current, None):
+        done = f"It saved the break of {grants.describe(name)}"
+        with reading_back(done, "Its holder may still be renewing it. Break it again to finish.", is_saved=bool(saved)):
+            broken = await checkout.read(current, None)
+        if broken:
             await _let_holder_renew(checkout, broken)
             await _refuse_renewals(checkout, broken)
     return broken

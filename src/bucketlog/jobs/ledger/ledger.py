@@ -55,10 +55,6 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return self.name, self.queue, self.priority
 
     @property
-    def is_as_submitted(self) -> bool:
-        return self.state == "pending" and not self.attempts and self.ready_at is None
-
-    @property
     def delay_began_at(self) -> float:
         """0 for a retry that was stored before 0.2.0."""
         return self.delayed_at or (0 if self.attempts else self.submitted_at)

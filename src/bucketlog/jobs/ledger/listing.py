@@ -8,6 +8,7 @@ import heapq
 import math
 import re
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from itertools import islice
 from typing import Final, get_args
 
@@ -16,6 +17,7 @@ from msgspec import Struct
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
+from bucketlog.jobs.ledger.states import Stage
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Job, JobState
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import Changes, prefix_end
@@ -74,7 +76,7 @@ def list_jobs(
 def last_active_at(entry: JobEntry, job: Job) -> float:
     """When it was last submitted, started or ended."""
     times = [job.submitted_at, *(attempt.ended_at or attempt.started_at for attempt in job.attempts)]
-    if job.state == "cancelled" and not job.attempts and entry.stored.keep_until:  # it ended with no attempt
+    if job.state == "cancelled" and entry.stored.keep_until:  # a cancel needs no attempt, and keeps by default
         times.append(entry.stored.keep_until - DEFAULT_KEEP_DAYS * ledger.DAY_S)
     return max(times)
 
@@ -94,9 +96,18 @@ def latest_failures(view: LocalView, limit: int, now: float) -> list[Job]:
 
 def submitted_in(changes: Changes) -> list[str]:
     """The ids of the jobs that these changes add to the ledger."""
-    rows = zip(changes.keys, changes.values, strict=True)
-    jobs = ((key, ledger.decode(value, JobRecord)) for key, value in rows if value and key.startswith(keys.JOB))
-    return [_id(key) for key, job in jobs if job.is_as_submitted]
+    return [entry.id for entry in submissions(changes)]
+
+
+def submissions(changes: Changes) -> Iterator[JobEntry]:
+    """Those of whole commits. A job may be skipped as it is submitted; if it is later, it loses its `unmet` count."""
+    rows = partial(zip, changes.keys, changes.values, changes.versions, strict=True)
+    deleted = {(key, commit) for key, value, commit in rows() if value is None and key.startswith(keys.HOLDS)}
+    for key, value, commit in rows():
+        if value and key.startswith(keys.JOB) and (keys.unmet_key(_id(key)), commit) not in deleted:
+            job = ledger.decode(value, JobRecord)
+            if job.stage() in (Stage.PENDING, Stage.SKIPPED) and not job.attempts and job.ready_at is None:
+                yield JobEntry(_id(key), job, commit)
 
 
 class _Search:

@@ -13,11 +13,12 @@ from msgspec.structs import replace
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.long_reads import read_off_the_loop
+from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobEntry
-from bucketlog.jobs.ledger.listing import entries, last_active_at, require_state
+from bucketlog.jobs.ledger.listing import entries, last_active_at, require_state, submissions
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Job
@@ -156,15 +157,9 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
         survey = Survey(view, now := clock.time())
         return [survey.explained(entry.show(now)) for id in changed if (entry := ledger.load(view, id))]
 
-    try:
+    done, is_saved = f"It changed all {len(changed):,} jobs", bool(changed) and not dry_run
+    with reading_back(done, "`bucketlog job list` shows them.", is_saved=is_saved):
         return await read_off_the_loop(checkout, shown, None)
-    except Error as error:  # whose kind would say that nothing was written
-        if dry_run or not changed:
-            raise
-        raise Unfinished(
-            f"It changed all {len(changed):,} jobs, but could not read them back ({type(error).__name__}). "
-            "`bucketlog job list` shows them."
-        ) from error
 
 
 def _in_order(view: LocalView, change: JobEdit, selection: Selection, now: float) -> list[JobEntry]:
@@ -199,11 +194,9 @@ class UndoneJobs:
 
     def note(self, undone: Changes) -> None:
         with_records = {commit for key, commit in zip(undone.keys, undone.versions, strict=True) if key < SYSTEM}
-        for key, value, commit in zip(undone.keys, undone.values, undone.versions, strict=True):
-            if value and commit in with_records and key.startswith(keys.JOB):
-                job = ledger.decode(value, ledger.JobRecord)
-                if job.is_as_submitted:
-                    self._submitted_at[key.removeprefix(keys.JOB).decode()] = job.submitted_at
+        self._submitted_at |= {
+            it.id: it.stored.submitted_at for it in submissions(undone) if it.version in with_records
+        }
 
     def endings(self, state: State) -> Writes:
         changes: dict[bytes, bytes | None] = {}
