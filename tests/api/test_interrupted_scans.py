@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from bucketlog import Error, Scan
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
 
 
 def batch(start, count):
@@ -63,3 +65,22 @@ def test_only_a_kept_iterator_goes_on_after_a_loop_has_left_a_scan():
     with pytest.raises(Error, match="already been read"):
         aiter(scan)
     assert len(list(records)) == 19
+
+
+def test_only_a_kept_iterator_goes_on_through_the_raw_batches():
+    scan = Scan(iter([batch(0, 10), batch(10, 10)]), 1, "")
+    assert any(batches := scan.raw_batches())
+    with pytest.raises(Error, match="already been read"):
+        scan.raw_batches()
+    assert len(list(batches)) == 1
+
+
+@virtual
+async def test_a_listing_that_is_awaited_again_does_not_seem_empty():
+    with World() as world:
+        db = (await world.start("a")).db
+        await db.put("k", 1)
+        listing = db.log()
+        assert len(await listing) == 1
+        with pytest.raises(Error, match="already been read"):
+            await listing

@@ -2,6 +2,7 @@
 
 import io
 import math
+import statistics
 from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
@@ -210,3 +211,8 @@ async def test_a_dicts_key_is_not_rounded(key):
         await db.put("k", {key: 1})
         with pytest.raises(InvalidInput, match="would round"):
             await db.get("k", type=dict[float, int])
+
+
+def test_the_standard_statistics_take_a_long_number():
+    assert statistics.mean([ExactFloat("1.00000000000000004"), 3.0]) == 2
+    assert statistics.variance([ExactFloat("1.00000000000000004"), 3.0]) == 2

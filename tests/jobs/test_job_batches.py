@@ -49,9 +49,9 @@ async def test_a_saved_change_that_cannot_be_read_back_is_unfinished(world, monk
     await db.commit(submit=[{"name": "job", "id": id} for id in ("cancel", "retry")])
     await db.jobs.cancel("retry")
     await acquire(checkout_of((await world.start("holder")).db), user_lease("break"), 30, 0)
-    before = (await db.sync()).commit
+    before, read = (await db.sync()).commit, checkout_of(db).read
 
-    async def read_until_it_is_saved(*arguments, read=checkout_of(db).read):
+    async def read_until_it_is_saved(*arguments):
         if db.position.commit > before:
             raise Unavailable("Could not catch up.")
         return await read(*arguments)

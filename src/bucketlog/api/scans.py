@@ -115,11 +115,14 @@ class Scan:
         return self._ahead.was_taken_from or self._ahead.has_more()
 
     def __iter__(self) -> Iterator[Record]:
+        return self._loop_over(self._records)
+
+    def _loop_over(self, reader: T) -> T:
         """A second loop would get only what the first has left."""
         if self._has_loop and self._ahead.was_taken_from:
-            raise Error("This scan has already been read. Scan again, or keep `iter(scan)` to read it in parts.")
+            raise Error("This scan has already been read. Scan again, or keep its iterator to read it in parts.")
         self._has_loop = True
-        return self._read_by(self._records)
+        return self._read_by(reader)
 
     def __next__(self) -> Record:
         return next(self._read_by(self._records))
@@ -167,7 +170,7 @@ class Scan:
 
     def raw_batches(self) -> Iterator[Columns]:
         """Columns of UTF-8 keys, compact JSON values and versions: the fastest way through many records."""
-        return self._read_by(self._batches)
+        return self._loop_over(self._batches)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """The records as a table, for DuckDB, Polars and pyarrow. Each call gives them all, as DuckDB asks twice."""

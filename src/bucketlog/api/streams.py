@@ -154,9 +154,12 @@ class AsyncListing(AsyncStream[T]):
         super().__init__(database)
         self._read = next_batch
         self._limit = limit
+        self._was_listed = False
 
     def __await__(self) -> Generator[Any, None, list[T]]:
         async def listed() -> list[T]:
+            if self._was_listed:
+                raise Error("This listing has already been read. Keep its list, or ask again.")
             items = list[T]()
             try:
                 async for item in self:
@@ -164,6 +167,7 @@ class AsyncListing(AsyncStream[T]):
             except BaseException:
                 self._left += items[::-1]
                 raise
+            self._was_listed = True
             return items
 
         return listed().__await__()

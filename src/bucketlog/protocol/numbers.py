@@ -4,7 +4,7 @@ import math
 import operator
 from collections.abc import Callable
 from decimal import Context, Decimal, Inexact, InvalidOperation, localcontext
-from typing import Any, Final, Self
+from typing import Any, Final, Self, SupportsFloat
 
 import msgspec
 
@@ -32,9 +32,10 @@ class ExactFloat(float):
     __slots__ = ("decimal",)
     decimal: Decimal
 
-    def __new__(cls, number: str | Decimal) -> Self:
+    def __new__(cls, number: str | SupportsFloat) -> Self:
+        """`statistics` makes its result from a `Fraction`."""
         self = super().__new__(cls, number)
-        self.decimal = Decimal(number)
+        self.decimal = Decimal(number if isinstance(number, str | int | float | Decimal) else repr(float(number)))
         return self
 
     def __repr__(self) -> str:

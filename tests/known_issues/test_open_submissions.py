@@ -1,0 +1,27 @@
+"""Submissions that leave no job."""
+
+import asyncio
+
+from open_bugs import expect, open_bug
+
+from bucketlog_lab.simulation import virtual
+
+
+@open_bug("loch-05")
+@virtual
+async def test_a_transaction_submits_a_pending_job_anew_if_that_is_deleted_first(world):
+    db, other = (await world.start("a")).db, (await world.start("b")).db
+    await db.jobs.submit("job", "reindex")
+    held = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+
+    def submit(tx):
+        tx.put("input", 2)
+        tx.submit("job", "reindex")
+
+    saving = asyncio.create_task(db.transact(submit))
+    await held.reached()
+    await other.jobs.cancel("reindex")
+    await other.jobs.delete("reindex")
+    held.release()
+    await saving
+    expect(await db.jobs.show("reindex"), "the record was saved without its job")
