@@ -9,12 +9,14 @@ and `job logs` then showed nothing. No release had this.
 
 Cause: During its pause, a move lists again only the output of jobs whose records have changed. Late output changes none.
 
-Fix: After the opening it lists all output again, and copies what is lacking. Doing that in the pause would stop writes for
+Fix: During the pause it also lists the output of each job whose record has `is_output_late`. Release 0.3.0 drops that field
+from a record that it changes, so after the opening it lists all output again. Doing that in the pause would stop writes for
 longer with each job that is kept.
 
-Cost: One more listing of `output/`.
+Cost: One more listing of `output/`. In the pause, one for each job with late output, 256 at once.
 
-Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs`, in `tests/copies/test_job_output.py`.
+Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs`, in `tests/copies/test_job_output.py`, and
+`test_a_move_has_taken_it_by_the_time_that_the_new_place_opens`, in `tests/copies/test_late_output.py`.
 
-Still open: If the mover is killed or fails just after the opening, that output stays at the old place, and a second run
-does not fetch it. The test is in `tests/known_issues/test_open_late_output.py`.
+Still open: If 0.3.0 has changed the job's record, and the mover is killed or fails just after the opening, that output
+stays at the old place, and a second run does not fetch it. The test is in `tests/known_issues/test_open_late_output.py`.

@@ -322,3 +322,44 @@ def test_a_checkout_that_only_followed_a_move_recovers_with_its_encryption(
         store.delete(key)
     bucketlog.recover(standby, to=(to := f"{url}-third" if is_elsewhere else None))
     assert b"AES256" in (store.read(f"{to or moved}/traits") or b"")
+
+
+def backed_up_before_kms(store, url, folders, sse, own=None):
+    """A checkout of a store that has changed its encryption since its backup."""
+    [path] = checkouts(f"{url}/first", folders, 1, sse=sse)
+    if own:
+        store.write(f"{url}/copy/traits", own)
+    with bucketlog.open(path, follow=False) as db:
+        db.put("k", 1)
+        db.snapshot()
+        db.backup(f"{url}/copy")
+    is_bare = b"bare_etags" in store.read(f"{url}/first/traits")
+    traits = {"sse": "aws:kms", "sse_kms_key_id": KEY, "bare_etags": is_bare}
+    store.write(f"{url}/first/traits", json.dumps(traits).encode())
+    return bucketlog.open(path, follow=False, timeout=5)
+
+
+@pytest.mark.parametrize("command", ["backup", "move"])
+@pytest.mark.parametrize("sse", [None, "AES256"])
+def test_a_copy_takes_a_new_encryption_though_an_earlier_backup_stored_traits(store, url, folders, sse, command):
+    store.set_faults([] if sse else [Fault("bare_if_match")])
+    with backed_up_before_kms(store, url, folders, sse) as db:
+        getattr(db, command)(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"aws:kms"}
+
+
+@pytest.mark.parametrize("faults", [[], [Fault("bare_if_match")]])
+def test_a_backup_keeps_the_traits_that_were_uploaded_for_it(store, url, folders, faults):
+    store.set_faults(faults)
+    with backed_up_before_kms(store, url, folders, "AES256", own=b"{}") as db:
+        db.backup(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {None}
+
+
+def test_a_place_that_refuses_the_new_encryption_takes_backups_but_no_move(store, url, folders, caplog):
+    with backed_up_before_kms(store, url, folders, "AES256") as db:
+        store.set_faults([Fault("denied", method="PUT", prefix=f"{url}/copy/traits")])
+        db.backup(f"{url}/copy")
+        with pytest.raises(errors.Unavailable, match="new encryption"):
+            db.move(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"AES256"} and "new encryption" in caplog.text

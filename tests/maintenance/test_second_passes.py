@@ -1,10 +1,12 @@
 """What an erasure cannot do at once is stated in the store, and what it cannot reach is named."""
 
 import asyncio
+from random import Random
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, open_places, recover_to, start_at
 from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_job_output import outputs, run_job
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
 from mirror.mirror_world import founder
@@ -193,3 +195,70 @@ async def test_a_post_that_came_late_to_a_removed_mirror_is_deleted(world, is_er
         await a.db.sync()
         assert not (await checkout_of(a.db).read(Mirroring.of, None)).urls
     assert not holding(mirror)
+
+
+async def follow_until_passed(world):
+    """After a recovery, upkeep must first wait for its lease."""
+    db = (await world.start("follower")).db
+    async with asyncio.timeout(3600):
+        while (await db.status()).second_pass_at:
+            await asyncio.sleep(60)
+    return db
+
+
+@pytest.mark.parametrize("folder", ["/parts/", "/attachments/"])
+@virtual
+async def test_a_second_pass_after_a_recovery_deletes_a_late_upload_and_nothing_else(world, folder):
+    async def write():
+        await b.db.put("token", [SECRET, Random(1).randbytes(200_000).hex()])
+        await b.db.snapshot()
+
+    a, b = await idle(world, "a", "b")
+    await a.db.put("kept", 1)
+    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: folder in key)
+    b.spawn(write())
+    await upload.reached()
+    b.crash()
+    await a.db.commit(delete=["token"])
+    await erase(a.db)
+    kept = set(world.bucket.keys("lineages/"))
+    world.bucket.heal()
+    await until(lambda: holding(world.bucket))
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    await follow_until_passed(world)
+    assert not holding(world.bucket) and kept <= set(world.bucket.keys())
+
+
+@pytest.mark.parametrize("is_asked_for", [True, False])
+@virtual
+async def test_a_second_pass_deletes_the_late_output_of_a_deleted_job(world, is_asked_for):
+    [a] = await idle(world, "a")
+    await run_job(world, "kept")
+    kept = outputs(world.bucket)
+    await run_job(world, "deleted")
+    late = outputs(world.bucket)
+    await a.db.jobs.delete("deleted")
+    await erase(a.db)
+    for key, body in late.items():
+        world.bucket.write(key, body)
+    c = await world.start("c", follow=not is_asked_for)
+    await asyncio.sleep(20 * 60)
+    if is_asked_for:
+        await c.db.gc()
+    assert outputs(world.bucket) == kept != late
+
+
+@virtual
+async def test_a_second_pass_keeps_the_output_of_a_job_that_a_recovery_left_out(world):
+    a, _ = await backed_up(world)
+    await erase(a.db)
+    earlier = dict(world.bucket.objects)
+    await run_job(world, "left out")
+    kept, world.bucket.objects = outputs(world.bucket), earlier
+    world.bucket.delete("head")
+    await recover_to(a, None, discard=True)
+    for key, body in kept.items():
+        world.bucket.write(key, body)
+    assert not await (await follow_until_passed(world)).jobs.list()
+    assert outputs(world.bucket) == kept != {}

@@ -263,6 +263,12 @@ async def _erase_pruned_output(checkout: Checkout, oldest_commit: int) -> None:
         ) from error
 
 
+async def erase_late_output(checkout: Checkout, last_generation: int) -> None:
+    from bucketlog.jobs.output.output import delete_shared_of_pruned
+
+    await delete_shared_of_pruned(checkout, last_generation=last_generation)
+
+
 def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
     for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
         if not (isinstance(text, str) and text) and (text is not None or name == "url"):

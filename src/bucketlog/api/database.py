@@ -17,7 +17,7 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
-from bucketlog.api.administration import AsyncAdministration, keep_up_if_overdue
+from bucketlog.api.administration import AsyncAdministration, erase_late_output, keep_up_if_overdue
 from bucketlog.api.guards import guard_methods
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
@@ -101,6 +101,7 @@ class AsyncDatabase(AsyncAdministration):
         self._keeper: Callable[[], object] = weakref.ref(self)  # it closes once nothing refers to that
         self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
         checkout.fetching.borrow_clock = borrowed_clock
+        checkout.erase_pruned_output = erase_late_output
         if follow:
             checkout.follow()
         else:

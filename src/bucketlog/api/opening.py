@@ -147,7 +147,7 @@ async def recover_async(
     if the old place is live, and does not close it. `output_from` is a backup on the new place's server, from which
     jobs' shared output is taken too.
     """
-    from bucketlog.copies.unlisted import shared_in
+    from bucketlog.copies.unlisted import late_in, shared_in
     from bucketlog.jobs.output.output import pruned_in
     from bucketlog.maintenance.mirror import empty_mirrors_left
     from bucketlog.resets.recovered_outputs import JobOutputs
@@ -165,7 +165,7 @@ async def recover_async(
         raise InvalidInput("`without` must be a list of the names that errors gave.")
     if plan is not None and (discard or not isinstance(plan, Recovery)):
         raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
-    waivers, outputs = Waivers(force, discard, without, plan), JobOutputs(shared_in, pruned_in)
+    waivers, outputs = Waivers(force, discard, without, plan), JobOutputs(shared_in, late_in, pruned_in)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:

@@ -129,6 +129,8 @@ class Checkout:
         self.rebuilder = Rebuilder(client, local, log.replica)
         self.fetching = Fetching(local, log, self.while_progressing, client.patience_s)
         self.changed, self.residence = log.replica.changed, log.replica.residence
+        # Of attempts that began by a commit. The API sets it for upkeep, which lies below jobs.
+        self.erase_pruned_output: Callable[[Checkout, int], Awaitable[None]] | None = None
 
     @cached_property
     def _committer(self) -> "Committer":

@@ -357,6 +357,8 @@ class Copier:
             await self._require_earlier_copy(found, found.head)
         if not (is_tested or (found.head and found.head.position.commit)):
             await require_no_earlier_try(to, found.forward, await self._checkout.head())
+        if found.is_backup and not is_tested:
+            await self._inherit_encryption(is_required=reopens)
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
@@ -372,6 +374,21 @@ class Copier:
         for client, traits in (self._source, self._source.bucket.traits), (self._to, self._to.bucket.traits):
             read = partial(traits.refresh, REQUEST_TIMEOUT_S)
             await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
+
+    async def _inherit_encryption(self, is_required: bool) -> None:
+        """The store's key may not exist there, which must not stop its backups."""
+        to = self._to
+        inherit = partial(to.bucket.traits.inherit, REQUEST_TIMEOUT_S)
+        try:
+            await to.until_answered(Action.WRITE, f"upload {to.bucket.url}/{TRAITS}", inherit)
+        except Unavailable as error:
+            refusal = Unavailable(
+                f"{to.bucket.url} did not take the store's new encryption. {error.problem}",
+                advice=f"If it is to have another, upload a `{TRAITS}` object there.",
+            )
+            if is_required:
+                raise refusal from error
+            logger.warning("%s", refusal)
 
     async def _has_left(self, forward: Forward, last: Head | None) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""

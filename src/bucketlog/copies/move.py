@@ -69,6 +69,7 @@ _RACING_TIMEOUTS = 4  # losing races is no outage, and the copying was costly
 _RACES_BEFORE_A_TURN = 3
 _HEARTBEATS_AT_ONCE = 192
 _RESTOCKING_TRIES = 3
+_LATE = b'"is_output_late":true'  # writes are paused, so no job is decoded
 
 
 async def move(
@@ -115,9 +116,10 @@ async def _drop_collected(new: BucketClient, last: Head) -> None:
         logger.warning("Run `bucketlog gc`, or %s may keep what was erased during the move: %s", new.bucket.url, error)
 
 
-def _jobs_changed_after(view: LocalView, commit: int) -> list[str]:
+def _jobs_with_output_after(view: LocalView, commit: int) -> list[str]:
+    """Those that may have any. What a runner sends late changes no record."""
     rows = view.scan(keys.JOB, prefix_end(keys.JOB))
-    return [key.removeprefix(keys.JOB).decode() for key, _, version in rows if version > commit]
+    return [key.removeprefix(keys.JOB).decode() for key, job, version in rows if version > commit or _LATE in job]
 
 
 def _overtaken(url: str) -> Conflict:
@@ -500,9 +502,9 @@ class _Mover:
 
     async def _copy_last_outputs(self, view: LocalView) -> None:
         """Listing all of them again would lengthen the pause with every job that the ledger keeps."""
-        self._may_lack_output = True  # what a runner sends late changes no record
+        self._may_lack_output = True  # release 0.3.0 drops `is_output_late` from a record that it changes
         records = Records(self._checkout, view)
-        ids = set(await records.read(partial(_jobs_changed_after, commit=self._copier.outputs_commit)))
+        ids = set(await records.read(partial(_jobs_with_output_after, commit=self._copier.outputs_commit)))
         ids.update(grant.name.removeprefix(JOB_LEASES) for grant in open_grants(view, JOB_LEASES))
         await self._copier.copy_outputs(sorted(map(output.folder_of, ids)))
         await self._drop_copied_outputs_of_pruned(records)

@@ -22,8 +22,17 @@ class SecondPass(Struct, frozen=True):
     due_at: float
 
 
-def after_late_requests(key: bytes, now: float) -> Writes:
-    return Writes([key], [json.encode(SecondPass(round(now + LATEST_LANDING_S)))])
+class _AfterLateRequests(SecondPass, frozen=True, omit_defaults=True):
+    base: str = ""  # the key of the oldest manifest that an erasure kept
+
+
+def after_late_requests(key: bytes, now: float, base: str = "") -> Writes:
+    return Writes([key], [json.encode(_AfterLateRequests(round(now + LATEST_LANDING_S), base))])
+
+
+def base_of_erasure(state: State) -> str:
+    entry = state.get(LATE_UPLOADS)
+    return json.decode(entry[0], type=_AfterLateRequests).base if entry else ""
 
 
 def last_due_at(state: State) -> float | None:

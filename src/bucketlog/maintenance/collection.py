@@ -34,6 +34,7 @@ from bucketlog.maintenance.mirror import erase_mirrors, retire_mirrors, sweep_mi
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.snapshots_due import is_base_old
+from bucketlog.maintenance.spared import erased_among_spared
 from bucketlog.maintenance.unfinished import SPARED_S, Remains, name_folders, unfinished_recoveries
 from bucketlog.places.departures import none_since
 from bucketlog.protocol import names
@@ -213,7 +214,7 @@ class _Collector:
             head, remains = await self._survey(lambda head: head)
             await self._delete(head, remains)
             garbage = list({entry.key: entry for entry in garbage + remains}.values())
-        await self._finish_passes(former_mirrors)
+        await self._finish_passes(head, former_mirrors)
         heartbeats = await delete_dead_heartbeats(checkout)
         kept_s = 0 if is_asked_for else KEPT_FOR_A_RERUN_S
         await checkout.env.offload(lambda: sweep_workspaces(checkout.folder, checkout.env, kept_s))
@@ -240,14 +241,28 @@ class _Collector:
             )
         return self._report(head, garbage, heartbeats, dry_run=False)
 
-    async def _finish_passes(self, former_mirrors: list[str]) -> None:
+    async def _finish_passes(self, head: Head, former_mirrors: list[str]) -> None:
         await finish_purge(self._checkout)
         if second_passes.FORMER_MIRRORS in self._passes:
             await retire_mirrors(self._checkout, former_mirrors, self._fences)
         if second_passes.LATE_UPLOADS in self._passes:
-            await sweep_mirror(self._checkout, older_than_s=0)
+            await self._delete_late_uploads(head)
         if self._passes:
             await self._checkout.update(partial(second_passes.finishing, passes=self._passes), self._fences, None)
+
+    async def _delete_late_uploads(self, head: Head) -> None:
+        """Those that the floor does not reach. What a later recovery may have left out is no part of the erasure."""
+        checkout, client = self._checkout, self._client
+        await sweep_mirror(checkout, older_than_s=0)
+        erased, base = await checkout.read(
+            lambda view: (erasures.erased_through(view), second_passes.base_of_erasure(view)), None
+        )
+        forks = [it.fork for it in head.index.lineages if it.cause == "recover" and it.fork and it.fork.round > erased]
+        if forks and (spared_below := first_collected_round(client, head, self._history_s)):
+            late = await erased_among_spared(client, checkout.store_id, base, erased, spared_below)
+            await client.delete([entry.key for entry in late])
+        if checkout.erase_pruned_output:
+            await checkout.erase_pruned_output(checkout, min(at.commit for at in [*forks, head.position]))
 
     async def _delete(self, head: Head, garbage: list[Listed]) -> None:
         """Some of it may be the only spares of rounds that are not sealed yet, so those are first stored again."""
@@ -267,7 +282,8 @@ class _Collector:
         last_round = min(at := self._oldest.position.round, names.round_of(self._oldest.key) or at)
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
             notes.append(erasures.noting(last_round))
-            notes.append(second_passes.after_late_requests(second_passes.LATE_UPLOADS, self._client.time()))
+            now = self._client.time()
+            notes.append(second_passes.after_late_requests(second_passes.LATE_UPLOADS, now, self._oldest.key))
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]
         if self._drops_history:
             notes += await self._checkout.read(partial(dates.noting, costs_a_commit=not news), None)

@@ -41,7 +41,7 @@ class Dropped(Struct, frozen=True):
     def is_held_by(self, rounds: Mapping[str, int], copy: Head | None) -> bool:
         """Of a place with those objects, and that last `head`. An erasure there would have left none of its history."""
         began = copy.index.history_round if copy else max(rounds.values(), default=math.inf)
-        if began < self.erased or any(_ends_by(self.erased, key, round) for key, round in rounds.items()):
+        if began < self.erased or any(ends_by(self.erased, key, round) for key, round in rounds.items()):
             return True
         later = (
             ref.position.time for ref in (copy.index.snapshots if copy else ()) if ref.position.round >= self.collected
@@ -49,7 +49,7 @@ class Dropped(Struct, frozen=True):
         return began < self.collected and next(later, math.inf) > self.kept_since
 
 
-def _ends_by(last: int, key: str, round: int) -> bool:
+def ends_by(last: int, key: str, round: int) -> bool:
     """A later snapshot or round may refer to an older part or attachment."""
     if "/parts/" in key or "/attachments/" in key:
         return False

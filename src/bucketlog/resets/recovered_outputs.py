@@ -21,6 +21,7 @@ class JobOutputs(NamedTuple):
     """What the ledger says of the objects that hold jobs' output."""
 
     shared: Callable[[LocalView], list[str]]  # the last one of each attempt
+    late: Callable[[LocalView], list[str]]  # those of them that may never have been stored
     pruned: Callable[[LocalView, list[str]], list[str]]  # of these keys, those whose jobs are gone
 
 
@@ -58,10 +59,14 @@ class RecoveredOutputs:
     async def _on_lacking(self) -> str:
         if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):
             return ""
-        lacking.difference_update(await list_outputs(self._checkout.client))
+        found = set(await list_outputs(self._checkout.client))
         for place in self._places:
             async with aclosing(place.client()) as old:
-                lacking.difference_update(await list_outputs(old))
+                found.update(await list_outputs(old))
+        if lacking := lacking - found:
+            late = await self._checkout.env.offload(partial(self._ledger.late, self._checkout.local.view()))
+            begun = set(map(dirname, found))
+            lacking.difference_update(end for end in late if dirname(end) in begun)
         return bool(lacking) * (
             f" The shared output of {len(lacking):,} of the jobs' attempts was not found. If a backup has it, name "
             f"that with --output-from, or copy its {names.OUTPUTS} to the new place afterwards."
@@ -72,12 +77,12 @@ class RecoveredOutputs:
         if not (survey.is_elsewhere or survey.purge):  # a rollback also brings back what was erased
             return
         there, shared = set(await list_outputs(client)), await self._shared()
-        attempts = set(map(dirname, shared))
         for place in self._places if survey.is_elsewhere else ():
             async with aclosing(place.client()) as old:
                 lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
                 if place is self._source:
-                    lacking = [entry for entry in lacking if dirname(entry.key) in attempts]
+                    named = await client.env.offload(partial(self._named, [entry.key for entry in lacking]))
+                    lacking = [entry for entry in lacking if entry.key in named]
                 unread: dict[str, Unavailable] = {}
                 there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
                 survey.waivers.do_without_all(old, unread)
@@ -91,6 +96,12 @@ class RecoveredOutputs:
                 await client.delete(await client.env.offload(find))
             except Unavailable as error:  # which must not keep the store down
                 logger.warning("Deleted jobs' output stays until `bucketlog gc --keep-history 0` is run: %s", error)
+
+    def _named(self, keys: list[str]) -> set[str]:
+        """Those of the ledger's attempts, however these ended. Pruning alone would spare later attempts too."""
+        view = self._checkout.local.view()
+        begun = names.outputs_through(keys, view.position.commit)
+        return set(begun).difference(self._ledger.pruned(view, begun))
 
     async def _shared(self) -> list[str]:
         return await self._checkout.env.offload(partial(self._ledger.shared, self._checkout.local.view()))

@@ -4,6 +4,7 @@ The runner keeps it in its own checkout, and puts it in the bucket too if the de
 """
 
 import asyncio
+import math
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -24,7 +25,7 @@ from bucketlog.jobs.model import Attempt, Job
 from bucketlog.jobs.output.result_file import ResultFile, result_files
 from bucketlog.local.disk import disk_errors, entries, replace_file
 from bucketlog.local.view import LocalView
-from bucketlog.protocol.names import OUTPUTS, SHARED_OUTPUT
+from bucketlog.protocol.names import OUTPUTS, SHARED_OUTPUT, outputs_through
 from bucketlog.protocol.records import prefix_end
 
 
@@ -85,9 +86,9 @@ async def with_output(checkout: Checkout, job: Job) -> Job:
     return replace(job, attempts=[await _filled(checkout, job.id, attempt) for attempt in job.attempts])
 
 
-async def delete_shared_of_pruned(checkout: Checkout, prefix: str = OUTPUTS) -> None:
+async def delete_shared_of_pruned(checkout: Checkout, prefix: str = OUTPUTS, last_generation: float = math.inf) -> None:
     listed = [entry.key for entry in await checkout.client.whole_listing(prefix)]
-    await checkout.client.delete(await of_pruned_jobs(checkout, listed))
+    await checkout.client.delete(await of_pruned_jobs(checkout, outputs_through(listed, last_generation)))
 
 
 async def of_pruned_jobs(checkout: Checkout, object_keys: Iterable[str]) -> list[str]:
