@@ -15,5 +15,8 @@ bidirectional controls as they are stored. JSON still escapes ESC and the other 
 
 **Test.** `test_an_export_is_escaped_only_for_a_terminal`.
 
-Still open: A piped export passes C1 controls to whatever shows it. Nothing more was tried. Escaping them again needs an
-import that restores the value's own bytes. The test of this is in `tests/known_issues/test_open_exposed_values.py`.
+Still open: A piped export passes C1 controls to whatever shows it. Escaping them again was tried: the import stores the
+escape, so the value has other bytes. Undoing escapes on import would instead change values that were stored with them.
+U+0090 has two stored spellings and one safe one, so no spelling alone can keep both promises. What is left is a mark on
+each line, which was not built: it changes the format, older imports would ignore it, and CSV has no escapes at all.
+The test of this is in `tests/known_issues/test_open_exposed_values.py`.

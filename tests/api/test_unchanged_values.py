@@ -7,7 +7,8 @@ from dataclasses import dataclass, make_dataclass
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
-from typing import Any, NamedTuple, TypedDict
+from typing import Annotated, Any, NamedTuple, TypedDict
+from uuid import UUID
 
 import msgspec
 import pyarrow
@@ -78,7 +79,9 @@ async def test_a_typed_read_that_would_round_is_refused(world):
     db, late = (await world.start("a")).db, "2027-01-01T23:59:59.999999999Z"
     for value, type in [
         ([LONG, float(LONG)], set[float]),
-        ([LONG, LONG + Decimal("1e-20")], list[float]),
+        ([LONG, LONG + Decimal("1e-20")], set[float]),
+        ([1.0, Decimal("1.00000000000000003"), math.nextafter(1, 2)], set[float]),
+        ({str(LONG): 1}, dict[float, int]),
         ({"at": late}, dict[str, datetime]),
         ({late: 1}, dict[datetime, int]),
         ("01:02:03.1234567", time),
@@ -91,6 +94,51 @@ async def test_a_typed_read_that_would_round_is_refused(world):
             list(await db.scan(type=type))
     await db.put("a", [late, "2027-01-01T23:59:59.999999000Z"])
     assert (await db.get("a", type=tuple[str, datetime])).value[1].microsecond == 999999
+
+
+@virtual
+async def test_a_typed_read_does_not_undo_what_the_type_rounds_or_bounds(world):
+    @dataclass
+    class Bill:
+        total: float
+        share: float
+        kept: float
+        copy: float = 0.0
+
+        def __post_init__(self):
+            self.total, self.share, self.copy = round(self.total, 2), min(self.share, 1.0), self.kept
+
+    db, over = (await world.start("a")).db, ExactFloat("1.00000000000000004")
+    await db.put("a", dict.fromkeys(["total", "share", "kept"], over))
+    assert vars((await db.get("a", type=Bill)).value) == {"total": 1.0, "share": 1.0, "kept": over, "copy": over}
+    await db.put("a", over)
+    assert (await db.get("a", type=Annotated[float, msgspec.Meta(ge=1.0)])).value == over
+    with pytest.raises(InvalidInput, match="<= 1"):
+        await db.get("a", type=Annotated[float, msgspec.Meta(le=1.0)])
+
+
+@virtual
+async def test_long_numbers_are_kept_under_respelled_keys_and_beside_their_like(world):
+    db, numbers = (await world.start("a")).db, [ExactFloat(LONG + Decimal("1e-20")), float(LONG), ExactFloat(LONG)]
+    for key, type in ("2027-01-01T00:00:00+00:00", datetime), ("ABCDEF01" * 4, UUID), ("text", str):
+        for value in numbers[:1], numbers:
+            await db.put("a", {key: value})
+            assert [*(await db.get("a", type=dict[type, list[float]])).value.values()] == [value]
+
+
+@virtual
+async def test_a_type_that_sorts_never_gives_one_row_anothers_digits(world):
+    @dataclass
+    class Ranking:
+        rows: list[tuple[float, str]]
+
+        def __post_init__(self):
+            self.rows.sort()
+
+    db = (await world.start("a")).db
+    await db.put("a", {"rows": [[Decimal("1.00000000000000004"), "a"], [1.0, "b"]]})
+    with pytest.raises(InvalidInput, match="would round"):
+        await db.get("a", type=Ranking)
 
 
 @virtual

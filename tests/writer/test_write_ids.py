@@ -203,11 +203,13 @@ def test_ctrl_c_as_a_blocking_call_is_handed_over_names_no_other_threads_write(u
     monkeypatch.setattr(Replica, "swap", held)
     with bucketlog.open(tmp_path, follow=False) as db, ThreadPoolExecutor() as pool:
         other, loop = pool.submit(db.put, "other", 1), loops.get()
-        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as interruption:
-            patch.setattr(loop, "_call_soon", partial(interrupt_main_thread, loop._call_soon))
-            loop.call_soon_threadsafe(int)
-        ids = write_ids(interruption.value)
-        resumed.set()
+        try:
+            with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as interruption:
+                patch.setattr(loop, "_check_closed", partial(interrupt_main_thread, loop._check_closed))
+                loop.call_soon_threadsafe(int)
+            ids = write_ids(interruption.value)
+        finally:
+            resumed.set()
         assert not ids and other.result()
 
 
