@@ -170,7 +170,7 @@ class Timekeeper:
         return self._env.now() + self._used_offset_s
 
     def present(self) -> float:
-        """What jobs are dated by. Unlike `time`, it does not follow a jump that this machine contradicts."""
+        """What delays count from. Unlike `time`, it does not follow a jump that this machine contradicts."""
         return self.earliest() if self.is_settled else self.time() - _ROUNDING_S
 
     def present_at_latest(self) -> float:
@@ -189,7 +189,14 @@ class Timekeeper:
 
     def fine_time(self) -> float:
         """Rounding puts `time` up to a second out, either way. This machine's clock serves within that."""
-        coarse, own = self.time(), self._env.wall_time()
+        return self._refined(self.time())
+
+    def job_time(self) -> float:
+        """What jobs are dated by. It follows the same dates as `present`, but is as fine as `fine_time`."""
+        return self._refined(self.latest_likely() if self.is_settled else self.time())
+
+    def _refined(self, coarse: float) -> float:
+        own = self._env.wall_time()
         return min(max(own, coarse - _ROUNDING_S), coarse + _ROUNDING_S) if _agree(own, coarse) else coarse
 
     def latest_likely(self) -> float:
@@ -197,8 +204,8 @@ class Timekeeper:
         return max(self._candidates())
 
     def latest(self) -> float:
-        """It is no later than this, so what must be kept for a while is counted from here."""
-        return self.latest_likely() if self.is_proven else max(self.latest_likely(), self._env.wall_time())
+        """But for rounding it is no later than this, so what must be kept for a while is counted from here."""
+        return self.job_time() if self.is_proven else max(self.latest_likely(), self._env.wall_time())
 
     def proven_bounds(self) -> tuple[float, float]:
         """The earliest and the latest, for steps that cannot be undone. Any source that is not disproved counts."""

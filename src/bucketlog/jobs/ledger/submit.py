@@ -9,7 +9,7 @@ from typing import Any, Final, TypeVar, get_args
 import msgspec
 from msgspec.structs import replace
 
-from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S
+from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S, Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs.ledger import keys, ledger
@@ -37,7 +37,7 @@ MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
 _CLOCK_CHECK_S: Final = 1.0
-_CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a job is dated by
+_CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a delay counts from
 
 NewJobs = dict[str, JobRecord]
 
@@ -57,7 +57,7 @@ def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
 
 def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, Any]) -> str:
     """Check it, and give its id."""
-    stored, id = _new_job(submission, checkout.clock.present()), submission.get("id")
+    stored, id = _new_job(submission, checkout.clock), submission.get("id")
     id = f"{stored.name}-{checkout.env.random.randbytes(8).hex()}" if id is None else require_id(id)
     if not _is_same(jobs.setdefault(id, stored), stored):
         raise InvalidInput(f"Two different jobs have the id {id!r}. Give each its own.")
@@ -137,12 +137,15 @@ async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     elif jobs and not checkout.clock.has_heard:
         await checkout.sync()
     clock = checkout.clock
-    now = round(clock.present_at_latest() if is_delayed and _is_behind_the_log(checkout) else clock.present(), 3)
-    if all(abs(now - job.submitted_at) < _CLOCK_CHECK_S for job in jobs.values()):
+    now = round(clock.job_time(), 3)
+    start = clock.present_at_latest() if is_delayed and _is_behind_the_log(checkout) else clock.present()
+    errors_s = [now - job.submitted_at for job in jobs.values()]
+    errors_s += [start - job.delay_began_at for job in jobs.values() if job.due_at]
+    if all(abs(error_s) < _CLOCK_CHECK_S for error_s in errors_s):
         return False
     for id, job in jobs.items():
-        due_at = job.due_at and round(now + job.due_at - job.submitted_at, 3)
-        jobs[id] = replace(job, submitted_at=now, due_at=due_at)
+        dated = replace(job, submitted_at=now)
+        jobs[id] = dated.delayed(start, job.due_at - job.delay_began_at) if job.due_at else dated
     return True
 
 
@@ -161,7 +164,7 @@ def _is_behind_the_log(checkout: Checkout) -> bool:
 
 def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:
     """A result's jobs, with their delays counted from its completion."""
-    delays = {id: job.due_at - job.submitted_at - _CLOCK_LAG_S for id, job in jobs.items() if job.due_at}
+    delays = {id: job.due_at - job.delay_began_at - _CLOCK_LAG_S for id, job in jobs.items() if job.due_at}
     return jobs | {id: delayed_by_runner(checkout, jobs[id], delay_s) for id, delay_s in delays.items()}
 
 
@@ -208,7 +211,7 @@ async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:
     return await checkout.read(lambda view: adding(view, jobs, checkout.clock.latest()), None)
 
 
-def _new_job(submission: Any, now: float) -> JobRecord:
+def _new_job(submission: Any, clock: Timekeeper) -> JobRecord:
     if not isinstance(submission, Mapping) or "name" not in submission or submission.keys() - _FIELDS:
         raise InvalidInput(f"A job to submit is an object with a name, and only these fields: {', '.join(_FIELDS)}.")
     queue, priority, delay = submission.get("queue"), submission.get("priority"), submission.get("delay", 0)
@@ -217,16 +220,16 @@ def _new_job(submission: Any, now: float) -> JobRecord:
     require_number(delay, "delay", 0, MAX_WAIT_S)
     if (when := submission.get("when", "done")) not in get_args(When):
         raise InvalidInput(f'`when` must be "done" or "ended", not {when!r}.')
-    return JobRecord(
+    job = JobRecord(
         require_label(submission["name"], "job name"),
-        round(now, 3),
+        round(clock.job_time(), 3),
         encode_args(submission.get("args")),
         queue=None if queue is None else require_label(queue, "queue"),
         priority=priority,
-        due_at=round(now + _CLOCK_LAG_S + delay, 3) if delay else None,
         after=_dependencies(submission.get("after", ())),
         when=when,
     )
+    return job.delayed(clock.present(), _CLOCK_LAG_S + delay) if delay else job
 
 
 def _dependencies(after: Any) -> list[str]:

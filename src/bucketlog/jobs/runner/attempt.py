@@ -113,7 +113,7 @@ class LiveAttempt:
         self._is_brief = True
         self._find_next: NextFinder | None = None
         self._definition = job = runner.definitions[entry.stored.name]
-        started_at = round(max(runner.checkout.clock.time(), entry.stored.submitted_at), 3)
+        started_at = round(max(runner.checkout.clock.fine_time(), entry.stored.submitted_at), 3)
         claim = JobClaim(runner.name, runner.readiness.capabilities.hash, started_at, job.attempts, job.keep_days)
         queue = entry.stored.queue or routes.decode(runner.board.marks.get(routes.route_key(entry.stored.name)))
         priority = job.priority if entry.stored.priority is None else entry.stored.priority
@@ -526,7 +526,7 @@ class LiveAttempt:
 
         async def completion(job: OwnJob) -> tuple[JobRecord, Request]:
             await self._share_output()
-            now, is_cancelled = self._checkout.clock.present(), job.stored.state == "cancelled"
+            now, is_cancelled = self._checkout.clock.job_time(), job.stored.state == "cancelled"
             attempt = custody.claim.attempt(
                 "cancelled" if is_cancelled else outcome,
                 now,

@@ -37,10 +37,10 @@ async def time_out(checkout: Checkout, call: Call, mark: StragglerMark, ttl_s: f
             return None
         entry, claim, grant = held
         if entry.stored.state == "cancelled":
-            attempt = claim.attempt("cancelled", clock.present())
+            attempt = claim.attempt("cancelled", clock.job_time())
         else:
             error = f"It ran past its timeout of {call.timeout_s:g} s, and its runner is blocked."
-            attempt = claim.attempt("timeout", clock.present(), error=error)
+            attempt = claim.attempt("timeout", clock.job_time(), error=error)
         stored = record_after(checkout, entry.stored, claim, attempt, call.retry_delay_s)
         return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
 
@@ -107,7 +107,7 @@ async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: V
     while held := await checkout.read(lambda view: _held(view, child), 0):
         entry, claim, grant = held
         outcome, error, result = Verdict("cancelled") if entry.stored.state == "cancelled" else verdict
-        attempt = claim.attempt(outcome, checkout.clock.present(), exit_status=ending.exit_status, error=short(error))
+        attempt = claim.attempt(outcome, checkout.clock.job_time(), exit_status=ending.exit_status, error=short(error))
         stored = record_after(checkout, entry.stored, claim, attempt, child.retry_delay_s)
         saved, jobs = result or (Request(), {})
         holds = await checkout.read(partial(consequences, checkout, entry=entry, stored=stored, jobs=jobs), None)

@@ -107,6 +107,7 @@ class Scheduler:
 
     def _due_request(self, view: LocalView) -> Request:
         now, latest, due_time = self._clock.earliest(), self._clock.proven_bounds()[1], self._clock.due_time()
+        submitted_at = round(self._clock.job_time() if self._clock.is_proven else due_time, 3)
         jobs: submit.NewJobs = {}
         requests: list[Request] = []
         size = 0
@@ -127,7 +128,7 @@ class Scheduler:
                 requests += [way] if way else []
             for id in (cron.slot_id(entry.name, slot) for slot in slots):
                 if not ledger.load(view, id):
-                    jobs[id] = JobRecord(entry.name, round(due_time, 3), terms.args)
+                    jobs[id] = JobRecord(entry.name, submitted_at, terms.args)
             requests.append(entry.saving(progress))
             size += len(terms.args) * (len(slots) + 1)
             if len(jobs) >= _BATCH_JOBS or size >= _BATCH_BYTES:

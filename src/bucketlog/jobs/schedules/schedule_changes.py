@@ -63,7 +63,7 @@ class Planner:
 
     def __init__(self, clock: Timekeeper, view: LocalView) -> None:
         self._view = view
-        self._now, self._latest = clock.present(), clock.proven_bounds()[1]
+        self._now, self._latest = clock.job_time(), clock.proven_bounds()[1]
 
     def listing(self) -> list[Schedule]:
         entries = (schedules.load(self._view, name) for name in schedules.stored_names(self._view))
