@@ -87,3 +87,35 @@ def test_a_handler_of_ctrl_c_can_still_write(node):
         db.close();
     """)
     assert saved["commit"] == 3
+
+
+def test_no_copy_turns_a_long_number_into_an_object(db, node):
+    db.put("a", {"id": 2**60})
+    errors = node("""
+        const db = connect(), { value } = await db.call("get", { key: "a" });
+        const copies = [structuredClone, (it) => JSON.parse(JSON.stringify(it)), (it) => ({ id: { ...it.id } })];
+        const puts = copies.map(async (copy) => db.call("put", { key: "a", value: copy(value) }));
+        console.log(JSON.stringify((await Promise.allSettled(puts)).map((it) => it.reason?.name)));
+        db.close();
+    """)
+    assert errors == ["DataCloneError", "RangeError", "TypeError"]
+    assert db.get("a").value == {"id": 2**60}
+
+
+def test_a_length_of_time_may_be_text(db, node):
+    delays, left_s, errors = node("""
+        const db = connect();
+        await db.call("jobs.submit", { name: "j", id: "a", delay: "1h" });
+        await db.call("commit", { submit: [{ name: "j", id: "b", delay: "1h", args: { delay: "1h" } }] });
+        const jobs = await db.call("jobs.list", { max_staleness: "0s" });
+        const { name, generation, left_s } = await db.call("lease", { name: "x", ttl: "4m", wait: "1m" });
+        await db.call("lease.release", { name, generation });
+        await db.call("jobs.cancel", { id: "a" });
+        await db.call("jobs.wait", { id: "a", timeout: "1m" });
+        const odd = ["soon", "", "5", "-1h"].map((delay) => db.call("jobs.submit", { name: "j", delay }));
+        const errors = (await Promise.allSettled(odd)).map((it) => it.reason?.error);
+        console.log(JSON.stringify([jobs.map((job) => job.due_at - job.submitted_at), left_s, errors]));
+        db.close();
+    """)
+    assert delays == pytest.approx([3600, 3600], abs=5) and 120 < left_s <= 240
+    assert errors == ["InvalidInput"] * 4 and db.jobs.show("b").args == {"delay": "1h"}

@@ -165,4 +165,4 @@ async def dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetim
     if not isinstance(when, timedelta):
         return when
     await db.sync()
-    return checkout_of(db).clock.time() - when.total_seconds()
+    return checkout_of(db).clock.fine_time() - when.total_seconds()

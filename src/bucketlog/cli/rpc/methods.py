@@ -15,7 +15,7 @@ from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.results import Position
-from bucketlog.cli.options import commit_or_moment, dated, moment
+from bucketlog.cli.options import commit_or_moment, dated, moment, span
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
 from bucketlog.errors import InvalidInput, Unavailable
@@ -24,6 +24,7 @@ from bucketlog.jobs.model import MAX_WAIT_S, require_number
 _ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
 _READS_OF_THE_COPY: Final = {"get", "get_many", "scan", "ls", "watch", "jobs.list", "jobs.show", *_ALWAYS_CURRENT}
 _PLACES: Final = "at", "after"  # the parameters that turn such a read to the log
+_SPANS: Final = "delay", "ttl", "wait", "timeout", "max_staleness"
 
 
 class Kind(enum.Enum):
@@ -76,6 +77,8 @@ class Call:
         if not isinstance(params := {} if request.params in (None, []) else request.params, dict):
             raise InvalidInput('Give parameters by name, as in "params": {"key": "a"}.')
         method.require_fit(request.method, params)
+        for fields in params, *(jobs if isinstance(jobs := params.get("submit"), list) else ()):
+            _turn_spans_to_seconds(fields)
         self.id, self.kind, self.keys = request.id, method.kind, _keys_of(request.method, params)
         self._name, self._method, self._params = request.method, method, params
         self.may_write = self.kind is Kind.WRITE or self._name == "lease"
@@ -131,6 +134,13 @@ class Call:
             result = await result
         is_listing = self.kind is Kind.READ and isinstance(result, list | AsyncIterable)
         return await bounded_list(result) if is_listing else result
+
+
+def _turn_spans_to_seconds(fields: object) -> None:
+    for name in _SPANS:
+        if isinstance(fields, dict) and isinstance(text := fields.get(name), str):
+            with suppress(ArgumentTypeError):  # the API refuses it
+                fields[name] = span(text)
 
 
 def _keys_of(method: str, params: dict[str, Any]) -> set[str] | None:
