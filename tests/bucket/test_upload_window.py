@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Hint, Stored, Traffic, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, Stored, Traffic, Unknown
 from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog.tasks import run_each
 from bucketlog_lab.simulation import virtual
@@ -49,3 +49,29 @@ async def test_many_middling_ones_get_the_time_that_they_need_together():
     client = BucketClient(link, VirtualEnvironment(), 30)
     await asyncio.gather(*(client.create(f"attachment{number}", bytes(160_000)) for number in range(30)))
     assert link.sent <= 4 * 30
+
+
+class BurstyLink(ProxiedLink):
+    """The first upload lands unseen, so the later ones are refused. Downloads move every 2 s."""
+
+    downloads = 0
+
+    async def put(self, key, body, replaces, timeout_s):
+        reply = await super().put(key, body, replaces, timeout_s)
+        return Unknown(Hint.RACED, "HTTP 412") if isinstance(reply, Stored) and key != SPOT_CHECK else reply
+
+    async def get(self, key, timeout_s):
+        self.downloads += 1
+        for _ in range(20):
+            await asyncio.sleep(min(2, timeout_s))
+            if timeout_s < 2:
+                return Unknown(Hint.FAILED, "timed out", is_timeout=True)
+            self.traffic.moved_bytes += len(PART) // 20
+        return Fetched(PART, "etag", len(PART))
+
+
+@virtual
+async def test_one_that_outlasts_the_timeout_is_read_back_only_once():
+    link = BurstyLink(90e3)
+    await BucketClient(link, VirtualEnvironment(), 30).create("attachment", PART)
+    assert link.downloads == 1

@@ -7,7 +7,7 @@ import math
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from functools import partial
 from typing import TypeVar
 from weakref import ref
@@ -319,7 +319,8 @@ class BucketClient:
 
     def _tries(self, action: Action, request: Callable[[float], Awaitable[T | Unknown]]) -> OverlappingTries[T]:
         timed = partial(self._timed, action, request)
-        return OverlappingTries(timed, lambda: self.bucket.traffic, self._timeout_s(action), self.patience_s, _left_s)
+        usual_s = Context().run(self._timeout_s, action)  # they get their own deadline, and the caller's may be spent
+        return OverlappingTries(timed, lambda: self.bucket.traffic, usual_s, self.patience_s, _left_s)
 
     def tries_at_range(self, key: str, start: int, length: int) -> OverlappingTries[Fetched | NotModified]:
         return self._tries(Action.READ, lambda s: self.bucket.get(key, start=start, length=length, timeout_s=s))
