@@ -1,6 +1,6 @@
 # hang-37: concurrent puts do not get through a slow uplink beside other writers
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -17,3 +17,18 @@ the 100 puts took under 20 s.
 Cost: A process's first burst of over 256 KiB takes a round or two more.
 
 Test: `tests/writer/test_stranded_writers.py`.
+
+Still open: That test passes on seeds 0 to 9, and fails on 8 of seeds 10 to 49. The puts are saved, but their 2 MB cost up
+to 4.2 MB of uploads. In seeds 13 and 40, a trace shows `Posting.is_let_down` taking the writer for ignored while the
+combiner is making rounds. It counts from `first_sent_at`, which includes the post's own upload. The writer claims the
+role, uploads a `head` of 250 to 525 kB in vain, and posts again. Seen only in simulation.
+
+Failed attempts, each undone:
+
+| Change | Seeds of 40 that still fail |
+|---|---|
+| A finished upload's time does not count as the combiner's silence | 8 |
+| That, and no claim while over 64 KiB of posts are on their way | 7 |
+| A write that was posted once counts as ignored only from its arrival | 7, with up to 3.1 MB |
+
+Its test is in `tests/known_issues/test_open_slow_links.py`.
