@@ -20,5 +20,7 @@ without end hung it (holm-06). The test of this is in `tests/known_issues/test_o
 
 No backup can have it all. Let another job end, and the last be deleted, just before each read of an output arrives.
 Then every `head` since the call lists a job whose output the backup cannot read, and it must copy one of them. Only
-holding deletions back would help, but `job delete` must erase at once, and a backup may have keys that only read. What
-is left to try is a note in the backup that the output was deleted, so that `verify` passes.
+holding deletions back would help, but `job delete` must erase at once, and a backup may have keys that only read.
+
+The tester `race`, a model, checked that by reading. It does not show that this bug has no fix: a note in the backup that the
+output was deleted would let `verify --bucket` pass. That is untried, so the bug stays open.

@@ -18,13 +18,15 @@ Test: `test_a_checkout_that_joined_later_knows_where_the_store_has_been`, in `te
 
 Later: `upgrade` writes the record for a move by an older release. It goes by its checkout's own note, and by the moves
 in the kept history, so any checkout will do while that has them. A commit's message only says where to look: the place
-is recorded if it has this store's forwarding address. A commit of its own for that made a distant upgrade from format 1
+is recorded if it has this store's forwarding address, or no sound `head` (race-06).
+A commit of its own for that made a distant upgrade from format 1
 time out, so it goes in the upgrade's. For this, `upgrade` reads the kept log up to an hour after the home was made. The
 tests are in `tests/copies/test_recovery_evidence.py`.
 
-Still open: A later joiner can start a second store until `upgrade` has run. Only reading the history at every join
-would end that.
+Still open: A later joiner can start a second store until `upgrade` has run, and for good if this release drops the move's
+commit first. Both have an untried mend: upkeep could read the history once for each store, and `gc` and upkeep could record
+moves before they drop them. The test of both is in `tests/known_issues/test_open_second_stores.py`.
 
-No fix exists once the move's commit is dropped, if no checkout that followed it upgrades the store. Older releases name
-the old place only in that commit and in those checkouts. The joiner's disk and the new place then hold nothing that names
-it, and it may be any prefix of any bucket. The test of both is in `tests/known_issues/test_open_second_stores.py`.
+No fix exists only if an older release has dropped that commit, and no checkout that followed the move is left. Older
+releases name the old place only in that commit and in those checkouts, and it may be any prefix of any bucket. The tester
+`race`, a model, checked this: after 0.3.0's `gc --keep-history 0`, no object at the new place held the old URL.

@@ -9,10 +9,11 @@ original and sent its checkouts to the rehearsal's records. No release had this.
 
 Cause: A forced recovery kept the original's `left/` records, and any forwarding address at those places was followed.
 
-Fix: A forced recovery deletes those records, unless it is at the store's own place. An address is followed only from a
+Fix: A forced recovery elsewhere deletes those records (race-01).
+An address is followed only from a
 place whose known steps lead to this one, since release 0.3.0 keeps the records.
 
-Cost: After a forced recovery elsewhere, later ones check none of the places from before it.
+Cost: Later recoveries of that store check none of the places from before it. What is left of this bug is race-05.
 
 Test: `test_the_recovery_of_a_rehearsal_leaves_the_places_of_the_original_alone`, in
 `tests/copies/test_recovery_evidence.py`.

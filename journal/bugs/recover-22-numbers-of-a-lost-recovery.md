@@ -40,4 +40,6 @@ a lost write (wrong-15). No fix exists for either that keeps the promises of 0.3
   the one that had none it waits for a saved write, and must succeed. So refusing bare numbers would fail every such wait, for
   ever, in any store that was once restored.
 
+The tester `race`, a model, checked this proof by reading. It holds as long as the jump of a billion must stay.
+
 The test is in `tests/known_issues/test_open_rollbacks.py`.

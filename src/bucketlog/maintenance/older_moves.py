@@ -1,7 +1,7 @@
 """The moves of older releases left no record. The messages of their commits say where to look for them."""
 
 import re
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 
 from bucketlog.bucket.client import Missing, logger
 from bucketlog.checkout import Checkout
@@ -11,14 +11,14 @@ from bucketlog.places.departures import recorded_places
 from bucketlog.protocol.places import Home
 from bucketlog.resets.head_status import examine
 
-_MESSAGE = re.compile(r"move from (s3://.+?) to s3://")
+_MESSAGE = re.compile(r"move from (s3://.+?) to (s3://.+)")
 _OPENING_S = 3600.0  # a move opens its place this soon after it has made the home
 
 
 async def unrecorded_moves(checkout: Checkout, home: Home) -> dict[str, str]:
     """Where the store went from each place on this server that the kept history names."""
-    steps = {}
-    for url in sorted(await _named_in_history(checkout, home) - await checkout.read(recorded_places, None)):
+    steps, named = {}, await _named_in_history(checkout, home)
+    for url in sorted(named.keys() - await checkout.read(recorded_places, None)):
         async with aclosing(checkout.client.at(url)) as left:
             left.patience_s /= 3
             try:
@@ -28,12 +28,22 @@ async def unrecorded_moves(checkout: Checkout, home: Home) -> dict[str, str]:
                 continue
         if found.store_id == checkout.store_id and found.forward and found.forward.endpoint is None:
             steps[url] = found.forward.url
+        elif found.store_id is None:  # a rollback can fill an emptied place again
+            steps[url] = named[url]
     return steps
 
 
-async def _named_in_history(checkout: Checkout, home: Home) -> set[str]:
-    urls, log = set[str](), CommitLog(checkout, Query(until=abs(home.id) + _OPENING_S, brief=True))
-    with suppress(HistoryGone, Missing, Corrupt):  # damage to the history must not stop an upgrade
+async def _named_in_history(checkout: Checkout, home: Home) -> dict[str, str]:
+    steps, log = dict[str, str](), CommitLog(checkout, Query(until=abs(home.id) + _OPENING_S, brief=True))
+    try:
         while commits := await log.next_batch():
-            urls |= {named[1] for each in commits if not each.count and (named := _MESSAGE.match(each.message))}
-    return urls
+            moves = (_MESSAGE.match(each.message) for each in commits if not each.count)
+            steps |= {move[1]: move[2] for move in moves if move}
+    except HistoryGone:
+        pass
+    except (Missing, Corrupt, Unavailable) as error:  # damage to the history must not stop an upgrade
+        logger.warning(
+            "If an older release ever moved this store, run `bucketlog upgrade` again once its history can be read. %s",
+            error,
+        )
+    return steps

@@ -14,7 +14,7 @@ from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.places import Forward, Handover, Home, closed_head, forward_in
 from bucketlog.protocol.position import Position
-from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, replace_head
+from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import mark_end, read_end_mark
@@ -227,7 +227,7 @@ class Predecessors:
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
             rival = await mark_ends(old, held, waits, found if found.head else place.found, body, waivers)
-            self._require_seen(place, rival)
+            await self._yield_to_rival(old, place, rival)
             await _keep_address(old, held, forward)
 
     async def finish_closings(
@@ -242,17 +242,29 @@ class Predecessors:
             if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
                 async with aclosing(place.client()) as old:
                     mark = closed_head(held.store_id, forward, Handover())
-                    self._require_seen(place, await mark_ends(old, held, waits, place.found, mark, waivers))
+                    rival = await mark_ends(old, held, waits, place.found, mark, waivers)
+                    await self._yield_to_rival(old, place, rival)
                     await _keep_address(old, held, forward)
                     await require_no_late_round(old, place.found, held)
 
-    def _require_seen(self, place: Place, mark: bytes) -> None:
+    async def _yield_to_rival(self, old: BucketClient, place: Place, mark: bytes) -> None:
         """Its maker may open the place that an end mark leads to, even if the forwarding address was lost."""
-        if (forward := forward_in(mark)) and place.onward(forward) not in self._seen:
+        forward = forward_in(mark)
+        if mark and not forward and not (forward := (await examine(old)).forward):
+            raise Conflict(f"Someone else has just recovered {place.url}, so nothing was recovered.")
+        if forward and place.onward(forward) not in self._seen:
+            await self._withdraw_address(old, mark)
             raise Conflict(
                 f"A move or recovery to {forward.url} had closed {place.url} first, so nothing was recovered. "
                 f"Join the store there. If it is not live there, run `bucketlog recover --to {forward.url}`."
             )
+
+    async def _withdraw_address(self, old: BucketClient, mark: bytes) -> None:
+        """Or checkouts would wait for a place that never opens."""
+        found = await examine(old)
+        is_ours = found.forward and leads_to(old.bucket, found.forward, self._to.bucket)
+        if is_ours and (await examine(self._to)).is_backup:
+            await old.swap(names.HEAD, mark, found.replaces)
 
 
 async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> None:

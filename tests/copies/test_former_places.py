@@ -1,0 +1,124 @@
+"""Which places a store remembers having left, and where those lead after a race."""
+
+import asyncio
+
+import pytest
+from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
+from copies.test_left_out import idle
+from upkeep_helpers import ON_REQUEST, head_of
+
+from bucketlog import Conflict, NotLive
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.request_faults import Fault
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    with World(tuning=ON_REQUEST) as world:
+        yield world
+
+
+async def require_refusal_after_a_rollback(world, earlier, url):
+    joiner = await start_at(world, "joiner", url, follow=False)
+    await asyncio.sleep(1)
+    world.bucket.objects = earlier
+    world.bucket.place(url).objects.clear()
+    with pytest.raises(NotLive, match="takes writes again"):
+        await recover_to(joiner, None)
+    assert open_places(world) == [HOME]
+
+
+async def checkout_of_a_backup_after_a_round_trip(world):
+    [a] = await idle(world, "a")
+    await a.run(a.db.move(NEW))
+    await a.run(a.db.move(HOME))
+    await a.run(a.db.backup(BACKUP))
+    await (drill := await start_at(world, "drill", BACKUP, follow=False)).db.close()
+    return drill
+
+
+@virtual
+async def test_an_upgrade_warns_of_history_that_the_server_cannot_read(world, caplog):
+    [a] = await idle(world, "a")
+    while not head_of(world).index.segments:
+        await a.db.put("k", 1)
+    for _ in range(300):
+        await a.db.put("k", 2)
+    await a.db.snapshot()
+    b = await world.start("b", follow=False)
+    world.bucket.inject("denied", "GET", head_of(world).index.segments[0].key)
+    await b.db.upgrade()
+    assert "run `bucketlog upgrade` again" in caplog.text
+
+
+@virtual
+async def test_an_upgrade_records_an_older_move_from_a_place_that_was_emptied(world, monkeypatch):
+    [a] = await idle(world, "a")
+    earlier = dict(world.bucket.objects)
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+        await a.run(a.db.move(NEW))
+    world.bucket.objects.clear()
+    await (await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
+    await require_refusal_after_a_rollback(world, earlier, NEW)
+
+
+@virtual
+async def test_a_rehearsal_forgets_that_a_silent_original_once_left_its_own_place(world, monkeypatch):
+    drill = await checkout_of_a_backup_after_a_round_trip(world)
+    with monkeypatch.context() as outage:
+        outage.setattr(world.bucket, "fault_for", lambda *_: Fault("denied"))
+        await recover_to(drill, THIRD, force=True)
+    drill = await start_at(world, "drill", THIRD, follow=False)
+    world.bucket.place(THIRD).delete("head")
+    await recover_to(drill, None)
+    assert set(open_places(world)) == {HOME, THIRD}
+
+
+@virtual
+async def test_a_recovery_elsewhere_stops_at_the_mark_of_one_in_place(world):
+    a, b = await idle(world, "a", "b")
+    await b.db.put("k", 1)
+    await a.db.sync()
+    name = names.spare_after(head_of(world).position)
+    mark = world.bucket.inject("hold", "PUT", client="a", when=lambda key: key == name)
+    world.bucket.delete("head")
+    elsewhere = asyncio.ensure_future(recover_to(a, NEW))
+    await mark.reached()
+    world.bucket.delete("head")
+    await recover_to(b, None)
+    world.bucket.heal(mark)
+    with pytest.raises(Conflict):
+        await elsewhere
+    assert open_places(world) == [HOME]
+
+
+async def let_a_move_mark_first(world, to):
+    """Gives the recovery, and a checkout of the old place."""
+    a, b, c = await idle(world, "a", "b", "c")
+    await b.db.put("k", 1)
+    name = names.spare_after(head_of(world).position)
+    mark = world.bucket.inject("hold", "PUT", client="a", when=lambda key: key == name)
+    moving = a.spawn(a.db.move(NEW))
+    await mark.reached()
+    world.bucket.delete("head")
+    swap = world.bucket.inject("hold", "PUT", "head", client="b")
+    recovering = asyncio.ensure_future(recover_to(b, to))
+    await swap.reached()
+    world.bucket.heal(mark)
+    await moving
+    await (await start_at(world, "joiner", NEW, follow=False)).db.put("k", 2)
+    world.bucket.heal(swap)
+    return recovering, c
+
+
+@virtual
+async def test_a_recovery_that_loses_to_a_move_leaves_one_store(world):
+    recovering, c = await let_a_move_mark_first(world, THIRD)
+    with pytest.raises(Conflict):
+        await recovering
+    assert open_places(world) == [NEW]
+    await c.db.sync()
+    assert (await c.db.get("k")).value == 2
