@@ -9,6 +9,9 @@ from bucketlog.environment import Environment
 
 
 class MinutesAgo(Environment):
+    def boot_id(self):
+        return "earlier"  # in this boot the checkout would see that no minutes have passed, and the dates have leapt
+
     def wall_time(self):
         return time.time() - 600
 
