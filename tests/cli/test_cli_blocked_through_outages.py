@@ -197,8 +197,12 @@ def test_its_blocking_write_is_refused_if_the_job_has_ended_meanwhile(cli, teamm
     assert not teammate.get("n").exists
 
 
-@pytest.mark.parametrize("how", ["call", "command", "call with a renewer that is cut off"])
-def test_it_is_refused_though_the_takeover_has_deleted_the_heartbeat_that_it_renewed(cli, teammate, store, url, how):
+@pytest.mark.parametrize(
+    ("how", "status"), [("call", 404), ("command", 404), ("call with a renewer that is cut off", 404), ("call", 403)]
+)
+def test_it_is_refused_though_the_takeover_has_deleted_the_heartbeat_that_it_renewed(
+    cli, teammate, store, url, how, status
+):
     start_blocked(cli, teammate, store, how)
     await_renewals(store, url, 3)
     store.set_faults([Fault("outage", client="runner")])
@@ -209,7 +213,7 @@ def test_it_is_refused_though_the_takeover_has_deleted_the_heartbeat_that_it_ren
     assert outcomes(teammate.jobs.wait("blocker", PATIENCE_S)) == ["lost", "done"]
     until(lambda: heartbeats.isdisjoint(store.list(f"{url}/leases/")))
     (cli.folder / "write").touch()
-    store.clear_faults()
+    store.set_faults([Fault("denied_if_missing")] if status == 403 else [])
     until((cli.folder / "refused").exists)
     assert not teammate.get("n").exists
 

@@ -190,6 +190,11 @@ class Heartbeat:
         """Only once all of its grants are closed or refused. What one try leaves behind, a sweeper deletes."""
         await self._store.bucket.delete([self.key], timeout_s=_DELETE_TIMEOUT_S)
 
+    async def is_missing_by(self, failure: Unknown, timeout_s: float) -> bool:
+        if failure.hint is Hint.DENIED and failure.may_be_missing:
+            failure = await self._explain_denial(failure, timeout_s)
+        return failure.hint is Hint.MISSING
+
     async def _explain_denial(self, denial: Unknown, timeout_s: float) -> Unknown:
         """Under a narrow policy S3 answers 403 for a missing key."""
         if await look_up(self._store.bucket, self.key, timeout_s) is None:

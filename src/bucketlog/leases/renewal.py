@@ -157,7 +157,7 @@ class Renewal:
             await self._confirm(counter, reply.etag, place, timeout_s)
             return
         self._side.note_failure("renew a lease", reply)
-        if reply.hint is Hint.MISSING and self._deadline.has_lapsed:
+        if self._deadline.has_lapsed and await self._heartbeat.is_missing_by(reply, timeout_s):
             self._etag = CREATE  # a write waits for a renewal, and only then asks the log if there was a takeover
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
             place = self._side.bucket
