@@ -31,8 +31,9 @@ Its cost: The stamp lacks the bucket's date. So if the machine's date was only p
 in a sleep, that checkout expires records late for as long.
 
 Still open: A checkout with no stamp from before the leap believes one of under two hours, so a record can go that much
-early. That is a new checkout, one whose machine has restarted, or one whose copy has since been replaced from a
-snapshot. The last could carry its stamp over, which was not tried. For the others no fix exists. Take one run in which
+early. A checkout also forgets a leap if 0.3.0 writes in it and, from reading, if it diverges, loses its state to
+damage, or turns from a copy on demand into a full one. A file of their own could keep the leaps, which was not tried.
+For a new checkout, or one whose machine has restarted, no fix exists. Take one run in which
 a store is silent for 90 minutes, and one in which both dates leap by 90 minutes. A new checkout finds the same bytes
 and the same dates in both. In the first, `gc` must delete a record that is kept for an hour, and so it does in the
 second. A smaller bound than two hours would only move the line, and break the promise that expiry is late by at most a

@@ -381,3 +381,20 @@ async def test_a_checkout_that_was_used_before_both_dates_leapt_expires_nothing_
 async def test_a_writer_that_saw_the_bucket_go_back_under_its_write_says_so_in_its_next_round():
     with World(tuning=UNASKED) as world:
         assert 15 <= await life_of_a_held_write(world, 0, -7, is_followed=True) < 25
+
+
+@pytest.mark.parametrize("importer", ["a", "other"])
+@virtual
+async def test_an_import_makes_no_checkout_forget_that_both_dates_leapt(importer):
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(a := await world.start("a", follow=False), {"t/": "20m"})
+        await a.db.put("t/a", 1)
+        await a.db.close()
+        await (other := await world.start("other", follow=False)).db.close()
+        world.bucket.clock_error_s = a.machine.clock.wall_error_s = other.machine.clock.wall_error_s = 30 * 60
+        async with await world.machine(importer).new_node().open(follow=False) as db:
+            await bulk_import(db, {"u": 1})
+        for wait_s, expired in (0, 0), (19 * 60, 0), (2 * 60, 1):
+            await asyncio.sleep(wait_s)
+            async with await a.machine.new_node().open(follow=False) as db:
+                assert (await db.gc()).expired == expired

@@ -148,6 +148,11 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             leaps=self._leaps_until(confirmation) if is_stamped else (),
         )
 
+    def with_leaps_of(self, replaced: "CopyState", confirmation: Confirmation | None, boot_id: str) -> "CopyState":
+        if confirmation is None or replaced.boot_id != boot_id:
+            return self
+        return replace(self, leaps=replaced._leaps_until(confirmation))
+
     def _leaps_until(self, confirmation: Confirmation) -> tuple[Leap, ...]:
         before, since_s = Moment(self.confirmed_at, self.confirmed_wall), confirmation.sent_at - self.confirmed_at
         has_leapt = before.wall and confirmation.sent_wall > before.wall + since_s + _LEAST_LEAP_S
