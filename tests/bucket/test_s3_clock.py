@@ -63,3 +63,22 @@ def test_an_exact_stamp_spares_the_second_for_a_while_unless_it_is_wrong(stamp_e
     assert now + OFFSET_S - keeper.earliest() == pytest.approx(0.05 if stamp_error_s < 0 else 1)
     now = 100.0
     assert now + OFFSET_S - keeper.earliest() == pytest.approx(1)
+
+
+@pytest.mark.parametrize("stall_s", [0, 10])
+def test_neither_slow_replies_nor_stalls_of_the_process_pass_for_a_step_of_the_dates(stall_s):
+    clock, chance, now = BucketClock(), random.Random(1), 0.0
+
+    def date_before_a_stall():
+        nonlocal now
+        date, now = clock.read(now), now + chance.choice([0, 0, stall_s])
+        return date
+
+    machine = SimpleNamespace(now=lambda: now, wall_time=lambda: now + OFFSET_S)
+    keeper = Timekeeper(SimpleNamespace(time=date_before_a_stall), machine)
+    for _ in range(100):
+        latency_s = chance.choice([0.02, 8])
+        observe(clock, now + latency_s, latency_s=latency_s)
+        now += 2 * latency_s
+        keeper.note_reply()
+        assert keeper.fall_s() == keeper.leap_s(math.inf) == 0

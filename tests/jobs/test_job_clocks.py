@@ -502,3 +502,17 @@ async def test_a_new_runner_follows_a_bucket_that_every_writer_has_found_ahead_f
     await start_runner(world, "runner", starts.definition())
     await until(lambda: starts, 700)
     assert 59 <= true_time() - began_at < 65
+
+
+@virtual
+async def test_a_date_that_is_ahead_shortens_no_delay_though_a_writer_has_only_just_seen_it_jump(world, starts):
+    me, began_at = await world.start("me", follow=False), true_time()
+    await me.db.jobs.submit("job", delay=200)
+    await asyncio.sleep(10)
+    world.bucket.clock_error_s = 60
+    await (await world.start("writer", follow=False)).db.put("k", 1)
+    await asyncio.sleep(35)
+    await me.db.put("k", 2)
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 300)
+    assert 199 <= true_time() - began_at < 205

@@ -80,9 +80,12 @@ class Timekeeper:
         self._offsets: list[tuple[float, float, float]] = []  # the bucket's and this machine's, with when they ended
 
     def note_reply(self) -> None:
+        began_at = self._env.now()
         if (date := self.bucket.time()) is None:
             return
-        now, error_s = self._env.now(), date - self._env.wall_time()
+        error_s, now = date - self._env.wall_time(), self._env.now()
+        if now - began_at > _ROUNDING_S:  # a stall between these readings would pass for a step of a date
+            return self.note_reply()
         offset_s = date - now
         if not _agree(offset_s, self._newest_offset_s):
             self._steady_since = now
@@ -229,9 +232,10 @@ class Timekeeper:
 
     def ahead_since(self, stated: int) -> int:
         """What this machine's round is to say, given what the last one did."""
-        if self.time() <= self._env.wall_time() + _AGREEMENT_S:
+        date = self.bucket.time() or self.time()  # `time` ignores a jump at first
+        if date <= self._env.wall_time() + _AGREEMENT_S:
             return 0
-        return stated or int(self.time() - _ROUNDING_S)
+        return stated or int(date - _ROUNDING_S)
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""
