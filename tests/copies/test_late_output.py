@@ -101,3 +101,19 @@ async def test_a_move_has_taken_it_by_the_time_that_the_new_place_opens(world):
     new.on_write = None
     assert open_places(world) == [NEW] and outputs(new) == outputs(world.bucket) != {}
     await a.db.verify(bucket=True)
+
+
+@virtual
+async def test_a_backup_goes_on_if_it_comes_just_after_the_listing(world):
+    a, _, refusal = await end_unshared(world)
+    generation = (await a.db.jobs.show("one")).attempts[0].generation
+    looking = world.bucket.inject("hold", "GET", "output/", client="a")
+    backup = a.spawn(a.db.backup(BACKUP))
+    await looking.reached()
+    world.bucket.write(chunk_key("one", generation, 0), wrap_chunk(b"said"))
+    world.bucket.heal(looking)
+    await backup
+    world.bucket.heal(refusal)
+    await asyncio.sleep(70)
+    await a.db.backup(BACKUP)
+    assert outputs(world.bucket.place(BACKUP)) == outputs(world.bucket) != {}

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import count
+from posixpath import dirname
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
 from bucketlog.bucket.interface import CREATE, Fetched, Listed, Unknown
@@ -36,7 +37,8 @@ async def require_listed(client: BucketClient, ends: Iterable[str], listed: Coll
             reply = await client.get(key)
             return isinstance(reply, Fetched) or (False if reply.may_be_missing else reply)
 
-        if await client.until_answered(Action.READ, f"look for {client.bucket.url}/{key}", is_there):
+        is_found = await client.until_answered(Action.READ, f"look for {client.bucket.url}/{key}", is_there)
+        if is_found and key not in await list_outputs(client, [f"{dirname(key)}/"]):  # it may have come late
             raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
 
     def next_chunk(end: str) -> str:
