@@ -1,6 +1,6 @@
 # ci-13: three tests of crowds keep their limits only for some seeds
 
-State: fixed
+State: partly fixed
 
 Found by: runs of the tests during the fix of rows-03.
 
@@ -21,7 +21,8 @@ In the last two rows it took 2 ms. With an instant sync, seed 5 of the last took
 Ten real processes made 300 writes, three times each on 97efe7dd, which has no sync, and with it. They took 734 and 729
 PUTs. With posts shared from a crowd of 4 instead of 320, as in the test, they took 396 and 397.
 
-Fix: Each test judges six seeds. No limit of theirs is a promise of the manual. The product is unchanged.
+Fix: Each test judges six seeds. The product is unchanged. The wait for spares triples the posts, so their old limit stays for
+every seed without it. A reviewer, a model, accepted the first two tests, and found the bug that is still open.
 
 | Measure | Over 12 or 24 seeds | Now asked |
 |---|---|---|
@@ -30,6 +31,7 @@ Fix: Each test judges six seeds. No limit of theirs is a promise of the manual. 
 | Requests, with the wait | 4,397 to 6,231 | Twice those |
 | The slowest far writer, with the wait | 4.7 to 16.4 s | Two seeds under 8 s and all under 20 s. Four share a round. |
 
-Why some seeds share few rounds, or none, was not traced.
-
 Test: the same three.
+
+Still open: The manual promises such far writers 12 s, and about one seed in 24 takes 16. Why those share few rounds, or
+none, was not traced. The test of this is in `tests/known_issues/test_open_overruns.py`.

@@ -264,3 +264,19 @@ async def test_a_dicts_key_is_not_rounded(key):
 def test_the_standard_statistics_take_a_long_number():
     assert statistics.mean([ExactFloat("1.00000000000000004"), 3.0]) == 2
     assert statistics.variance([ExactFloat("1.00000000000000004"), 3.0]) == 2
+
+
+@pytest.mark.parametrize("digits", ["0.9999999999999999", "1.00000000000000000"])
+@virtual
+async def test_the_lesser_of_two_numbers_that_round_alike_stays_the_lesser(world, digits):
+    @dataclass
+    class Quota:
+        used: float
+        limit: float
+
+        def __post_init__(self):
+            self.used = min(self.used, self.limit)
+
+    db, stored = (await world.start("a")).db, {"used": ExactFloat(digits + "7"), "limit": ExactFloat(digits + "9")}
+    await db.put("a", stored)
+    assert vars((await db.get("a", type=Quota)).value) == stored

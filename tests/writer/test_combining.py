@@ -50,7 +50,7 @@ async def total(world):
 def test_delta_rs_many_writers_are_each_saved_once_with_few_requests(waits, most_requests):
     """A quarter of all seeds miss the limit, by up to a third."""
     counts = sorted(requests_for_each_of_many_writers(waits, seed) for seed in range(6))
-    assert counts[1] < most_requests and counts[3] < 1.2 * most_requests and counts[-1] < 1.6 * most_requests
+    assert counts[2] < most_requests and counts[3] < 1.2 * most_requests and counts[-1] < 1.6 * most_requests
 
 
 @virtual

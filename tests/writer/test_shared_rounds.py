@@ -11,6 +11,8 @@ from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 
+PROMISED_S = 2 * (3 + 12 * 0.25)  # for a large commit from far away, with the wait for spares
+
 
 def heads_of(world):
     """Gives the list to which each later head is added."""
@@ -28,9 +30,10 @@ async def beside_a_combiner(world, key=None):
 @pytest.mark.parametrize(("waits", "most_s", "worst_s"), [(False, 3 + 12 * 0.25, 3 + 12 * 0.25), (True, 8, 20)])
 @pytest.mark.parametrize("keys", ["{name}/{n}", "same/{n}"])
 def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys, waits, most_s, worst_s):
-    """With the wait, a fifth of all seeds miss the limit. One in 24 shares no round, and takes 16 s."""
+    """With the wait, a fifth of all seeds miss the limit. One in 24 misses the promise too, which is ci-13."""
     runs = sorted(sixteen_far_writers(keys, waits, seed) for seed in range(6 if waits else 1))
     assert all(longest_s < most_s for longest_s, _ in runs[:2]) and runs[-1][0] < worst_s
+    assert all(longest_s < PROMISED_S for longest_s, _ in runs[:5])
     assert all(most_in_a_round > 1 for _, most_in_a_round in runs[:4])
 
 

@@ -105,7 +105,7 @@ def _stand_ins(alike: dict[float, set[Decimal]], taken: set[float]) -> Iterator[
     """For each long number, the next free float on its far side from the one that it is rounded to."""
     for rough, numbers in alike.items():
         last, middle = {math.inf: rough, -math.inf: rough}, _exact(rough)
-        for number in sorted(numbers - {middle}):
+        for number in _outwards(numbers, middle):
             side = math.inf if number > middle else -math.inf
             while last[side] in taken and math.isfinite(last[side]):
                 last[side] = math.nextafter(last[side], side)
@@ -113,6 +113,11 @@ def _stand_ins(alike: dict[float, set[Decimal]], taken: set[float]) -> Iterator[
                 raise _would_round(rough, ExactFloat(number))
             taken.add(last[side])
             yield number, last[side]
+
+
+def _outwards(numbers: set[Decimal], middle: Decimal) -> list[Decimal]:
+    """So that their stand-ins are in the same order as they are."""
+    return sorted(it for it in numbers if it > middle) + sorted((it for it in numbers if it < middle), reverse=True)
 
 
 def _is_nearly_same(typed: object, twin: object) -> bool:
