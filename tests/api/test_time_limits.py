@@ -6,6 +6,7 @@ import pytest
 from writer.test_starved_transactions import summing_up
 
 from bucketlog import Error, Unavailable
+from bucketlog.leases import grants
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -71,3 +72,18 @@ async def test_a_short_wait_does_not_abandon_a_grant_that_it_has_sent(world):
     world.bucket.inject("lost_reply", "PUT", "head", count=1)
     async with a.db.lease("x", ttl=120, wait=1):
         pass
+
+
+@virtual
+async def test_a_short_wait_is_kept_if_an_outage_begins_just_before_its_grant_is_sent(world, monkeypatch):
+    def begin_outage(*args):
+        world.bucket.inject("outage")
+        return granting(*args)
+
+    a, granting = await world.start("a", follow=False), grants.granting
+    monkeypatch.setattr(grants, "granting", begin_outage)
+    began_at = true_time()
+    with pytest.raises(Unavailable):
+        async with a.db.lease("x", ttl=120, wait=1):
+            pass
+    assert true_time() - began_at < 10

@@ -58,16 +58,15 @@ def narrow_uplink(node):
     uplink, put, node.bucket.put = Downlink(600_000), node.bucket.put, put_slowly
 
 
-@pytest.mark.parametrize("small", [lambda db, lease: lease.release(), lambda db, lease: db.put("small", 1)])
 @virtual
-async def test_a_release_or_a_small_put_does_not_wait_for_the_whole_of_an_earlier_burst(world, small):
+async def test_a_release_does_not_wait_for_the_whole_of_an_earlier_burst(world):
     laptop = await beside_two_writers(world)
     lease = await take(laptop)
     narrow_uplink(laptop)
     puts = burst(world, laptop, 600)
     await asyncio.sleep(2)
     began_at = true_time()
-    await laptop.run(small(laptop.db, lease))
+    await laptop.run(lease.release())
     took_s = true_time() - began_at
     await asyncio.gather(*puts)
     assert took_s < 8
@@ -79,3 +78,30 @@ async def test_a_small_put_passes_no_earlier_put_of_its_key(world):
     narrow_uplink(laptop)
     await asyncio.gather(*burst(world, laptop, 200), laptop.spawn(laptop.db.put("k/199", "last")))
     assert (await laptop.db.get("k/199")).value == "last"
+
+
+@pytest.mark.parametrize("options", [{}, {"if_absent": True}])
+@virtual
+async def test_a_small_put_waits_its_turn_behind_a_burst(world, options):
+    laptop = await beside_two_writers(world)
+    narrow_uplink(laptop)
+    puts = burst(world, laptop, 300)
+    await asyncio.sleep(1)
+    done = await laptop.run(laptop.db.put("done", 1, **options))
+    passed = sum(saved.commit > done.commit for saved in await asyncio.gather(*puts))
+    assert passed <= 90  # one window's, which were posted before it. That those can be passed is pond-02
+
+
+async def put_behind_a_slow_post(world, first_key, second_key):
+    laptop = await beside_two_writers(world)
+    slow = world.bucket.inject("latency", "PUT", client="laptop", seconds=0.8)
+    first = laptop.spawn(laptop.db.put(first_key, "first"))
+    await asyncio.sleep(0.2)
+    world.bucket.heal(slow)
+    return await asyncio.gather(first, laptop.spawn(laptop.db.put(second_key, "second")))
+
+
+@virtual
+async def test_a_put_does_not_overtake_a_slow_post_of_its_key(world):
+    first, second = await put_behind_a_slow_post(world, "k", "k")
+    assert first.commit < second.commit

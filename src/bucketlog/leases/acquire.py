@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry, logger
-from bucketlog.checkout import Checkout, Fence, internal_writes, may_write_again, require_fences
+from bucketlog.checkout import Checkout, Fence, internal_writes, may_write_again, require_fences, witnessed_by
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
@@ -263,14 +263,20 @@ class _Contender:
             if self.line.must_yield(self._poll_s):
                 return None
             try:
-                passing, self.is_claiming = self.line.passing(), True
-                return await claim(checkout, self._name, self._ttl_s, passing, fences=self._fences, revoked=grant)
+                passing = self.line.passing()
+                with witnessed_by(self._note_id, lambda request: grants.lease_key(self._name) in request.writes.keys):
+                    return await claim(checkout, self._name, self._ttl_s, passing, fences=self._fences, revoked=grant)
             except Conflict as conflict:
                 if conflict.key not in (None, show_key(grants.lease_key(self._name)), show_key(RECOVERY)):
                     raise
                 return None
             finally:
                 self.is_claiming = False
+
+    def _note_id(self, id: bytes) -> bool:
+        """A grant gets one just before it is sent."""
+        self.is_claiming = bool(id)
+        return True
 
     def _read(self, view: LocalView) -> tuple[LocalView, Grant | None, int]:
         self.line.look(view)

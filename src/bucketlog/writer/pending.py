@@ -14,6 +14,7 @@ from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
+from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
@@ -45,6 +46,9 @@ class Write(WriteState, WaitingWrite):
         super().__init__()
         self.request = request  # None once it is being withdrawn
         self.size = request.size() if request else 0
+        if request and not large:
+            keys = [*request.writes.keys, *(key for key, _ in request.adds + request.patches)]
+            self.changed_keys = [key for key in keys if not key.startswith(SYSTEM)]
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
@@ -64,14 +68,12 @@ class Write(WriteState, WaitingWrite):
         return self.request is not None and bool(self.request.expect or self.request.ranges)
 
     @property
-    def ends_lease(self) -> bool:
-        return self.request is not None and any(key in self.request.writes.keys for key, _ in self.request.fences)
-
-    @property
-    def changed_keys(self) -> Sequence[bytes] | None:
-        if (request := self.request) is None or request.attachment or request.prefixes or self.large or self.follows:
-            return None
-        return [*request.writes.keys, *(key for key, _ in request.adds + request.patches)]
+    def is_urgent(self) -> bool:
+        """Whether it ends a lease, or changes one of bucketlog's own records on a condition."""
+        if (request := self.request) is None:
+            return False
+        ends_lease = any(key in request.writes.keys for key, _ in request.fences)
+        return ends_lease or (self.is_guarded and any(key.startswith(SYSTEM) for key in request.writes.keys))
 
     @property
     def is_committed(self) -> bool:

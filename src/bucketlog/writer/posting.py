@@ -1,7 +1,7 @@
 """A waiting writer's timetable: when to post, when to look for a verdict, and when the combiner is overdue. No I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from random import Random
 from typing import Final
 
@@ -21,7 +21,7 @@ _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have 
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
 _LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 3.0
-_SMALL_BYTES, _PASSING_BYTES = 2 << 10, 16 << 10
+_SMALL_BYTES: Final = 2 << 10
 
 
 class Posting:
@@ -57,7 +57,7 @@ class Posting:
         gap_s = timing.post_gap_s(info.crowd, info.carried_percent, facts.pacing) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
-        due = [write for write in self._first_in_line(facts) if self._send_at(write, facts) <= now + 1e-6]
+        due = [write for write, send_at in self._timetable(facts) if send_at <= now + 1e-6]
         if not due:
             return []
         if self._unanswered[0] != facts.known.round:
@@ -112,7 +112,7 @@ class Posting:
         if self._look_at == math.inf and any(write.sends for write in facts.writes):
             self._look_at = now + ROUND_S
         watch_at = self._watched_at + _DEPUTYS_GAP_S if self.is_deputy else math.inf
-        send_at = min([watch_at, *(self._send_at(write, facts) for write in self._first_in_line(facts))])
+        send_at = min([watch_at, *(send_at for _, send_at in self._timetable(facts))])
         wake_at = min(self._look_at, send_at, overdue_at if overdue_at > now else math.inf)
         self._wake_at = max(now, wake_at)
         return [*actions, Wait(wake_at)]
@@ -131,14 +131,27 @@ class Posting:
         """A bulky post took that much longer than a round trip."""
         self._window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
 
+    def _timetable(self, facts: Facts) -> Iterator[tuple[WaitingWrite, float]]:
+        """Posts arrive in any order, so a write goes only in one with every undecided earlier change of its keys."""
+        left, key_times = set(self._first_in_line(facts)), dict[bytes, float]()
+        for write in facts.writes:
+            if not left:
+                return
+            send_at = math.inf
+            if write in left:
+                left.remove(write)
+                shared = key_times.keys() & write.changed_keys if write.size else ()  # a cancellation waits for none
+                send_at = max([self._send_at(write, facts), *(key_times[key] for key in shared)])
+                yield write, send_at
+            key_times.update(dict.fromkeys(write.changed_keys, send_at))
+
     def _first_in_line(self, facts: Facts) -> list[WaitingWrite]:
         """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""
         most, fit = timing.most_posted(facts.known.combining.crowd), _count_fitting(facts.writes, self._window_bytes)
-        passing = _passing(facts.writes[fit:most])
         return [
             write
             for place, write in enumerate(facts.writes)
-            if write.first_sent_at < math.inf or (place < most and (place < fit or write in passing))
+            if write.first_sent_at < math.inf or (place < most and (place < fit or _may_pass(write)))
         ]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
@@ -189,22 +202,6 @@ def _count_fitting(writes: Sequence[WaitingWrite], room: float) -> int:
     return len(writes)
 
 
-def _passing(behind: Sequence[WaitingWrite]) -> set[WaitingWrite]:
-    """Those that need not wait their turn. Small plain ones have a little room, but pass no change of their keys."""
-    passing, passed_keys, room = set[WaitingWrite](), set[bytes](), _PASSING_BYTES
-    for write in behind if any(write.size < _SMALL_BYTES for write in behind) else ():
-        if _is_urgent(write):
-            passing.add(write)
-        elif room <= 0 or (keys := write.changed_keys) is None:
-            room = 0
-        elif write.size < _SMALL_BYTES and passed_keys.isdisjoint(keys):
-            passing.add(write)
-            room -= write.size
-        else:
-            passed_keys.update(keys)
-    return passing
-
-
-def _is_urgent(write: WaitingWrite) -> bool:
-    """A cancellation, a lease or a small transaction, for which those ahead may even be held back."""
-    return not write.size or (write.size < _SMALL_BYTES and (write.is_guarded or write.ends_lease))
+def _may_pass(write: WaitingWrite) -> bool:
+    """A cancellation, a lease or a transaction with right of way, for which those ahead may even be held back."""
+    return not write.size or (write.size < _SMALL_BYTES and write.is_urgent)

@@ -18,6 +18,7 @@ class WaitingWrite:
     first_sent_at = math.inf
     sends = 0
     size = 0  # of what it adds to a post
+    changed_keys: Sequence[bytes] = ()  # the users' keys that its post names
     left_in_round: int | None = None  # if its last post was left with a carrier, which may never send it
 
     @property
@@ -29,13 +30,8 @@ class WaitingWrite:
         return False
 
     @property
-    def ends_lease(self) -> bool:
+    def is_urgent(self) -> bool:
         return False
-
-    @property
-    def changed_keys(self) -> Sequence[bytes] | None:
-        """None if it does not name them all, or must keep its place in a line."""
-        return None
 
     @property
     def is_withdrawn(self) -> bool:
