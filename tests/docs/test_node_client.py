@@ -119,3 +119,14 @@ def test_a_length_of_time_may_be_text(db, node):
     """)
     assert delays == pytest.approx([3600, 3600], abs=5) and 120 < left_s <= 240
     assert errors == ["InvalidInput"] * 4 and db.jobs.show("b").args == {"delay": "1h"}
+
+
+def test_a_value_that_holds_itself_is_refused_but_one_may_repeat_a_part(db, node):
+    error = node("""
+        const db = connect(), part = [1], value = { a: part, b: part };
+        await db.call("put", { key: "a", value });
+        part.push(value);
+        console.log(JSON.stringify(await db.call("put", { key: "a", value }).catch((it) => it.error ?? it.name)));
+        db.close();
+    """)
+    assert (error, db.get("a").value) == ("InvalidInput", {"a": [1], "b": [1]})
