@@ -117,6 +117,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Many machines](many-machines.md) | What limits each workload | |
 | [Format 3 on separate machines](format-3-on-separate-machines.md) | The reference fleet, 10,000 checkouts and faults at the peak | |
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
+| [Figures of releases up to 0.3.0](older-figures.md) | Larger fleets, bursts, jobs and cold starts, before writes waited for spares | |
 | [Format 3 on one host](format-3-on-one-host.md) | What the work on the main job gained and lost at full size | The everyday tail is [short again](the-everyday-tail.md), and crowds are [quicker](fewer-advances.md). |
 | [The everyday tail on one host](the-everyday-tail.md) | Where a peak's time goes on a full host, and what shortened it | |
 | [Posted writes on MinIO](posted-writes-on-minio.md) | Why they had slowed, and what the check of spares still costs | |

@@ -1,7 +1,7 @@
 # From an empty disk to a saved commit
 
 [Records on demand](records-on-demand.md) spare a runner the download. This entry is about the rest: the requests and imports around it,
-and what such a runner owes the fleet. [Performance](../docs/performance.md#cold-starts) has the figures.
+and what such a runner owes the fleet. [Older figures](older-figures.md#cold-starts) has the figures.
 
 ## The chain
 

@@ -88,7 +88,7 @@ On a shared host with a load of 20 to 40, one run of five jobs each:
 | Handed off | 1.4 / 1.9 / 3.6 | 0.54 s |
 
 That includes the cache of roles, by which alone the same commands would have summed to about 4.1 / 5.6 / 11.5 s.
-[Performance](../docs/performance.md#commands-and-shell-jobs) has an idle machine's figures. What is left is nearly all Python's own start, about
+[Older figures](older-figures.md#commands-and-shell-jobs) has an idle machine's figures. What is left is nearly all Python's own start, about
 35 ms of CPU a command there, and a write that goes by the combiner where the floor assumes one swap.
 The near job took either about 0.9 or about 1.3 s in a run, probably by whether its runner was itself the combiner.
 

@@ -83,7 +83,7 @@ of a machine's writers, which we have not built.
 The first seven rows are medians of three runs, with 1325c1f and 9a3f688 in turn on a quiet host of 32 cores unless
 stated. The rest are not like for like: 0.1.0 ran once on
 [a shared host](reference-fleet.md#1325c1f-on-the-reference-fleet), and the new code on 8-core machines.
-[Performance](../docs/performance.md) has the commands, ranges and targets.
+[Older figures](older-figures.md) has the commands, ranges and targets.
 
 | | 0.1.0 | Standing |
 |---|---|---|

@@ -15,7 +15,7 @@ No tester has yet tried to break these fixes, or one has only read them:
 
 ## What the fixes cost
 
-[Performance](../docs/performance.md#this-release) has the main job beside 4384079, three runs each. At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
+[Performance](../docs/performance.md) has the main job beside 4384079, three runs each. At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
 The fixes were timed only together, and bursts and the full fleet not at all. Each bug's entry gives what else is known of its cost.
 
 ## Checks
