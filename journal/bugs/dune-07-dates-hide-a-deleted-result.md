@@ -24,5 +24,5 @@ Test: `test_a_touch_of_every_file_hides_no_deleted_result` and `test_a_job_may_p
 `tests/cli/test_cli_verdicts.py`.
 
 Still open: With no watch, a job with no result fails if the folder's date is set, and a deleted result is missed if
-exactly its old date is put back. A kqueue could watch on macOS, and was not tried, for want of a Mac. The test of this
-is in `tests/known_issues/test_open_job_output.py`.
+exactly its old date is put back. A kqueue could watch on macOS, and was not tried, for want of a Mac. Tests of both
+are in `tests/known_issues/test_open_job_output.py`.
