@@ -7,6 +7,7 @@ import resource
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 SHARED_FILE_SYSTEMS = (
@@ -57,6 +58,16 @@ def allow_open_files() -> None:
     if 0 <= soft < _OPEN_FILES:
         with suppress(OSError, ValueError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard))
+
+
+@cache
+def load_thread_unwinder() -> None:
+    """glibc loads it to end a daemon thread as Python exits, and aborts the process if no descriptor is free then."""
+    if sys.platform == "linux":
+        with suppress(ImportError, OSError):
+            import ctypes
+
+            ctypes.CDLL("libgcc_s.so.1")
 
 
 def file_system_of(path: Path) -> str:

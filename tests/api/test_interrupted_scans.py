@@ -84,3 +84,16 @@ async def test_a_listing_that_is_awaited_again_does_not_seem_empty():
         assert len(await listing) == 1
         with pytest.raises(Error, match="already been read"):
             await listing
+        with pytest.raises(Error, match="already been read"):
+            aiter(listing)
+
+
+@virtual
+async def test_a_listing_that_is_awaited_after_a_loop_does_not_seem_empty():
+    with World() as world:
+        db = (await world.start("a")).db
+        await db.put("k", 1)
+        listing = db.log()
+        assert len([commit async for commit in listing]) == 1
+        with pytest.raises(Error, match="already been read"):
+            await listing

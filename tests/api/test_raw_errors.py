@@ -49,6 +49,33 @@ def test_a_call_with_no_free_descriptor_works_or_raises_an_error_of_bucketlogs(u
     assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == ""
 
 
+ENDS_WITH_NO_DESCRIPTOR = """
+import os, resource, sys, threading, time, bucketlog
+
+class WakesThread:
+    def __del__(self, write=os.write, exists=os.access, sleep=time.sleep):
+        write(self.pipe, b".")
+        while exists(self.thread, 0):
+            sleep(0.01)
+        write(1, b"ended")
+
+bucketlog.open().put("k", 1)
+waker = sys.modules["waker"] = WakesThread()  # which is dropped once Python lets no other thread run
+reading, waker.pipe = os.pipe()
+(thread := threading.Thread(target=os.read, args=(reading, 1), daemon=True)).start()
+waker.thread = f"/proc/self/task/{thread.native_id}"
+del waker
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux" or sys.version_info >= (3, 13, 8), reason="it needs glibc to end a thread")
+def test_a_program_with_no_free_descriptor_does_not_abort_if_a_thread_wakes_as_it_exits(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    program = [sys.executable, "-c", ENDS_WITH_NO_DESCRIPTOR]
+    assert subprocess.check_output(program, cwd=tmp_path, timeout=100) == b"ended"
+
+
 def test_a_transactions_own_lack_of_descriptors_comes_out_unchanged(url, tmp_path):
     def plan(_):
         raise OSError(errno.EMFILE, "its own")

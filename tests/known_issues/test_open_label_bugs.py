@@ -6,9 +6,10 @@ import sys
 import threading
 from contextlib import ExitStack, suppress
 
+from greenlet import greenlet
 from leases.test_leaving_blocks import OutOfTime, raise_at
 from leases.test_work_of_lost_blocks import HOLDER, PATCHED
-from open_bugs import expect, open_bug
+from open_bugs import expect, expect_no, open_bug
 
 import bucketlog
 
@@ -52,3 +53,15 @@ def test_a_lost_blocks_link_to_an_older_greenlet_stays_refused(url, tmp_path):
     said = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True, timeout=100)
     assert said.startswith("saved ")
     expect(said == "saved refused\n", "its write was saved")
+
+
+@open_bug("oxbow-04")
+def test_a_plain_greenlet_that_is_older_than_the_lost_block_writes_once_the_loss_is_forgotten(url, tmp_path):
+    bucketlog.init(url, tmp_path)
+    with bucketlog.open(tmp_path) as db:
+        older = greenlet(lambda: db.put("k", 1))
+        with suppress(bucketlog.LeaseLost), db.lease("x"):
+            db.break_lease("x")
+        db.forget_lost_leases()
+        with expect_no(bucketlog.LeaseLost):
+            older.switch()

@@ -135,3 +135,23 @@ def test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_o
 
     greenlet(hold).switch()
     assert [record.key for record in db.scan()] == ["holder", "later"]
+
+
+def test_forgetting_a_loss_refuses_no_greenlet_that_has_its_own_lease_or_forgets_it_too(db):
+    def unrelated():
+        with db.lease("mine") as lease:
+            older.parent.switch()
+            db.add("n")
+            lease.add("n")
+        with db.lease("fresh") as lease:
+            db.add("n")
+            greenlet(lease.add).switch("n")
+        db.forget_lost_leases()
+        db.add("n")
+
+    (older := greenlet(unrelated)).switch()
+    with suppress(bucketlog.LeaseLost), db.lease("x"):
+        db.break_lease("x")
+    db.forget_lost_leases()
+    older.switch()
+    assert db.get("n").value == 5

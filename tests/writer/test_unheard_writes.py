@@ -80,11 +80,14 @@ async def test_a_shielded_call_that_has_no_id_to_name_writes_nothing(world):
         await asyncio.sleep(5)
         txn.put("k", 1)
 
+    async def refused():  # from Python 3.14, asyncio reports an error that reaches a cancelled shield
+        with pytest.raises(Unavailable, match="Nothing was written"):
+            await db.transact(slowly)
+
     db = (await world.start("a")).db
-    call = asyncio.create_task(db.transact(slowly))
+    call = asyncio.create_task(refused())
     assert write_ids(await timed_out(asyncio.shield(call))) == []
-    with pytest.raises(Unavailable, match="Nothing was written"):
-        await call
+    await call
     assert (await db.get("k")).value is None
 
 
@@ -96,4 +99,32 @@ async def test_a_write_whose_task_ended_before_its_gather_began_is_named(world, 
     await asyncio.sleep(5)
     assert adding.result() and unrelated.result()
     [id] = write_ids(await timed_out(way(lambda: asyncio.gather(adding, asyncio.sleep(60)))))
+    assert (await db.outcome(id)).saved
+
+
+@pytest.mark.parametrize("way", [lambda task: task, asyncio.shield, lambda task: asyncio.wait_for(task, 60)])
+@virtual
+async def test_a_write_that_was_awaited_as_it_ended_is_not_named_by_a_later_gather(world, way):
+    db = (await world.start("a")).db
+    await way(adding := asyncio.create_task(db.add("n")))
+    assert write_ids(await timed_out(asyncio.gather(adding, asyncio.sleep(60)))) == []
+
+
+@virtual
+async def test_a_write_does_not_compare_the_tasks_that_await_it_with_each_other(world, monkeypatch):
+    db, compared = (await world.start("a")).db, []
+    writing = asyncio.create_task(later(lambda: db.add("n")))
+    monkeypatch.setattr(type(writing), "__eq__", lambda task, other: compared.append(None) or task is other)
+    await asyncio.gather(*(awaiting(lambda: writing) for _ in range(200)))
+    assert len(compared) < 2000
+
+
+@virtual
+async def test_a_write_is_named_if_its_shield_is_cancelled_just_as_it_ends(world):
+    db, caller = (await world.start("a")).db, asyncio.current_task()
+    (adding := asyncio.create_task(db.add("n"))).add_done_callback(lambda _: caller.cancel())
+    with pytest.raises(asyncio.CancelledError) as ended:
+        await asyncio.shield(adding)
+    caller.uncancel()
+    [id] = write_ids(ended.value)
     assert (await db.outcome(id)).saved

@@ -10,7 +10,7 @@ from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
 from bucketlog.local.folder import FOLDER_NAME, is_aside
-from bucketlog.operating_system import allow_open_files
+from bucketlog.operating_system import allow_open_files, load_thread_unwinder
 from bucketlog.protocol.documents import is_number
 from bucketlog.standard_streams import fill_closed_streams
 
@@ -30,6 +30,7 @@ def new_client(url: str, timeout: float, env: Environment | None, bucket: Bucket
     env.author()  # a bad one is refused before anything is written
     allow_open_files()
     fill_closed_streams()
+    load_thread_unwinder()
     return BucketClient(bucket or S3Bucket(url, env), env, timeout)
 
 

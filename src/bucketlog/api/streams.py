@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _PROMPT_S = 1.0  # the bucket's dates are no finer
+_ALREADY_READ = "This listing has already been read. Keep its list, or ask again."
 
 
 class AsyncStream(AsyncIterator[T]):
@@ -154,12 +155,17 @@ class AsyncListing(AsyncStream[T]):
         super().__init__(database)
         self._read = next_batch
         self._limit = limit
-        self._was_listed = False
+        self._was_listed = self._has_ended = False
+
+    def __aiter__(self) -> Self:
+        if self._was_listed:  # after another loop it goes on, as any iterator does
+            raise Error(_ALREADY_READ)
+        return self
 
     def __await__(self) -> Generator[Any, None, list[T]]:
         async def listed() -> list[T]:
-            if self._was_listed:
-                raise Error("This listing has already been read. Keep its list, or ask again.")
+            if self._has_ended and not self._left:
+                raise Error(_ALREADY_READ)
             items = list[T]()
             try:
                 async for item in self:
@@ -174,6 +180,7 @@ class AsyncListing(AsyncStream[T]):
 
     async def _next_batch(self) -> list[T] | None:
         if self._limit == 0 or (items := await self._read()) is None:
+            self._has_ended = True
             return None
         if self._limit is not None:
             items = items[: self._limit]

@@ -23,7 +23,7 @@ from bucketlog.leases.losses import Losses
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import Release
-from bucketlog.leases.unseen_greenlets import callers_marks, has_gevent, has_greenlets, mark_unseen
+from bucketlog.leases.unseen_greenlets import callers_marks, has_gevent, has_greenlets, mark_unseen, unmark_caller
 
 if TYPE_CHECKING:
     from bucketlog.leases.block_notes import BlockNote
@@ -231,6 +231,7 @@ class Origin(NamedTuple):
 
     certain: tuple[Block, ...] = ()  # they handed this piece of work to a pool
     likely: tuple[Block, ...] = ()  # they started this thread, which may since have been given anyone's work
+    suspected: tuple[Block, ...] = ()  # they are lost, and may have made the greenlet that it comes from
     parents: tuple[ParentLease, ...] = ()  # another process's blocks handed it to a pool
     starts_worker: bool = False  # a pool is starting one, which will do anyone's work
     opted_out: frozenset[str] = frozenset()  # the stores on which another process handed it over in `unfenced`
@@ -296,6 +297,7 @@ def forget_losses(scope: Scope) -> None:
         for block in held_blocks:
             if block.scope == scope:
                 block.forget_if_lost()
+        unmark_caller(lambda block: block.scope == scope)
         if suspect := _suspects.get(scope):
             mark_unseen(suspect, suspect.had_gevent, _lost_starters)
             del _suspects[scope]
@@ -316,18 +318,18 @@ def _lost_starters(greenlet: Any) -> tuple[Block, ...]:
     return ()
 
 
-def _starters() -> tuple[Block, ...]:
-    """A greenlet that has itself left the lost block is none of its making."""
+def suspected_blocks() -> tuple[Block, ...]:
+    """They refuse what an unforgotten loss would: nothing in another block, nor from code that has left them."""
     came_from = origin.get()
-    marks = (it for it in callers_marks() if not 0 < it.loss <= came_from.heard.get(it.scope, 0))
-    return *came_from.likely, *marks
+    marks = (*came_from.suspected, *callers_marks())
+    return tuple(it for it in marks if not (0 < it.loss <= came_from.heard.get(it.scope, 0) or is_labelled(it.scope)))
 
 
 def callers_context() -> Context:
     """For a call that goes on in another thread, where the marks of the caller's greenlet do not show."""
     context = copy_context()
     if callers_marks():
-        context.run(origin.set, origin.get()._replace(likely=_starters()))
+        context.run(origin.set, origin.get()._replace(suspected=suspected_blocks()))
     return context
 
 
@@ -366,13 +368,13 @@ def own_blocks() -> list[Block]:
 
 def possible_blocks() -> list[Block]:
     """Those that it may work for, on the stores where it has none of its own."""
-    blocks = dict.fromkeys([*_starters(), *held_blocks.copy()])
+    blocks = dict.fromkeys([*origin.get().likely, *suspected_blocks(), *held_blocks.copy()])
     return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
 
 
 def likely_blocks() -> list[Block]:
     """Those that started the caller's thread. A lease of its own does not take it out of them, as `unfenced` does."""
-    if not (likely := _starters()):
+    if not (likely := origin.get().likely):
         return []
     own = own_blocks()
     return [it for it in not_opted_out([*likely, *own]) if it not in own and it.binds(is_certain=False)]
@@ -387,7 +389,8 @@ def is_labelled(scope: Scope) -> bool:
 def blocks_as_parents() -> list[ParentLease]:
     """The leases to hand to a process that the caller starts."""
     own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
-    likely = [parent for block in likely_blocks() for parent in block.as_parent(is_certain=False)]
+    starters = *likely_blocks(), *suspected_blocks()
+    likely = [parent for block in starters for parent in block.as_parent(is_certain=False)]
     return [*without_opted_out(origin.get().parents), *own, *likely]
 
 

@@ -30,6 +30,7 @@ from bucketlog.leases.blocks import (
     opted_out_stores,
     origin,
     own_blocks,
+    suspected_blocks,
     without_opted_out,
 )
 from bucketlog.leases.labels import Label, for_another_process, label_for_program
@@ -145,7 +146,7 @@ class _Initializer:
         if own_id() != self._holder:
             return _run_for(self._origin_in_process(), self._function, *args)
         likely = tuple(block for block in self._maker.likely if block.is_open)
-        return _run_for(self._maker._replace(likely=likely, heard=self._heard()), self._function, *args)
+        return _run_for(self._maker._replace(likely=likely, suspected=(), heard=self._heard()), self._function, *args)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _for_worker(self._function, self._origin_in_process())
@@ -260,6 +261,7 @@ def _shared_origin() -> Origin:
     came_from = origin.get()
     return Origin(
         likely=(*likely_blocks(), *not_opted_out(own_blocks())),
+        suspected=suspected_blocks(),
         parents=tuple(parent.as_likely() for parent in without_opted_out(came_from.parents)),
         shared_on=came_from.shared_on | opted_out_stores(),
         heard=heard_by_caller(),

@@ -10,6 +10,7 @@ from itertools import chain, compress, starmap, tee
 from typing import Any, Final
 
 _MARK: Final = "bucketlog_likely_blocks"  # an attribute of greenlets
+_LINK_MARK: Final = "bucketlog_link_blocks"  # likewise, while one runs a link
 _LINKS: Final = "bucketlog_links"  # likewise
 
 
@@ -38,8 +39,15 @@ def mark_unseen(block: object, had_gevent: bool, lost_starters: Callable[[Any], 
             _mark_links(greenlet, blocks)
 
 
+def unmark_caller(is_forgotten: Callable[[Any], bool]) -> None:
+    """Only what was guessed: a link of the lost block's stays marked."""
+    if callers_marks():
+        current = sys.modules["greenlet"].getcurrent()
+        setattr(current, _MARK, tuple(block for block in getattr(current, _MARK, ()) if not is_forgotten(block)))
+
+
 def _marks(greenlet: object) -> tuple[Any, ...]:
-    return getattr(greenlet, _MARK, ())
+    return *getattr(greenlet, _MARK, ()), *getattr(greenlet, _LINK_MARK, ())
 
 
 def _instances(kind: type) -> list[Any]:
@@ -73,12 +81,12 @@ class _Link:
         return _Link(callback._callback if isinstance(callback, _Link) else callback, blocks)
 
     def __call__(self, source: object) -> object:
-        before = _marks(current := sys.modules["greenlet"].getcurrent())
+        before = getattr(current := sys.modules["greenlet"].getcurrent(), _LINK_MARK, ())
         try:
-            setattr(current, _MARK, (*before, *self._blocks))
+            setattr(current, _LINK_MARK, (*before, *self._blocks))
             return self._callback(source)
         finally:
-            setattr(current, _MARK, before)
+            setattr(current, _LINK_MARK, before)
 
     def __eq__(self, other: object) -> bool:
         return self._callback == other

@@ -23,6 +23,7 @@ IDS: Final = "bucketlog_write_ids"  # an attribute of exceptions
 _NESTED: Final = "bucketlog_nested"  # an attribute of gatherings and groups
 _UNDER_WAY: Final = "bucketlog_under_way"  # an attribute of tasks and gatherings
 _ENDED_WITH: Final = "bucketlog_ended_with"  # an attribute of tasks
+_WAS_AWAITED: Final = "bucketlog_was_awaited"  # likewise
 _MOST_LOOSE_IDS: Final = 2000
 
 
@@ -117,12 +118,20 @@ def keep_on_task(ids: Sequence[str]) -> None:
         _look_at_new_gatherings()
 
 
+def note_if_awaited() -> None:
+    """If the current task's result goes straight to the code of another, a later gathering drops no news of it."""
+    futures = [task, *_shields_of(task)] if (task := asyncio.current_task()) else []
+    awaiters = (awaiter for future in futures for awaiter in _awaiters(future))
+    if any(isinstance(it, asyncio.Task) and not (_is_stopping(it) or _is_wait_for(it)) for it in awaiters):
+        setattr(task, _WAS_AWAITED, True)
+
+
 @cache
 def _look_at_new_gatherings() -> None:
     def note_ended(gathering: Any, *args: Any, **kwargs: Any) -> None:
         original(gathering, *args, **kwargs)
         ended = [child for child in getattr(gathering, "_children", ()) if child.done()]
-        if ids := [id for child in ended for id in _ended_with(child)]:
+        if ids := [id for child in ended if not hasattr(child, _WAS_AWAITED) for id in _ended_with(child)]:
             _note(gathering, ids)
             gathering.get_loop().call_soon(_tell_those_above, gathering)  # nothing awaits it yet
 
@@ -264,17 +273,22 @@ def _gatherings_above(task: asyncio.Future[Any] | None) -> list[Node]:
 
 def _futures_over(task: asyncio.Task[Any] | None) -> list[asyncio.Future[Any]]:
     """The task, and all that wait for it, even through shields."""
-    nodes: list[Node] = [task] if task else []
-    for node in nodes:
-        nodes += [above for above in dict.fromkeys([*_awaiters(node), *_shields_of(node)]) if above not in nodes]
+    nodes = _reached_from(task, lambda node: [*_awaiters(node), *_shields_of(node)]) if task else []
     return [node for node in nodes if isinstance(node, asyncio.Future)]
 
 
 def _all_above(first: Node) -> list[Node]:
-    nodes = [first]
+    return _reached_from(first, _awaiters)[1:]
+
+
+def _reached_from(first: Node, just_above: Callable[[Node], Iterable[Node]]) -> list[Node]:
+    nodes, seen = [first], {first}
     for node in nodes:
-        nodes += [awaiter for awaiter in _awaiters(node) if awaiter not in nodes]
-    return nodes[1:]
+        for above in just_above(node):
+            if above not in seen:
+                seen.add(above)
+                nodes.append(above)
+    return nodes
 
 
 def _note(node: Node, ids: Sequence[Id]) -> None:

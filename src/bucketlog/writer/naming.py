@@ -21,6 +21,7 @@ from bucketlog.writer.awaiters import (
     ids_dropped_by,
     is_left_by,
     keep_on_task,
+    note_if_awaited,
     passed_through,
     tell_gatherers,
     tell_of_failure,
@@ -97,6 +98,7 @@ def naming_to_awaiters() -> Iterator[None]:
         if not _is_internal.get() and _is_whole_task():
             tell_gatherers(ids := [write.id.hex() for write in calls[-1] if _may_be_saved(write)])
             keep_on_task(ids)
+            note_if_awaited()
 
 
 def _is_whole_task() -> bool:
