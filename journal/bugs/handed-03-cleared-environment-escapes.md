@@ -38,10 +38,13 @@ Not chosen: Refusing whenever any trace leads to no file. Every process that ope
 that would refuse all that any of them starts in a sandbox.
 
 Still open: A program writes past a lost lease if it has dropped the variable, its ancestors and the limit. With no trace
-nothing can be known. So does an unlabelled one that cannot see the file, if it was started outside every block or has no
+nothing can be known. So does an unlabelled one that cannot see the file, if it has no
 limit, as under Docker or off Linux. The test of this is in `tests/known_issues/test_open_untraced_work.py`.
 
-No fix exists for that. A container is the child of Docker's daemon, and inherits nothing from whoever asked for it. Let a
+No fix exists for those two. A container is the child of Docker's daemon, and inherits nothing from whoever asked for it. Let a
 lost block ask for one in one run, and a user's shell for the same one in another. The two programs have the same variables,
 ancestors, limits and files, and see the same bucket. So any rule that refuses the first refuses every writer of the store
 after any loss. A further trace, such as the hard limit or a keyring, would only be one more to drop.
+
+That does not cover a program that was started outside every block and cannot see the file, since it still has the limit. That is
+open as [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md).

@@ -19,17 +19,20 @@ Fix: `forget_lost_leases()` searches the heap, if `greenlet` is loaded and a lea
 then counts as the lost block's, unless it made that call or left the block. So do all of gevent's, if gevent was loaded
 after the block began.
 
-Cost: One pass over the heap for each loss that is forgotten. An older plain greenlet is refused too, until it uses `db.unfenced()`.
+Cost: One pass over the heap for each loss that is forgotten. An older plain greenlet is refused too, which is
+[oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md).
 
 Test: `test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_one_do_not` in
 `tests/leases/test_work_of_lost_blocks.py`.
 
 Still open: A thread that C starts, a greenlet of another subclass such as eventlet's, and a plain greenlet that is made after
-the call. The test of this is in `tests/known_issues/test_open_label_bugs.py`.
+the call or takes a lease of its own. The test of this is in `tests/known_issues/test_open_label_bugs.py`.
 
-No fix covers all of that. Take a C library with a queue and a worker. In one run the block queues a callback, and in
-another an unrelated thread does. Python sees nothing of either until the callback writes, after the loss is forgotten.
-The manual says to refuse the first write and to save the second, and they are the same in all that can be observed.
+A fix may exist for those. On Linux, a thread that the block starts is new in `/proc/self/task`, and inherits its creator's timer slack. A tester
+told it from an older C thread in both ways. Neither has been tried in the product, and nothing has been tried for subclasses of `greenlet`.
+
+One case cannot be observed: a callback that is queued to an older C worker looks the same whether the block or an unrelated thread
+queued it. The manual says to drop such work before the call.
 
 Not chosen: Refusing every such thread that exists at the call. Those include the request threads of uWSGI and mod_wsgi, and
 all of eventlet's workers, so one lost lease would stop those programs until they restart.
