@@ -4,8 +4,9 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, NEW, open_places, recover_to, start_at
+from copies.places import FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_endpoints import takes_writes
+from copies.test_former_places import checkout_of_a_backup_after_a_round_trip, let_a_move_mark_first
 from copies.test_left_out import idle
 from copies.test_outdated_recoverers import renamed_after_a_move
 from copies.test_rival_rounds import in_step
@@ -80,3 +81,44 @@ async def test_a_recovery_keeps_an_older_releases_renaming_of_the_server_since_a
     with suppress(NotLive):
         await recover_to(op, NEW)
         expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")
+
+
+@open_bug("race-05")
+@virtual
+async def test_the_recovery_of_an_older_releases_rehearsal_spares_an_original_that_moved_back(world, monkeypatch):
+    drill = await checkout_of_a_backup_after_a_round_trip(world)
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.resets.recovery.forgetting", lambda *_: Writes())
+        await recover_to(drill, THIRD, force=True)
+    drill = await start_at(world, "drill", THIRD, follow=False)
+    world.bucket.place(THIRD).delete("head")
+    with suppress(Error):
+        await recover_to(drill, THIRD)
+    expect(HOME in open_places(world), "the healthy original was closed")
+
+
+@open_bug("race-01")
+@virtual
+async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world):
+    [a] = await idle(world, "a")
+    earlier = dict(world.bucket.objects)
+    await a.run(a.db.move(NEW))
+    await a.db.put("k", 1)
+    world.bucket.place(NEW).objects.clear()
+    await recover_to(a, THIRD, force=True)
+    joiner = await start_at(world, "joiner", THIRD, follow=False)
+    await asyncio.sleep(1)
+    world.bucket.objects = earlier
+    world.bucket.place(THIRD).objects.clear()
+    with suppress(NotLive):
+        await recover_to(joiner, None)
+    expect(open_places(world) == [HOME], "two stores are live")
+
+
+@open_bug("race-02")
+@virtual
+async def test_a_recovery_in_place_stops_at_the_mark_of_a_move(world):
+    recovering, _ = await let_a_move_mark_first(world, None)
+    with suppress(Error):
+        await recovering
+    expect(open_places(world) == [NEW], "two stores are live")
