@@ -258,6 +258,8 @@ class _Mover:
         """None, unless another run of this move has closed the old place meanwhile."""
         try:
             first = await self._copier.back_up(reopens=True)
+            if handover := await self._handover():  # or `first` may be the new place's, and the anchor would pass it
+                return handover
             opens_at = replace(Reached.by(first), round=first.position.round + 1)  # at the earliest
             await raise_anchor(self._to, first.position.store_id, opens_at)  # before the spares of an earlier stay go
             await self._copier.prune(first)
