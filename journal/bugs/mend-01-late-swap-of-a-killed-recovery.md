@@ -1,6 +1,6 @@
 # mend-01: the late swap of a killed recovery hides the writes of the one that won
 
-State: open
+State: partly fixed
 
 Found by: the developer `mend`, a model, on the virtual bucket.
 
@@ -10,7 +10,25 @@ saved. `head` was lost again, and the held swap landed. `put --if-absent` of the
 Cause: That swap only requires that `head` is missing. Any recovery's end mark passes for its own, and the winner's anchor
 is taken for a leftover if it has the earlier home.
 
-Fix: None was tried. One that lives to be refused withdraws its snapshot ([rerun-02](rerun-02-lost-race-delays-erasure.md)).
-For one that is killed, its `head` would have to state which end mark it had seen.
+No kill was needed: a loser that was only paused reported success. On real processes, a new checkout lacked the write.
 
-Test: In `tests/known_issues/test_open_recoveries.py`.
+Fix: A recovery that has not opened is overtaken in two more cases. It then takes no write, and the next one keeps the
+winner's. A checkout that has followed the loser is told to recover in another.
+
+- The end mark is another's, though its name was free. That also shows a winner that went to another place.
+- The anchor has passed the fork since the recovery began. Its `origin` states the anchor's round, from before it looked
+  at `head`. That also shows a winner with another fork, and one whose mark's name was taken.
+
+Still open:
+
+- Reads do not check a recovery's round, so they lack the winner's writes until a write or a recovery stops the store.
+- Writers go on if neither sign is there. The mark tells nothing if the forks differ or an earlier recovery left one.
+  The anchor tells nothing if it was lost too, or if the winner went elsewhere.
+
+Left to try: `origin` could list the lineages that had opened, and readers could check it too. That takes a listing of
+all of `lineages/`.
+
+Cost: A recovery reads the anchor a few more times. In an outage it takes up to a tenth of its timeout longer to fail.
+It also counts as overtaken if the other recovery saved nothing.
+
+Test: `tests/copies/test_rival_recoveries.py`. What is open is in `tests/known_issues/test_open_recoveries.py`.

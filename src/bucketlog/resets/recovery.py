@@ -43,7 +43,7 @@ from bucketlog.resets.waivers import NOTHING_RECOVERED, Waivers
 from bucketlog.snapshots.folding import parts_of
 from bucketlog.snapshots.reports import Recovery
 from bucketlog.snapshots.uploads import Uploaded, Uploader
-from bucketlog.stored_log.anchor import Reached, raise_anchor
+from bucketlog.stored_log.anchor import Reached, raise_anchor, read_anchor
 from bucketlog.stored_log.end_marks import has_round_after, is_overtaken, settle_recovery
 from bucketlog.stored_log.trail import Stretch, extend_trail, read_stretches
 
@@ -86,13 +86,14 @@ async def recover(
             scratch_checkout(checkout) if dry_run else nullcontext(checkout) as surveyor,
             aclosing(checkout.client.at(checkout.url)) as origin,
         ):
+            anchor = None if dry_run else await _glance_at_anchor(to or origin, checkout.store_id)
             survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
             found = await (survey.elsewhere(to) if to else survey.here())
             taken = RecoveredOutputs(surveyor, survey, outputs, source)
             survey.on_outputs = await taken.finding()
             if dry_run:
                 return survey.report(found)
-            report = await _Recovery(checkout, origin, survey, taken).run(found, message, fences)
+            report = await _Recovery(checkout, origin, survey, taken).run(found, anchor, message, fences)
             if to and to.bucket.endpoint != origin.bucket.endpoint and not waivers.force:
                 await empty_mirrors(origin)
             return report
@@ -112,6 +113,14 @@ async def _finish_earlier_try(checkout: Checkout, client: BucketClient, waivers:
             is_copy = original_of(client.bucket, head.index.home, checkout.folder)
             if head.position.store_id == checkout.store_id and not is_copy:
                 await _mark_fork(client, head, waivers)
+
+
+async def _glance_at_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
+    """None if it is slow, since it is for the survey to report an outage."""
+    with suppress(TimeoutError):
+        async with client.env.timeout(client.patience_s / 10):
+            return await read_anchor(client, store_id) or Reached()
+    return None
 
 
 async def _mark_fork(client: BucketClient, head: Head, waivers: Waivers) -> None:
@@ -136,7 +145,7 @@ class _Recovery:
         self._kept_here: list[str] = []  # copies of each `head` that its own is to replace
         self._unanswered: list[Unknown] = []  # swaps that may yet land
 
-    async def run(self, found: HeadStatus, message: str, fences: Sequence[Fence]) -> Recovery:
+    async def run(self, found: HeadStatus, anchor: Reached | None, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
         if self._survey.left_out.commit is not None:
             await self._survey.require_none_reopened()
@@ -181,7 +190,8 @@ class _Recovery:
             remembered_home(checkout)
         ):
             records = records.with_writes(forgetting(view), commit)  # those places are still the original's
-        await state_origin(client, start.lineage, held)
+        surveyed = salvage.stated_rounds[client.bucket.url, client.bucket.endpoint]
+        await state_origin(client, start.lineage, held, anchor.round if anchor else surveyed)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()

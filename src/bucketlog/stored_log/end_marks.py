@@ -6,14 +6,15 @@ between them: a recovery's round counts only once the mark has that name, or the
 
 from typing import Final
 
-from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject
+from bucketlog.bucket.checksums import is_etag_of
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
-from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.stored_log.anchor import last_stated_round
+from bucketlog.protocol.position import RECOVERY_GAP, Origin, Position
+from bucketlog.stored_log.anchor import Reached, last_stated_round, read_anchor
 
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
@@ -48,17 +49,40 @@ async def has_round_after(client: BucketClient, last: Position) -> bool:
 
 
 async def is_overtaken(client: BucketClient, head: Head) -> bool:
-    """Whether it is a recovery's, and the log went on without that. It only reads."""
-    if not ((fork := head.recovered_end) and head.needs_end_mark):
+    """Whether it is a recovery's, and the log may have gone on without that. It only reads."""
+    if not (fork := head.recovered_end):
         return False
+    opened = names.opened(head.position.lineage)
+    if not head.needs_end_mark:
+        return await _has_anchor_moved(client, head, fork) and not await client.listed(opened)
     # One that loses a race deletes its snapshot. That is looked for first: a collection states the opening before.
     is_withdrawn = not await client.listed(head.index.snapshots[-1].key) and bool(await client.listed(names.ANCHOR))
-    return not await client.listed(names.opened(head.position.lineage)) and (
+    return not await client.listed(opened) and (
         is_withdrawn
-        or await has_round_after(client, fork)
+        or await _has_other_end(client, fork, recovery_mark(head.position.round - 1))
         # The anchor is read last: a collection raises it before it deletes any spare.
         or await last_stated_round(client, fork.store_id, fork.round + RECOVERY_GAP) > fork.round
+        or await _has_anchor_moved(client, head, fork)
     )
+
+
+async def _has_other_end(client: BucketClient, last: Position, mark: bytes) -> bool:
+    """Whether a round or another's mark has the name. A mark has no checksum, so the ETag is asked first."""
+    entry = await client.listed(names.spare_after(last))
+    return entry is not None and not is_etag_of(mark, entry.etag) and await read_end_mark(client, last) != mark
+
+
+async def _has_anchor_moved(client: BucketClient, head: Head, fork: Position) -> bool:
+    """Since that recovery began. No write is saved after another, wherever that forked, until the anchor has."""
+    stated = await read_anchor(client, fork.store_id)
+    if not stated or stated.round <= fork.round or stated.home_id == Reached.by(head).home_id:
+        return False
+    key = names.origin(head.position.lineage)
+    try:
+        origin = await client.read(key, lambda data: unpack(unwrap(Kind.CENSUS, fork.store_id, data), Origin))
+    except (Missing, DamagedObject):
+        return head.format == FORMAT_VERSION  # older ones have no origin
+    return origin.anchor_round not in (None, stated.round)
 
 
 async def settle_recovery(client: BucketClient, head: Head) -> bool:
@@ -72,7 +96,7 @@ async def settle_recovery(client: BucketClient, head: Head) -> bool:
         return not await is_overtaken(client, head)
     # One try, since the recovery may have done without that very object.
     await client.bucket.put(key, mark, replaces=CREATE, timeout_s=client.short_timeout_s(HEAD_TIMEOUT_S))
-    return True
+    return head.needs_end_mark or not await is_overtaken(client, head)
 
 
 def overtaken_notice(round: int) -> bytes:
