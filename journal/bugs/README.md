@@ -319,7 +319,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [refused-03](refused-03-frozen-jobs-write.md) | the test of a frozen job's handed-off write failed in CI | fixed |
 | [runners-01](runners-01-stalled-reader-at-exit.md) | a runner that ends drops the output that a stalled reader has yet to take | fixed |
 | [runners-02](runners-02-lock-invents-a-ctrl-c.md) | at a terminal, `lock` acts on a Ctrl-C that nobody pressed, or that was not for it | fixed |
-| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | fixed |
+| [runners-03](runners-03-stop-during-upload.md) | a stop while a finished job's output is uploading makes the job run again | partly fixed |
 | [runners-04](runners-04-lock-work-reruns.md) | under `lock -- bucketlog work`, a job that fails by itself in a drain runs again | fixed |
 | [runners-05](runners-05-tee-on-a-named-pipe.md) | `tee` on a named pipe is killed before it has passed a job's output on | partly fixed |
 | [runners-06](runners-06-upload-before-regain.md) | a job that ends in an outage starts twice if its output is slow to upload afterwards | fixed |
@@ -331,7 +331,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [salvage-04](salvage-04-second-recovery-forgives-a-diverged-checkout.md) | a second `recover` accepts a checkout whose write the first left out | fixed |
 | [salvage-05](salvage-05-head-from-before-a-recovery.md) | a checkout that is past a recovery drops a live store's writes | fixed |
 | [salvage-06](salvage-06-later-lineage-taken-for-an-ancestor.md) | `recover` lists a later lineage as an ancestor | fixed |
-| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | fixed |
+| [salvage-07](salvage-07-rot-outside-the-records.md) | a rotted output, trail or anchor blocks `backup` or `recover` | partly fixed |
 | [salvage-08](salvage-08-snapshot-since-a-rollback.md) | a checkout that only took a snapshot since a rollback is called diverged | fixed |
 | [salvage-09](salvage-09-zeroed-forwarding-address.md) | `recover` at a zeroed forwarding address starts a second live store | fixed |
 | [salvage-10](salvage-10-rollback-past-a-rewind.md) | after a rollback past a rewind, with the date set back, `recover` drops a write | fixed |
@@ -345,7 +345,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [known-01](known-01-write-as-the-disk-fails.md) | a write that is saved as the disk fails is read past | fixed |
 | [apis-04](apis-04-follower-stops-erasing.md) | a follower that was once short of a thread never erases again | fixed |
 | [apis-05](apis-05-path-object-in-sys-path.md) | a `Path` in `sys.path` stops large imports and botocore's settings | fixed |
-| [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | partly fixed |
+| [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
 | [recover-21](recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
 | [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
 | [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | partly fixed |
@@ -418,7 +418,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [handed-04](handed-04-break-out-of-an-async-generator.md) | After `break` out of an async generator with a lease, the caller cannot write | no fix can exist |
 | [handed-05](handed-05-unfenced-pool-in-a-child.md) | In a block's program, `db.unfenced()` does not reach pools or threads | fixed |
 | [handed-06](handed-06-pool-method-bound-early.md) | A pool's method that was looked up before the first lease hands on no fence | fixed |
-| [handed-07](handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed, then [narrowed](../failing-safe.md#what-it-refuses) |
+| [handed-07](handed-07-inner-loss-binds-outer-threads.md) | Another lease's `LeaseLost` has a block's threads refused for good | fixed |
 | [handed-08](handed-08-wrappers-change-programs.md) | Three programs work until they take a lease | fixed |
 | [handed-09](handed-09-thread-inherits-the-context.md) | With `thread_inherit_context`, a block's thread is refused after a normal release | fixed |
 | [handed-10](handed-10-releases-and-writes-deadlock.md) | Releases and other threads' writes wait for each other for 30 s | fixed |
@@ -650,16 +650,16 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-34](hang-34-slow-mirror-holds-up-polls.md) | a slow mirror stopped a machine's reads and writes | fixed |
 | [hang-35](hang-35-stalled-watch-keeps-upkeep.md) | a process with a blocked loop keeps the lease for upkeep | fixed |
 | [hang-36](hang-36-scan-outlives-database.md) | a scan on demand finds its database closed | fixed |
-| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | fixed |
+| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | partly fixed |
 | [hang-38](hang-38-repair-dies-with-its-script.md) | a script that never closed its database met the same damage in every run | fixed |
 | [hang-39](hang-39-follow-never-repairs-its-log.md) | `follow` exits at every start if its local log is damaged | fixed |
 | [hang-40](hang-40-one-way-socket.md) | `serve --stdio` drops its calls if its output is a one-way socket | fixed |
 | [hang-41](hang-41-a-missing-heartbeat-gives-412.md) | where a missing key gives 412, a lease with a deleted heartbeat never ends | fixed |
 | [hang-42](hang-42-replay-from-before-the-history.md) | a checkout that was behind could not catch up after a killed `gc` and a move | fixed |
 | [hang-43](hang-43-deep-call-unanswered.md) | a call that is nested 1,100 deep is never answered | fixed |
-| [hang-44](hang-44-ctrl-c-in-an-import-from-gzip.md) | Ctrl-C does not end a program that imports from an idle gzip stream | open |
+| [hang-44](hang-44-ctrl-c-in-an-import-from-gzip.md) | Ctrl-C does not end a program that imports from an idle gzip stream | partly fixed |
 | [hang-45](hang-45-open-in-a-finalizer.md) | `open` in a finalizer at exit hangs | fixed |
-| [hang-46](hang-46-no-free-descriptor.md) | with no free descriptor, calls raise a raw `OSError` | open |
+| [hang-46](hang-46-no-free-descriptor.md) | with no free descriptor, calls raise a raw `OSError` | fixed |
 | [hang-47](hang-47-async-transaction-beside-a-loop.md) | the blocking `transact` raises `RuntimeError` inside a running loop | fixed |
 | [hang-48](hang-48-child-forked-in-a-block.md) | a child that was forked in a block exits with 1 from `sys.exit(0)` | fixed |
 | [hull-01](hull-01-erasure-leaves-deleted-output.md) | after a recovery onto a backup, an erasure leaves a deleted job's output | fixed |
@@ -708,7 +708,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [keel-09](keel-09-target-emptied-during-a-backup.md) | on MinIO, a backup or move whose target is emptied exits 0 | fixed |
 | [keel-10](keel-10-recovery-leaves-the-trail.md) | `recover --to` leaves the trail behind | fixed |
 | [keel-11](keel-11-page-decoded-for-each-key.md) | on demand, a large rewind could not land beside a writer | fixed |
-| [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | open |
+| [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | partly fixed |
 | [labels-02](labels-02-thread-escapes-by-its-own-lease.md) | a lost block's thread saves once it takes a lease of its own | fixed |
 | [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | fixed |
 | [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | fixed |
@@ -732,7 +732,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-70](loss-70-prefix-delete-passes-a-rewind.md) | a prefix's deletion passes a rewind, and deletes what that put back | fixed |
 | [loss-71](loss-71-deleted-result.md) | a job whose result was deleted is done with nothing saved | fixed |
 | [loss-72](loss-72-two-dates-ahead-expire-records.md) | two dates that leap ahead expire new records | partly fixed |
-| [loss-73](loss-73-slow-clock-hides-a-held-write.md) | a bucket's clock that is behind hides the delay of a write | open |
+| [loss-73](loss-73-slow-clock-hides-a-held-write.md) | a bucket's clock that is behind hides the delay of a write | partly fixed |
 | [loss-74](loss-74-upgrade-stores-no-spares.md) | an upgraded store loses its older writes with `head` | fixed |
 | [loss-75](loss-75-lost-reply-passes-the-probe.md) | one lost reply lets the wait be turned off on MinIO | fixed |
 | [loss-76](loss-76-damaged-old-head-under-kms.md) | under KMS, a damaged old `head` hides the sound one before it | fixed |
@@ -864,14 +864,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [spar-01](spar-01-runner-of-a-lost-block-fails-jobs.md) | a runner whose thread a lost block started fails every job that writes | fixed |
 | [spar-02](spar-02-long-sums-in-other-libraries.md) | other libraries refuse the exact sums of floats | open |
 | [spar-03](spar-03-lock-in-a-block.md) | `lock` inside a Python lease's block stops its command in an outage of 17 s | fixed |
-| [alarm-01](alarm-01-handlers-timeout-error.md) | a signal handler's `TimeoutError` becomes `DiskError`, or is lost | open |
+| [alarm-01](alarm-01-handlers-timeout-error.md) | a signal handler's `TimeoutError` becomes `DiskError`, or is lost | partly fixed |
 | [cove-01](cove-01-repeated-break-finds-nothing.md) | a break by generation cannot be finished | fixed |
 | [cove-02](cove-02-dead-renewer-ends-a-mark.md) | a retry starts beside timed-out code once the renewer dies | fixed |
 | [cove-03](cove-03-paused-runner-keeps-a-mark.md) | a paused runner keeps a timed-out job's turn from the fleet | fixed |
 | [cove-05](cove-05-retry-passes-a-rewind.md) | `jobs.retry` passes a rewind | fixed |
 | [cove-06](cove-06-timestamp-taken-for-a-slot.md) | a lost job whose id is a timestamp is killed half done | fixed |
 | [cove-07](cove-07-broken-job-is-resumed.md) | a runner takes back a job's lease that has just been broken | fixed |
-| [cove-08](cove-08-wrong-date-vouches-for-itself.md) | the bucket's wrong date starts a delayed job early, once it has dated some commits | open |
+| [cove-08](cove-08-wrong-date-vouches-for-itself.md) | the bucket's wrong date starts a delayed job early, once it has dated some commits | partly fixed |
 | [cove-09](cove-09-work-returns-and-ends-a-mark.md) | a limit is exceeded once `db.work` returns beside a thread that the renewer timed out | fixed |
 | [cove-10](cove-10-runners-evict-one-another.md) | healthy runners evict one another after a recovery, or if they are far | fixed |
 | [cove-11](cove-11-deleted-slot-hides-its-code.md) | a slot starts beside the thread of one that was deleted | fixed |
@@ -895,7 +895,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [firth-06](firth-06-old-holders-program-is-refused.md) | a program is refused once the holder of 0.3.0 that started it exits | fixed |
 | [firth-07](firth-07-failing-reads-block-a-holder.md) | a holder's failing reads of old history block its catch-up | fixed |
 | [firth-08](firth-08-short-wait-on-a-slow-bucket.md) | `lock -w 1` on a free lease exits 7 if the bucket is slow | fixed |
-| [firth-09](firth-09-late-feed-skips-a-held-commit.md) | a feed that is opened in an outage skips a commit that was already on its way | open |
+| [firth-09](firth-09-late-feed-skips-a-held-commit.md) | a feed that is opened in an outage skips a commit that was already on its way | fixed |
 | [gale-01](gale-01-recovery-reads-every-spare.md) | `recover` downloads every spare | fixed |
 | [gale-02](gale-02-job-deleted-during-a-backup.md) | a backup lacks the output of a job that is deleted while it runs | partly fixed |
 | [gale-03](gale-03-recovery-in-place-keeps-erased-output.md) | after a rollback, a recovery in place keeps an erased job's output | fixed |
@@ -920,14 +920,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [holm-06](holm-06-backup-never-ends-beside-deleted-jobs.md) | `backup` and `move` do not end while jobs keep being deleted | fixed |
 | [holm-07](holm-07-output-from-a-rehearsed-backup.md) | `--output-from` cannot use a backup in which a recovery was rehearsed | fixed |
 | [holm-08](holm-08-anchor-of-a-given-up-recovery.md) | a recovery that was given up stops a store that later moves there | fixed |
-| [holm-09](holm-09-renamed-after-a-move.md) | a recovery unlists the store's only endpoint, after a move and a renaming | open |
+| [holm-09](holm-09-renamed-after-a-move.md) | a recovery unlists the store's only endpoint, after a move and a renaming | partly fixed |
 | [holm-10](holm-10-footprint-by-equal-records.md) | a footprint joins two histories that have equal records | fixed |
 | [inlet-01](inlet-01-queued-status-fails-in-an-outage.md) | in an outage, a served `status` that waits its turn fails | fixed |
 | [isle-01](isle-01-date-behind-refuses-a-write-after-a-rewind.md) | a machine whose date is behind has a write refused well after a rewind | fixed |
 | [isle-02](isle-02-neighbour-cancels-a-slow-served-write.md) | a slow served commit is never answered beside a busy process of its checkout | fixed |
-| [isle-03](isle-03-task-that-ended-before-its-gather.md) | `write_ids` misses a write whose task ended before it was gathered | open |
+| [isle-03](isle-03-task-that-ended-before-its-gather.md) | `write_ids` misses a write whose task ended before it was gathered | fixed |
 | [isle-04](isle-04-long-number-under-an-enum.md) | a typed read refuses a long number under an enum or a time, or in an array-like struct | fixed |
-| [isle-05](isle-05-gevent-links-escape.md) | gevent's callbacks of a lost block write once the loss is forgotten | open |
+| [isle-05](isle-05-gevent-links-escape.md) | gevent's callbacks of a lost block write once the loss is forgotten | partly fixed |
 | [isle-06](isle-06-rounded-keys.md) | a typed read rounds the keys of a `dict[float, ...]` | fixed |
 | [isle-07](isle-07-held-export-is-stale.md) | `export --held` gives records that have been changed or deleted | fixed |
 | [isle-08](isle-08-stopped-serve-delays-every-command.md) | a `serve` that is stopped during a write adds 2 s to every later command | fixed |
@@ -938,30 +938,83 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [runs-01](runs-01-stopped-runner-leaves-no-mark.md) | jobs start beside a thread that outlives a stopped runner | fixed |
 | [runs-02](runs-02-new-limit-misses-stragglers.md) | a new limit does not count the thread of a job that has ended | fixed |
 | [runs-03](runs-03-result-waits-in-silence.md) | a result that needs a lost file waits with no word | fixed |
-| [seed-01](seed-01-slow-downloads-fail-a-job.md) | slow downloads can fail a job whose renewals get through | open |
+| [seed-01](seed-01-slow-downloads-fail-a-job.md) | slow downloads can fail a job whose renewals get through | fixed |
 | [sizes-01](sizes-01-no-sizes-look-full.md) | a file system that reports no sizes looks full | fixed |
 | [sweep-03](sweep-03-seats-outside-the-budget.md) | every runner reads the sweepers' seats every 2 s, outside the poll budget | fixed |
 | [sweep-04](sweep-04-break-hides-a-renewal.md) | on MinIO, a break can hide a renewal from watchers | fixed |
 | [sweep-05](sweep-05-error-ends-renewals.md) | an unexpected error ends a heartbeat's renewals for good | fixed |
 | [wipe-01](wipe-01-backup-with-no-head.md) | a backup whose prefix is emptied as it runs exits 0 with no `head` | fixed |
-| [ci-11](ci-11-search-of-seeds-meets-its-time-limit.md) | a search for a planted bug can meet the tests' time limit | partly fixed |
+| [ci-11](ci-11-search-of-seeds-meets-its-time-limit.md) | a search for a planted bug can meet the tests' time limit | fixed |
 | [ci-12](ci-12-refused-join-leaves-a-folder.md) | a refused join can leave a folder behind | fixed |
-| [ci-13](ci-13-writers-limits-hold-for-some-seeds.md) | three tests of crowds keep their limits only for some seeds | open |
-| [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | open |
-| [inlet-02](inlet-02-slow-puts-shrink-the-window.md) | slow answers to PUTs hold up a burst on a wide link | open |
-| [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | open |
-| [inlet-04](inlet-04-release-waits-for-a-burst.md) | a lease's release and a small put wait for their process's earlier burst | open |
-| [inlet-05](inlet-05-short-wait-leaves-a-grant.md) | under heavy throttling, `lock -w 1` gives up on a free lease and leaves its grant open | open |
+| [ci-13](ci-13-writers-limits-hold-for-some-seeds.md) | three tests of crowds keep their limits only for some seeds | partly fixed |
+| [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | fixed |
+| [inlet-02](inlet-02-slow-puts-shrink-the-window.md) | slow answers to PUTs hold up a burst on a wide link | partly fixed |
+| [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | fixed |
+| [inlet-04](inlet-04-release-waits-for-a-burst.md) | a lease's release and a small put wait for their process's earlier burst | partly fixed |
+| [inlet-05](inlet-05-short-wait-leaves-a-grant.md) | under heavy throttling, `lock -w 1` gives up on a free lease and leaves its grant open | fixed |
 | [jetty-02](jetty-02-lost-attempts-mark-blocks-the-next.md) | a lost attempt's mark keeps the next attempt from ending | fixed |
-| [jetty-03](jetty-03-jobs-given-up-slowly.md) | a runner that alone cannot commit gives up its finished jobs a few at a time | open |
+| [jetty-03](jetty-03-jobs-given-up-slowly.md) | a runner that alone cannot commit gives up its finished jobs a few at a time | fixed |
 | [kyle-01](kyle-01-recovery-lowers-the-anchor.md) | a recovery lowers the anchor, and ends without a saved write | fixed |
-| [kyle-02](kyle-02-unanswered-test-of-an-alias.md) | an outage at a proven alias is taken for a copy | partly fixed |
-| [kyle-03](kyle-03-recovery-trusts-an-alias.md) | `recover` lands on a clone behind a remembered alias | open |
+| [kyle-02](kyle-02-unanswered-test-of-an-alias.md) | an outage at a proven alias is taken for a copy | fixed |
+| [kyle-03](kyle-03-recovery-trusts-an-alias.md) | `recover` lands on a clone behind a remembered alias | fixed |
 | [kyle-04](kyle-04-paused-recovery-stops-a-later-home.md) | a paused recovery stops a store that has moved there meanwhile | fixed |
 | [kyle-05](kyle-05-refused-recovery-lowers-the-anchor.md) | a refused recovery lowers the anchor | fixed |
-| [kyle-06](kyle-06-forked-child-pins-tables.md) | a child that is forked while another thread writes keeps an erased value | open |
-| [kyle-07](kyle-07-anchor-cannot-be-replaced.md) | no recovery lands if the anchor cannot be replaced | open |
-| [kyle-08](kyle-08-trail-is-not-asked.md) | a sound recovery of a `head` that was put back needs `--discard` | open |
+| [kyle-06](kyle-06-forked-child-pins-tables.md) | a child that is forked while another thread writes keeps an erased value | fixed |
+| [kyle-07](kyle-07-anchor-cannot-be-replaced.md) | no recovery lands if the anchor cannot be replaced | partly fixed |
+| [kyle-08](kyle-08-trail-is-not-asked.md) | a sound recovery of a `head` that was put back needs `--discard` | fixed |
 | [rerun-01](rerun-01-recovery-overruns-its-timeout.md) | `recover` overruns a short timeout at a silent bucket | fixed |
-| [rerun-02](rerun-02-lost-race-delays-erasure.md) | a recovery that was throttled, and lost a race, holds up erasure for ten minutes | open |
-| [doubt-01](doubt-01-write-just-after-a-rewind.md) | a write that begins just after a rewind is refused | open |
+| [rerun-02](rerun-02-lost-race-delays-erasure.md) | a recovery that was throttled, and lost a race, holds up erasure for ten minutes | fixed |
+| [doubt-01](doubt-01-write-just-after-a-rewind.md) | a write that begins just after a rewind is refused | fixed |
+| [bend-01](bend-01-abort-at-exit-with-no-descriptor.md) | a program that exits with no free descriptor can die of SIGABRT | fixed |
+| [loch-01](loch-01-rewind-misses-a-skipped-job.md) | a rewind left a job that had been skipped as it was submitted | fixed |
+| [loch-02](loch-02-since-misses-a-cancel.md) | since` missed a job that was cancelled between its attempts | fixed |
+| [loch-03](loch-03-saved-cancel-is-unavailable.md) | a saved `cancel` or `retry` raised `Unavailable` | fixed |
+| [loch-04](loch-04-jobs-are-dated-early.md) | jobs are dated up to 2 s early, so `--since` misses them | fixed |
+| [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | open |
+| [loch-06](loch-06-reading-back-fills-the-link.md) | a runner filled its own link with copies of its result, so a finished job ran again | fixed |
+| [mend-01](mend-01-late-swap-of-a-killed-recovery.md) | the late swap of a killed recovery hides the writes of the one that won | partly fixed |
+| [mere-01](mere-01-typed-read-undoes-rounding.md) | a typed read undoes the type's own rounding, and passes its bounds | fixed |
+| [mere-02](mere-02-long-number-under-a-respelled-key.md) | a typed read refuses a long number under a key that is a time or a UUID | fixed |
+| [mere-03](mere-03-second-loop-over-raw-batches.md) | a second loop over `raw_batches()` gave no records | fixed |
+| [mere-04](mere-04-mean-of-long-numbers.md) | statistics.mean` refused an `ExactFloat` | fixed |
+| [mere-05](mere-05-until-misses-the-last-second.md) | log --until 0s` missed a commit that had just been saved | fixed |
+| [mere-06](mere-06-copy-of-exact-is-an-object.md) | in the Node client, a deep copy turned a long number into an object | fixed |
+| [ness-01](ness-01-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes the healthy original | fixed |
+| [ness-02](ness-02-no-trail-after-an-erasure.md) | a recovery after an erasure makes other checkouts keep the erased value | fixed |
+| [ness-03](ness-03-installed-under-a-running-process.md) | a process whose installation is replaced can stop its upkeep unnoticed | fixed |
+| [ness-04](ness-04-move-ignores-a-recoverys-mark.md) | a stalled move and a recovery elsewhere both open a store | fixed |
+| [ness-05](ness-05-backup-keeps-its-first-traits.md) | a backup that has `traits` never follows its store's encryption | partly fixed |
+| [ness-06](ness-06-move-leaves-late-output.md) | a move leaves behind output that is sent late | partly fixed |
+| [ness-07](ness-07-recovery-leaves-late-output.md) | recover --output-from` leaves out output that was late or cut short | fixed |
+| [ness-08](ness-08-second-pass-leaves-late-uploads.md) | a second pass leaves late output, and late uploads from before a recovery | fixed |
+| [oxbow-01](oxbow-01-gather-names-a-returned-write.md) | a later `gather` names a write that had already returned | partly fixed |
+| [oxbow-03](oxbow-03-write-slows-with-its-waiters.md) | an async write blocks its loop if thousands of tasks await its task | partly fixed |
+| [oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md) | forget_lost_leases()` refuses unrelated plain greenlets for good | partly fixed |
+| [oxbow-05](oxbow-05-listing-awaited-after-a-loop.md) | a listing that was awaited after a loop gave `[]` | fixed |
+| [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md) | a program that was started outside every block, and cannot see its holder's file, is not fenced | open |
+| [pond-01](pond-01-small-put-passes-a-burst.md) | on a narrow uplink, a small put passes its process's earlier burst | fixed |
+| [pond-02](pond-02-overlapping-writes-out-of-order.md) | overlapping writes of one process land out of order | partly fixed |
+| [pond-03](pond-03-short-wait-before-a-grant.md) | lock -w 1` takes 27 s if an outage begins just before its grant is sent | fixed |
+| [race-01](race-01-forced-recovery-forgets-places.md) | a forced recovery forgets the places that the store has left | fixed |
+| [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | partly fixed |
+| [race-03](race-03-address-of-a-refused-recovery.md) | a refused recovery leaves an address that leads nowhere | fixed |
+| [race-04](race-04-unread-segment-stops-an-upgrade.md) | one unreadable old segment stops `upgrade` | fixed |
+| [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | open |
+| [race-06](race-06-move-from-an-emptied-place.md) | upgrade` records no move from a place that was emptied | fixed |
+| [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | open |
+| [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
+| [sieve-02](sieve-02-overtaken-mover-stops-the-store.md) | a second run of a move back stopped a healthy store | fixed |
+| [sound-01](sound-01-only-writers-date-is-behind.md) | jobs start late if the only writing machine's date is behind | open |
+| [sound-02](sound-02-open-database-clears-the-doubt.md) | a database that has just seen the bucket's date jump lets a delayed job start early | fixed |
+| [sound-03](sound-03-denial-hides-a-deleted-heartbeat.md) | where a missing key gives 403, a blocked job's write hangs after a takeover | fixed |
+| [sound-04](sound-04-import-forgets-a-leap.md) | an import makes a checkout forget that both dates leapt | fixed |
+| [sound-05](sound-05-unread-spares-keep-ended-jobs.md) | on MinIO, a runner that can neither commit nor read `lineages/` keeps its ended jobs | open |
+| [tarn-01](tarn-01-late-output-fails-a-backup.md) | late output that came during a backup failed it | fixed |
+| [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | open |
+| [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
+| [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
+| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | open |
+| [weir-01](weir-01-serve-refuses-a-delay-as-text.md) | serve` refused `delay: "1h"` | fixed |
+| [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
+| [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | open |
+| [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | open |

@@ -11,7 +11,7 @@ Cause: By reading, `writer/posting.py` bounds a post by its count of writes and 
 and is sent again.
 
 Fix: A writer has at most a window of undecided bytes posted. That starts at 256 KiB, and becomes what the last bulky
-post's speed would carry in 3 s. Cancellations and small writes with preconditions do not wait for it. On real processes
+post's speed would carry in 3 s. Cancellations and bucketlog's own urgent writes do not wait for it. On real processes
 the 100 puts took under 20 s.
 
 Cost: A process's first burst of over 256 KiB takes a round or two more.

@@ -1,6 +1,6 @@
 # inlet-04: a lease's release and a small put wait for their process's earlier burst
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `inlet`, a model.
 
@@ -10,9 +10,11 @@ Showed: On a link of 5 Mbit/s, beside two other writers, both ended only with a 
 Cause: A regression from the fix of [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md). `_may_pass` lets a small
 write past the window only if it expects something of a key or a range. A release has only fences.
 
-Fix: A release passes the window. So do up to 16 KiB of small puts, though none passes an earlier change of its own key.
-On real processes, behind 600 puts, the release took 2.3 s and the small put 0.6 s.
+Fix: A release passes the window. On real processes, behind 600 puts, it took 2.3 s.
 
 Cost: None known.
 
 Test: In `tests/writer/test_windows.py`.
+
+Still open: A small put or transaction waits for the burst. Letting it pass broke the order of writes
+([pond-01](pond-01-small-put-passes-a-burst.md)), and was undone. Its test is in `tests/known_issues/test_open_windows.py`.

@@ -1,6 +1,6 @@
 # race-01: a forced recovery forgets the places that the store has left
 
-State: open
+State: fixed
 
 Found by: the tester `race`, a model.
 
@@ -9,7 +9,6 @@ started a second live store. The fix of ness-01 caused this. No release had it.
 
 Cause: A forced recovery elsewhere deleted every `left/` record, after a real loss as in a rehearsal.
 
-To do: Deleting them all only if the survey saw the original live, and otherwise only those of the original's own place.
-With that change the test and the tester's case pass, but it has had no wider run.
+Fix: It deletes them all only if the survey saw the original live, and otherwise only those of the original's own place.
 
-Test: In `tests/known_issues/test_open_second_stores.py`.
+Test: `test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places`, in `tests/copies/test_former_places.py`.

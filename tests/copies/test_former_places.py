@@ -122,3 +122,20 @@ async def test_a_recovery_that_loses_to_a_move_leaves_one_store(world):
     assert open_places(world) == [NEW]
     await c.db.sync()
     assert (await c.db.get("k")).value == 2
+
+
+@virtual
+async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world):
+    [a] = await idle(world, "a")
+    earlier = dict(world.bucket.objects)
+    await a.run(a.db.move(NEW))
+    await a.db.put("k", 1)
+    world.bucket.place(NEW).objects.clear()
+    await recover_to(a, THIRD, force=True)
+    joiner = await start_at(world, "joiner", THIRD, follow=False)
+    await asyncio.sleep(1)
+    world.bucket.objects = earlier
+    world.bucket.place(THIRD).objects.clear()
+    with pytest.raises(NotLive):
+        await recover_to(joiner, None)
+    assert open_places(world) == [HOME]

@@ -97,24 +97,6 @@ async def test_the_recovery_of_an_older_releases_rehearsal_spares_an_original_th
     expect(HOME in open_places(world), "the healthy original was closed")
 
 
-@open_bug("race-01")
-@virtual
-async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world):
-    [a] = await idle(world, "a")
-    earlier = dict(world.bucket.objects)
-    await a.run(a.db.move(NEW))
-    await a.db.put("k", 1)
-    world.bucket.place(NEW).objects.clear()
-    await recover_to(a, THIRD, force=True)
-    joiner = await start_at(world, "joiner", THIRD, follow=False)
-    await asyncio.sleep(1)
-    world.bucket.objects = earlier
-    world.bucket.place(THIRD).objects.clear()
-    with suppress(NotLive):
-        await recover_to(joiner, None)
-    expect(open_places(world) == [HOME], "two stores are live")
-
-
 @open_bug("race-02")
 @virtual
 async def test_a_recovery_in_place_stops_at_the_mark_of_a_move(world):

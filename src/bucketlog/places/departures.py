@@ -49,8 +49,8 @@ def recording(departures: Iterable[Departure]) -> Writes:
     return Writes(list(records), [*records.values()])
 
 
-def forgetting(state: State) -> Writes:
-    keys = [each.key for each in _recorded(state)]
+def forgetting(state: State, only: Collection[str] | None) -> Writes:
+    keys = [each.key for each in _recorded(state) if only is None or each.url in only]
     return Writes(keys, [None] * len(keys))
 
 

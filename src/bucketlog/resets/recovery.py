@@ -86,14 +86,14 @@ async def recover(
             scratch_checkout(checkout) if dry_run else nullcontext(checkout) as surveyor,
             aclosing(checkout.client.at(checkout.url)) as origin,
         ):
-            anchor = None if dry_run else await _glance_at_anchor(to or origin, checkout.store_id)
+            reached = None if dry_run else await _glance_at_anchor(to or origin, checkout.store_id)
             survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
             found = await (survey.elsewhere(to) if to else survey.here())
             taken = RecoveredOutputs(surveyor, survey, outputs, source)
             survey.on_outputs = await taken.finding()
             if dry_run:
                 return survey.report(found)
-            report = await _Recovery(checkout, origin, survey, taken).run(found, anchor, message, fences)
+            report = await _Recovery(checkout, origin, survey, taken).run(found, reached, message, fences)
             if to and to.bucket.endpoint != origin.bucket.endpoint and not waivers.force:
                 await empty_mirrors(origin)
             return report
@@ -145,7 +145,7 @@ class _Recovery:
         self._kept_here: list[str] = []  # copies of each `head` that its own is to replace
         self._unanswered: list[Unknown] = []  # swaps that may yet land
 
-    async def run(self, found: HeadStatus, anchor: Reached | None, message: str, fences: Sequence[Fence]) -> Recovery:
+    async def run(self, found: HeadStatus, reached: Reached | None, message: str, fences: Sequence[Fence]) -> Recovery:
         checkout, client, env = self._checkout, self._client, self._checkout.env
         if self._survey.left_out.commit is not None:
             await self._survey.require_none_reopened()
@@ -189,9 +189,12 @@ class _Recovery:
         elif not is_same_address(client.bucket, self._origin.bucket) or self._survey.original_of(
             remembered_home(checkout)
         ):
-            records = records.with_writes(forgetting(view), commit)  # those places are still the original's
+            # A live original keeps all its earlier places. One that is silent may still be at its own.
+            earlier = self._survey.predecessors
+            only = None if any(place.is_live for place in earlier.places) else earlier.unread
+            records = records.with_writes(forgetting(view, only), commit)
         surveyed = salvage.stated_rounds[client.bucket.url, client.bucket.endpoint]
-        await state_origin(client, start.lineage, held, anchor.round if anchor else surveyed)
+        await state_origin(client, start.lineage, held, reached.round if reached else surveyed)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
         uploaded = await Uploader(client).upload(records.parts, start, start, 0, [])
         id, time = new_id(start.round, 1, env.random), client.time()

@@ -3,7 +3,8 @@
 import asyncio
 import base64
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from unittest import mock
 
@@ -53,6 +54,7 @@ from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head, HeadBytes, HeadHeader, Tail
 from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.places import Handover, closed_head
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
@@ -851,9 +853,20 @@ async def a_move_closes_whatever_head_is_there(replace_head, client, replaces, *
     return await replace_head(client, (await examine(client)).replaces, *rest)
 
 
-def a_move_stores_no_end_mark():
-    """That mark alone decides between a move and any rival."""
-    return mock.patch.object(move._Mover, "_mark_end", mock.AsyncMock())
+@contextmanager
+def a_move_takes_any_end_mark_for_its_own():
+    """A rival's mark or a round under that name would stop it too. It still stores its mark, and checks the anchor."""
+    mover, mark_end = ContextVar("mover"), move._Mover._mark_end
+
+    async def marking(self, last):
+        mover.set(self)
+        await mark_end(self, last)
+
+    async def read_as_own(client, last):
+        return closed_head(last.store_id, mover.get()._forward_from(last), Handover())
+
+    with mock.patch.object(move._Mover, "_mark_end", marking), mock.patch.object(move, "read_end_mark", read_as_own):
+        yield
 
 
 @plant(
@@ -861,7 +874,7 @@ def a_move_stores_no_end_mark():
     "replace_head",
     breaks=["two live stores"],
     needs=[*MOVING, "burst"],
-    given=a_move_stores_no_end_mark,
+    given=a_move_takes_any_end_mark_for_its_own,
     latency_s=0.05,
     operations=300,
 )
