@@ -996,7 +996,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [pond-02](pond-02-overlapping-writes-out-of-order.md) | overlapping writes of one process land out of order | partly fixed |
 | [pond-03](pond-03-short-wait-before-a-grant.md) | lock -w 1` takes 27 s if an outage begins just before its grant is sent | fixed |
 | [race-01](race-01-forced-recovery-forgets-places.md) | a forced recovery forgets the places that the store has left | fixed |
-| [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | partly fixed |
+| [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | fixed |
 | [race-03](race-03-address-of-a-refused-recovery.md) | a refused recovery leaves an address that leads nowhere | fixed |
 | [race-04](race-04-unread-segment-stops-an-upgrade.md) | one unreadable old segment stops `upgrade` | fixed |
 | [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | open |
@@ -1018,3 +1018,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
 | [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | open |
 | [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | open |
+| [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | open |
+| [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | open |

@@ -16,6 +16,6 @@ gaps longer. With 19 open, no renewal was answered in time.
 Fix: `_tries` ignores its caller's deadline. In the same case one download proves the upload, and the job is done once,
 after 182 s.
 
-Cost: None measured. Such an upload is still sent up to four times while its timeout grows, which costs time but no lease.
+Cost: None measured. Such an upload is still sent up to four times while its timeout grows. On slower links the lease can still be lost, which is wick-02.
 
 Test: `test_one_that_outlasts_the_timeout_is_read_back_only_once` in `tests/bucket/test_upload_window.py`.

@@ -1,6 +1,6 @@
 # race-02: a recovery in place and a stalled rival both open a store
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `race`, a model.
 
@@ -9,11 +9,9 @@ Showed: A move or `recover --to` closed the old place, and stalled before its en
 
 Cause: `recover --to` passed a mark with no forwarding address, and a recovery in place took any mark for its own.
 
-Fix: On a recovery's mark, `recover --to` reads `head` again, and refuses unless the place is still closed.
+Fix: On a recovery's mark, `recover --to` reads `head` again, and refuses unless the place is still closed. Since the fix
+of mend-01, a recovery in place stops at any mark but its own.
 
 Cost: One GET, if there is such a mark.
 
-Test: `test_a_recovery_elsewhere_stops_at_the_mark_of_one_in_place`, in `tests/copies/test_former_places.py`.
-
-Still open: The rival's mark lands while the swap of the recovery in place is held up. The test is in
-`tests/known_issues/test_open_second_stores.py`.
+Test: `test_a_recovery_elsewhere_stops_at_the_mark_of_one_in_place` and the last test, in `tests/copies/test_former_places.py`.

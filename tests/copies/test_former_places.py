@@ -7,7 +7,7 @@ from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, sta
 from copies.test_left_out import idle
 from upkeep_helpers import ON_REQUEST, head_of
 
-from bucketlog import Conflict, NotLive
+from bucketlog import Conflict, Error, NotLive
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.request_faults import Fault
@@ -139,3 +139,11 @@ async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world)
     with pytest.raises(NotLive):
         await recover_to(joiner, None)
     assert open_places(world) == [HOME]
+
+
+@virtual
+async def test_a_recovery_in_place_stops_at_the_mark_of_a_move(world):
+    recovering, _ = await let_a_move_mark_first(world, None)
+    with pytest.raises(Error):
+        await recovering
+    assert open_places(world) == [NEW]

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from copies.places import FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_endpoints import takes_writes
-from copies.test_former_places import checkout_of_a_backup_after_a_round_trip, let_a_move_mark_first
+from copies.test_former_places import checkout_of_a_backup_after_a_round_trip
 from copies.test_left_out import idle
 from copies.test_outdated_recoverers import renamed_after_a_move
 from copies.test_rival_rounds import in_step
@@ -95,12 +95,3 @@ async def test_the_recovery_of_an_older_releases_rehearsal_spares_an_original_th
     with suppress(Error):
         await recover_to(drill, THIRD)
     expect(HOME in open_places(world), "the healthy original was closed")
-
-
-@open_bug("race-02")
-@virtual
-async def test_a_recovery_in_place_stops_at_the_mark_of_a_move(world):
-    recovering, _ = await let_a_move_mark_first(world, None)
-    with suppress(Error):
-        await recovering
-    expect(open_places(world) == [NEW], "two stores are live")

@@ -1,0 +1,15 @@
+# tarn-04: a second pass deletes an attachment that only a kept `head` needs
+
+State: open
+
+Found by: the tester `tarn`, a model. It came with the fix of ness-08, whose leak was worse.
+
+Showed: After `recover --to` a backup, the backup's older history was no longer whole. No live record was lost.
+
+Cause: `maintenance/spared.py` looks for an attachment's users only in segments.
+
+Tried: No fix.
+
+Left to try: Read the kept `heads/` too.
+
+Test: none. It has been shown only on real processes.
