@@ -7,15 +7,29 @@ Three more (`cove`, `isle` and `gale`) then tried 97efe7d for an hour, and made 
 (`dune`, `firth`, `holm`, `inlet`, `jetty` and `kyle`), and made 45 more, most of them regressions. Fixes that added a mechanism caused the most: a renewer for every lease,
 stand-ins, windows on uploads and downloads, and the anchor's new uses. Several mends of those regressions caused another.
 
+Three more (`loch`, `mere` and `ness`) tried 7bad9cc for an hour, and made 20 finds. `loch` checked seven recorded runs of about 42,000 calls, and saw no confirmed write lost.
+Seven tried the fixes that followed (`oxbow`, `pond`, `race`, `sound`, `tarn`, `voe` and `wick`), and made 28 more, about half of them regressions.
+
 No tester has yet tried to break these fixes, or one has only read them:
 
 - reef-02, reef-07, dusk-03, fetch-21, tide-07, wrong-60, ci-10, ci-12, sweep-03, sweep-04, sweep-05, stalls-05, stalls-06, other-29, other-45 and core-01.
 - The power cut of rows-03, and the late uploads of spares-02 and tide-04. vault-03, leak-03, admin-06 and wipe-01.
-- Those of rerun-01, inlet-01, and the `jetty` and `kyle` finds.
+- Those of rerun-01, inlet-01, inlet-03, holm-09, jetty-01, jetty-02, kyle-01, kyle-04, kyle-05 and kyle-07, and dialling several addresses.
+- Those of tarn-01, voe-01, wick-01 and sound-04. voe-01 and tick-01 were not rerun on real processes.
 
 ## What the fixes cost
 
-[Performance](../docs/performance.md) has the main job beside 4384079, three runs each. At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
+The [main job](../docs/performance.md) ran in turn with 4384079, three times each.
+
+| Figure | 4384079 | e2868d4 |
+|---|---|---|
+| Visible p50, s | 0.277, 0.272, 0.278 | 0.301, 0.305, 0.311 |
+| Visible p99, s | 0.578, 0.557, 0.566 | 0.589, 0.617, 0.639 |
+| Saved p50, s | 0.190, 0.179, 0.185 | 0.317, 0.324, 0.317 |
+| Saved p99, s | 0.489, 0.424, 0.503 | 0.789, 0.753, 0.821 |
+| A month's bill, $ | 1,067, 1,071, 1,061 | 1,225, 1,229, 1,216 |
+
+At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
 The fixes were timed only together, and bursts and the full fleet not at all. Each bug's entry gives what else is known of its cost.
 
 ## Checks
@@ -32,6 +46,9 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | CI at e2ac823, stopped at 90% | kyle-07's test expected `Unavailable`, which the fix of kyle-01 had made `OutcomeUnknown`. CI would also have taken about 25 minutes, so the promise check now runs beside the other tests. |
 | The first 500 mixed seeds | Two failed: [sieve-01](bugs/sieve-01-two-dates-behind-age-earlier-records.md), and one whose rollback took a job's output, which the simulated operator now copies back. |
 | The 356 scripts of earlier finds, at 975fe93 | 337 passed. hang-44, hang-46 and other-49 are open. Two showed regressions, rerun-01 and rerun-02. other-41 needs `--without`. Nine stop in a set-up that needs the wait for spares off. Four were undecided: loss-51, and three that need another user. |
+| Those nine scripts at 7bad9cc, on copies with the wait off | All passed. loss-54 and loss-55 also had to roll back the later spares, and loss-55 to count one more commit. |
+| CI at f702fe0 | Two failures: bend-01, and a test of expiry whose set-up leapt both dates, which the fix of loss-72 holds back. It now writes under an earlier boot. |
+| Fresh seeds at e2868d4: 500 mixed from 910000, and new examples for the 25 property tests | One seed failed: [seed-02](bugs/seed-02-overtaken-recovery-is-not-judged.md). |
 
 ## Tests that are less strict, or unsteady
 
@@ -82,9 +99,17 @@ These have since been made strict again.
 - A runner on demand whose result needs a lost file may keep its job for ever. `Forejudgement` keeps only the last of two expectations of one key.
 - Once, just after a recovery, a commit on demand gave `OutcomeUnknown` on a healthy bucket. 45 more recoveries did not repeat it.
 - From reading: a new limit does not count an ended job's thread that runs on, and nothing holds back an old slot that is retried while a newer one runs.
-- A lost block's threads and forks can still write to another store. Typed reads refuse a long float under a date key that ends in `+00:00`.
+- A lost block's threads and forks can still write to another store.
 - Twelve results of 50 kB on an uplink of 5 kB/s made all twelve jobs run twice, in 0.3.0 too.
 - `follow` took no snapshot for 100 s after the holder of upkeep had stalled. Two runs ended with records overdue for expiry.
 - One served write got `NotLive` just after a move. Over 150 more moves did not repeat it.
 - A rotted kept `head` once blocked a move back. The case of loss-51 once ended with `recover` exiting 10, under load.
 - Reviewers found the arguments that no fix exists sound for dates-03, hang-18, closing-04 and lead-23, and too wide for leak-21, wake-01, job-51, loss-72 and loss-73.
+- They found them sound for recover-22 and fences-17, and for a part only of loss-82, gale-02, handed-03 and labels-01.
+- A refused `recover` that said that nothing was changed once left a backup's checkout diverged. Nothing closes a former place that has opened again while the store is healthy.
+- After a recovery, a move back to a former place exits 10 if the way there crossed servers. A recovery does not report output that it found only in part.
+- `recover` restarts a living runner's jobs. `db.work` can raise `OutcomeUnknown` as it starts. On a loaded host, some transactions overran their timeout by 60%.
+- An async transaction with one slow `scan` on demand times out, so seed-01 may be only partly fixed.
+- `job show` waits a whole timeout for late output if `output/` is throttled. With 3,000 lost attempts, a move now pauses writes for up to 3 s.
+- By reading, a change from one KMS key to another leaves a backup's older objects under the first. `tx.patch` respells 10.50 as 10.5.
+- The mixed storm passed 16 runs before it joined CI, and not 20.
