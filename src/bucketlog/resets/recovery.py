@@ -190,8 +190,8 @@ class _Recovery:
             remembered_home(checkout)
         ):
             # A live original keeps all its earlier places. One that is silent may still be at its own.
-            earlier = self._survey.predecessors
-            only = None if any(place.is_live for place in earlier.places) else earlier.unread
+            originals = self._survey.predecessors
+            only = None if any(place.is_live for place in originals.places) else originals.unread
             records = records.with_writes(forgetting(view, only), commit)
         surveyed = salvage.stated_rounds[client.bucket.url, client.bucket.endpoint]
         await state_origin(client, start.lineage, held, reached.round if reached else surveyed)
