@@ -12,4 +12,5 @@ Tried: No fix.
 
 Left to try: Read the kept `heads/` too.
 
-Test: none. It has been shown only on real processes.
+Test: `test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs` in
+`tests/known_issues/test_open_second_passes.py`.
