@@ -11,4 +11,5 @@ Cause: `spared.erased_among_spared` does nothing at a place that lacks that base
 
 Tried: No fix.
 
-Test: none. It has been shown only on real processes.
+Test: The two `test_*_though_the_erasures_manifest_*` in `tests/known_issues/test_open_second_passes.py`, for a lost
+manifest and a rotted one.
