@@ -10,4 +10,4 @@ Cause: `BucketClient.swap` reads the object back under the upload's spent deadli
 
 Tried: Giving that read its own timeout mended one run. It is not adopted yet.
 
-Test: none. It has been shown only on real processes, in runs of minutes.
+Test: `test_a_backup_is_not_refused_for_its_own_upload` in `tests/known_issues/test_open_bursty_links.py`.

@@ -1,0 +1,75 @@
+"""Open bugs on a narrow link whose connections take long turns, behind a proxy that takes in each upload at once."""
+
+import asyncio
+from random import Random
+
+from copies.places import BACKUP
+from open_bugs import expect_no, open_bug
+
+from bucketlog import Unavailable
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation.bucket import BucketClient
+
+TURN_BYTES, HEADER_BYTES = 65_536, 500
+
+
+class Lane:
+    """One direction of the link."""
+
+    def __init__(self, bytes_per_s):
+        self.bytes_per_s, self.free_at = bytes_per_s, 0.0
+
+    async def turns(self, body_bytes):
+        for left in range(HEADER_BYTES + body_bytes, 0, -TURN_BYTES):
+            size = min(left, TURN_BYTES)
+            self.free_at = max(self.free_at, true_time()) + size / self.bytes_per_s
+            await asyncio.sleep(self.free_at - true_time())
+            yield size
+
+
+def put_behind_the_link(monkeypatch, is_far, up_bytes_per_s=30_000, down_bytes_per_s=30_000):
+    """A request times out after a silence. Its upload goes on even then."""
+    send, up, down = BucketClient._send, Lane(up_bytes_per_s), Lane(down_bytes_per_s)
+
+    async def send_in_turns(client, method, key, timeout_s, effect, size=0, cost=1):
+        async def pass_on():
+            async for _ in up.turns(size):
+                pass
+            return await send(client, method, key, timeout_s, effect, size, cost)
+
+        if not is_far(client):
+            return await send(client, method, key, timeout_s, effect, size, cost)
+        first_at, is_slow = None, False
+        try:
+            async with asyncio.timeout(timeout_s) as silence:
+                reply = await asyncio.shield(pass_on())
+                async for moved in down.turns(len(reply.body) if isinstance(reply, Fetched) else 0):
+                    silence.reschedule(asyncio.get_running_loop().time() + timeout_s)
+                    first_at = first_at or true_time()
+                    if true_time() - first_at > 1:  # `Traffic` counts only slow transfers
+                        client.traffic.under_way += not is_slow
+                        client.traffic.moved_bytes += moved
+                        is_slow = True
+                return reply
+        except TimeoutError:
+            return Unknown(Hint.FAILED, "no answer in time", is_timeout=True)
+        finally:
+            client.traffic.under_way -= is_slow
+            client.traffic.ended += is_slow
+
+    monkeypatch.setattr(BucketClient, "_send", send_in_turns)
+
+
+def records_of(megabytes):
+    return {f"r/{n}": Random(n).randbytes(10_000).hex() for n in range(int(megabytes * 100))}
+
+
+@open_bug("wick-03")
+@virtual
+async def test_a_backup_is_not_refused_for_its_own_upload(world, monkeypatch):
+    a = await world.start("a", follow=False)
+    await a.db.commit(put=records_of(1))
+    put_behind_the_link(monkeypatch, lambda client: client.url == BACKUP)
+    with expect_no(Unavailable, "412 PreconditionFailed"):
+        await a.run(a.db.backup(BACKUP))
