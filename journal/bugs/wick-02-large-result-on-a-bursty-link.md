@@ -13,4 +13,6 @@ Cause: After a 412, the upload is read back, and another whole download begins a
 Tried: Comparing the listed ETag instead mended the first case, in two runs of two. It is not adopted yet, and works
 only where ETags are MD5s. Waiting longer between downloads did not help.
 
-Test: none. It has been shown only on real processes, in runs of minutes.
+Test: The two `test_*_does_not_cost_its_writer_a_lease` in `tests/known_issues/test_open_bursty_links.py`, for the read
+back and the upload. They show a plain lease being lost, and run no job. The first injects the 412 and the delay of the
+first reads.

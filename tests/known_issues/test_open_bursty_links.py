@@ -4,7 +4,9 @@ import asyncio
 from random import Random
 
 from copies.places import BACKUP
-from open_bugs import expect_no, open_bug
+from lease_stage import take
+from open_bugs import expect, expect_no, open_bug, within
+from writer.test_starved_transactions import repeat
 
 from bucketlog import Unavailable
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
@@ -73,3 +75,32 @@ async def test_a_backup_is_not_refused_for_its_own_upload(world, monkeypatch):
     put_behind_the_link(monkeypatch, lambda client: client.url == BACKUP)
     with expect_no(Unavailable, "412 PreconditionFailed"):
         await a.run(a.db.backup(BACKUP))
+
+
+async def keeps_its_lease_through_a_large_write(world, monkeypatch, megabytes, **rates):
+    near, far = await world.start("near"), await world.start("far")
+    repeat(near, lambda db, n: db.put("n", n), 2)
+    put_behind_the_link(monkeypatch, lambda client: client.name == "far", **rates)
+    lease = await take(far)
+    writing = far.spawn(far.db.commit(put=records_of(megabytes)))
+    assert await within(900, lambda: lease.is_lost or writing.done())
+    return not lease.is_lost and writing.result().commit > 0
+
+
+@open_bug("wick-02")
+@virtual
+async def test_reading_back_a_large_write_does_not_cost_its_writer_a_lease(world, monkeypatch):
+    attachment = {"client": "far", "when": lambda key: "/attachments/" in key}
+    # As after a slow upload: an earlier try has landed, and the others still hold up the first reads.
+    world.bucket.inject("resent", "PUT", count=1, **attachment)
+    reads = world.bucket.inject("latency", "GET", seconds=6, count=3, **attachment)
+    is_kept = await keeps_its_lease_through_a_large_write(world, monkeypatch, 1, up_bytes_per_s=10e6)
+    assert reads.fired or is_kept
+    expect(is_kept, "only the holder's downloads of its own write were on its link")
+
+
+@open_bug("wick-02")
+@virtual
+async def test_uploading_a_large_write_does_not_cost_its_writer_a_lease(world, monkeypatch):
+    is_kept = await keeps_its_lease_through_a_large_write(world, monkeypatch, 0.5, up_bytes_per_s=15_000)
+    expect(is_kept, "only the holder's uploads of its own write were on its link")
