@@ -9,13 +9,14 @@ stand-ins, windows on uploads and downloads, and the anchor's new uses. Several 
 
 Three more (`loch`, `mere` and `ness`) tried 7bad9cc for an hour, and made 20 finds. `loch` checked seven recorded runs of about 42,000 calls, and saw no confirmed write lost.
 Seven tried the fixes that followed (`oxbow`, `pond`, `race`, `sound`, `tarn`, `voe` and `wick`), and made 28 more, about half of them regressions.
+Two had under 20 minutes for the mends of those (`yare` and `zee`), and made two finds.
 
 No tester has yet tried to break these fixes, or one has only read them:
 
 - reef-02, reef-07, dusk-03, fetch-21, tide-07, wrong-60, ci-10, ci-12, sweep-03, sweep-04, sweep-05, stalls-05, stalls-06, other-29, other-45 and core-01.
 - The power cut of rows-03, and the late uploads of spares-02 and tide-04. vault-03, leak-03, admin-06 and wipe-01.
 - Those of rerun-01, inlet-01, inlet-03, holm-09, jetty-01, jetty-02, kyle-01, kyle-04, kyle-05 and kyle-07, and dialling several addresses.
-- Those of tarn-01, voe-01, wick-01 and sound-04. voe-01 and tick-01 were not rerun on real processes.
+- Those of tarn-01, voe-01, wick-01, sound-04, sieve-02, mend-01, race-04, race-06, oxbow-01, oxbow-03 and oxbow-04. voe-01 and tick-01 were not rerun on real processes.
 
 ## What the fixes cost
 
@@ -113,3 +114,4 @@ These have since been made strict again.
 - `job show` waits a whole timeout for late output if `output/` is throttled. With 3,000 lost attempts, a move now pauses writes for up to 3 s.
 - By reading, a change from one KMS key to another leaves a backup's older objects under the first. `tx.patch` respells 10.50 as 10.5.
 - The mixed storm passed 16 runs before it joined CI, and not 20.
+- By reading, a transaction with the right of way could wait behind its own process's puts that are held back for it.

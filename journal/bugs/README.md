@@ -1020,3 +1020,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | open |
 | [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | open |
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | open |
+| [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | open |

@@ -14,3 +14,6 @@ departure, so after its real `move` or `recover --to` from that place, and a rol
 the simulation. Without the change it refuses. The `left/` records are the same in both cases, so the change was undone.
 
 Test: In `tests/known_issues/test_open_second_stores.py`.
+
+Later: The tester `yare`, a model, showed it for a rehearsal that this release made while the original answered 403. Since
+the fix of race-01, which was worse, such a one keeps the original's earlier places.
