@@ -50,6 +50,7 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | Those nine scripts at 7bad9cc, on copies with the wait off | All passed. loss-54 and loss-55 also had to roll back the later spares, and loss-55 to count one more commit. |
 | CI at f702fe0 | Two failures: bend-01, and a test of expiry whose set-up leapt both dates, which the fix of loss-72 holds back. It now writes under an earlier boot. |
 | Fresh seeds at e2868d4: 500 mixed from 910000, and new examples for the 25 property tests | One seed failed: [seed-02](bugs/seed-02-overtaken-recovery-is-not-judged.md). |
+| CI at 2958353, stopped one test from its end | Mixed seed 63 failed, and the simulation was wrong: a client's `verify` rightly missed output that the simulated rollback had deleted. It may now report just those objects. |
 
 ## Tests that are less strict, or unsteady
 

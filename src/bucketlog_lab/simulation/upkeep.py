@@ -2,7 +2,9 @@
 
 import io
 import json
+from collections.abc import Collection
 
+from bucketlog.errors import Corrupt
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import Activity, Client
 
@@ -25,7 +27,17 @@ async def collect(client: Client) -> None:
 
 async def verify(client: Client) -> None:
     with client.operation("verify"):
-        await client.node.db.verify(bucket=client.rng.random() < 0.5)
+        try:
+            await client.node.db.verify(bucket=client.rng.random() < 0.5)
+        except Corrupt as error:
+            if not _names_only_lost_output(error, client.stage.lost_outputs):
+                raise
+
+
+def _names_only_lost_output(error: Corrupt, lost: Collection[str]) -> bool:
+    """A rollback took those objects, so `verify` is right to miss them."""
+    problems = [line for line in str(error).splitlines() if line.startswith("- ")]
+    return bool(problems) and all(any(f"{key} (404" in line for key in lost) for line in problems)
 
 
 async def rewind(client: Client) -> None:
