@@ -37,7 +37,8 @@ async def verify(client: Client) -> None:
 def _names_only_lost_output(error: Corrupt, lost: Collection[str]) -> bool:
     """A rollback took those objects, so `verify` is right to miss them."""
     problems = [line for line in str(error).splitlines() if line.startswith("- ")]
-    return bool(problems) and all(any(f"{key} (404" in line for key in lost) for line in problems)
+    are_all_shown = f"The bucket has {len(problems)} problem" in str(error)
+    return are_all_shown and all(any(f"{key} (404" in line for key in lost) for line in problems)
 
 
 async def rewind(client: Client) -> None:
