@@ -1,6 +1,6 @@
 # voe-02: a typed read is refused if its type computes a stored long number again
 
-State: open
+State: fixed
 
 Found by: the tester `voe`, a model. It came with the fix of mere-01.
 
@@ -8,8 +8,7 @@ Showed: With `balance = credit - debit` in `__post_init__`, 102 of 300 records w
 
 Cause: The result equals the stored number's float, while the second decoding's is neither that nor its stand-in.
 
-Tried: No fix. That of mere-01 stays, since a refusal is better than a wrong value.
+Fix: A field whose second decoding is a float that the value holds nowhere was computed, so it stays as the type made it.
+Every float between a number and its stand-in is one that the value holds, so a bound or a sort cannot give such a one.
 
-Left to try: Take a twin that is no stand-in as proof that the type computed the field.
-
-Test: In `tests/known_issues/test_open_long_numbers.py`.
+Test: `test_a_type_may_compute_a_stored_long_number_again`, in `tests/api/test_unchanged_values.py`.

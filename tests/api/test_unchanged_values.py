@@ -17,6 +17,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import ExactFloat, InvalidInput
+from bucketlog.api.typed_values import unrounded
 from bucketlog.jobs.definitions import read_config
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -280,3 +281,20 @@ async def test_the_lesser_of_two_numbers_that_round_alike_stays_the_lesser(world
     db, stored = (await world.start("a")).db, {"used": ExactFloat(digits + "7"), "limit": ExactFloat(digits + "9")}
     await db.put("a", stored)
     assert vars((await db.get("a", type=Quota)).value) == stored
+
+
+def test_a_type_may_compute_a_stored_long_number_again():
+    class Account(msgspec.Struct):
+        credit: float
+        debit: float
+        balance: float
+
+        def __post_init__(self):
+            self.balance = self.credit - self.debit
+
+    for n in range(1, 300):
+        credit, debit = (Decimal(repr(n / by)) + Decimal(repr(1 / (n + by))) for by in (7, 11))
+        stored = f'{{"credit":{credit},"debit":{debit},"balance":{credit - debit}}}'
+        read = unrounded(stored.encode(), msgspec.json.Decoder(Account).decode)
+        assert (Decimal(repr(read.credit)), Decimal(repr(read.debit))) == (credit, debit)
+        assert Decimal(repr(read.balance)) in (credit - debit, Decimal(repr(float(credit) - float(debit))))
