@@ -1,6 +1,7 @@
 """What an erasure cannot do at once is stated in the store, and what it cannot reach is named."""
 
 import asyncio
+from functools import partial
 from random import Random
 
 import pytest
@@ -10,14 +11,17 @@ from copies.test_job_output import outputs, run_job
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
 from mirror.mirror_world import founder
-from upkeep_helpers import until
+from upkeep_helpers import head_of, until
 
 from bucketlog import Conflict, Unfinished, aio
 from bucketlog.api.database import checkout_of
+from bucketlog.maintenance.spared import erased_among_spared
 from bucketlog.protocol.mirroring import Mirroring
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
+
+UNTIL_DUE_S = 17 * 60
 
 
 @pytest.fixture
@@ -262,3 +266,72 @@ async def test_a_second_pass_keeps_the_output_of_a_job_that_a_recovery_left_out(
         world.bucket.write(key, body)
     assert not await (await follow_until_passed(world)).jobs.list()
     assert outputs(world.bucket) == kept != {}
+
+
+async def second_pass(db):
+    assert (await db.status()).second_pass_at
+    await asyncio.sleep(UNTIL_DUE_S)
+    await db.gc()
+    assert not (await db.status()).second_pass_at
+
+
+@virtual
+async def test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs(world):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("token", 1)
+    await a.db.delete("token")
+    await b.db.sync()
+    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/attachments/" in key)
+    writing = b.spawn(b.db.put("large", Random(1).randbytes(300_000).hex()))
+    await upload.reached()  # so its name has a round that will be erased, though its commit comes later
+    await a.db.snapshot()
+    world.bucket.heal()
+    await writing
+    await a.db.gc(keep_history=0)
+    await b.db.sync()
+    await a.db.put("left out", 1)
+    await a.run(a.db.backup(BACKUP))
+    [attachment] = [key for frame in head_of(world).frames for key in frame.attachment_keys()]
+    world.bucket.objects.clear()
+    await recover_to(b, BACKUP, discard=True)
+    backup = world.bucket.place(BACKUP)
+    assert backup.read(attachment) and any("/heads/" in key for key in backup.objects)
+    await second_pass((await start_at(world, "c", BACKUP, follow=False)).db)
+    assert backup.read(attachment), "the kept head's attachment was deleted"
+
+
+async def erased_before_a_late_upload(world):
+    """The eraser, and the key of the manifest that it kept."""
+    a, b = await idle(world, "a", "b")
+    await a.db.commit(put={"token": SECRET, "kept": 1})
+    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/parts/" in key)
+    b.spawn(b.db.snapshot())
+    await upload.reached()
+    b.crash()
+    await erase(a.db)
+    world.bucket.heal()
+    assert holding(world.bucket)
+    [manifest] = [key for key in world.bucket.objects if "/snapshots/" in key]
+    return a, manifest
+
+
+@virtual
+async def test_a_second_pass_deletes_a_late_upload_though_the_erasures_manifest_is_lost(world):
+    a, manifest = await erased_before_a_late_upload(world)
+    world.bucket.delete(manifest)
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    [c] = await idle(world, "c")
+    await second_pass(c.db)
+    assert not holding(world.bucket), "the pass is finished, and the bucket holds the value"
+
+
+@virtual
+async def test_a_second_pass_deletes_nothing_at_a_place_where_no_round_follows_the_erasures_base(world):
+    a, manifest = await erased_before_a_late_upload(world)
+    checkout, head = checkout_of(a.db), head_of(world)
+    base = head.index.snapshots[0].position
+    world.bucket.delete(manifest)
+    find = partial(erased_among_spared, checkout.client, checkout.store_id, manifest)
+    assert await find(base.chain, base.round, head.position.round + 1)
+    assert not await find(bytes(16), base.round, head.position.round + 1)

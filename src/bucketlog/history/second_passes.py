@@ -24,15 +24,17 @@ class SecondPass(Struct, frozen=True):
 
 class _AfterLateRequests(SecondPass, frozen=True, omit_defaults=True):
     base: str = ""  # the key of the oldest manifest that an erasure kept
+    chain: bytes = b""  # of that snapshot's last round
 
 
-def after_late_requests(key: bytes, now: float, base: str = "") -> Writes:
-    return Writes([key], [json.encode(_AfterLateRequests(round(now + LATEST_LANDING_S), base))])
+def after_late_requests(key: bytes, now: float, base: str = "", chain: bytes = b"") -> Writes:
+    return Writes([key], [json.encode(_AfterLateRequests(round(now + LATEST_LANDING_S), base, chain))])
 
 
-def base_of_erasure(state: State) -> str:
+def base_of_erasure(state: State) -> tuple[str, bytes]:
     entry = state.get(LATE_UPLOADS)
-    return json.decode(entry[0], type=_AfterLateRequests).base if entry else ""
+    stated = json.decode(entry[0], type=_AfterLateRequests) if entry else _AfterLateRequests(0)
+    return stated.base, stated.chain
 
 
 def last_due_at(state: State) -> float | None:

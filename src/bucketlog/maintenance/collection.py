@@ -254,12 +254,12 @@ class _Collector:
         """Those that the floor does not reach. What a later recovery may have left out is no part of the erasure."""
         checkout, client = self._checkout, self._client
         await sweep_mirror(checkout, older_than_s=0)
-        erased, base = await checkout.read(
+        erased, (base, chain) = await checkout.read(
             lambda view: (erasures.erased_through(view), second_passes.base_of_erasure(view)), None
         )
         forks = [it.fork for it in head.index.lineages if it.cause == "recover" and it.fork and it.fork.round > erased]
         if forks and (spared_below := first_collected_round(client, head, self._history_s)):
-            late = await erased_among_spared(client, checkout.store_id, base, erased, spared_below)
+            late = await erased_among_spared(client, checkout.store_id, base, chain, erased, spared_below)
             await client.delete([entry.key for entry in late])
         if checkout.erase_pruned_output:
             await checkout.erase_pruned_output(checkout, min(at.commit for at in [*forks, head.position]))
@@ -282,8 +282,8 @@ class _Collector:
         last_round = min(at := self._oldest.position.round, names.round_of(self._oldest.key) or at)
         if self._is_erasure and await self._checkout.read(erasures.erased_through, None) < last_round:
             notes.append(erasures.noting(last_round))
-            now = self._client.time()
-            notes.append(second_passes.after_late_requests(second_passes.LATE_UPLOADS, now, self._oldest.key))
+            now, chain = self._client.time(), self._oldest.position.chain
+            notes.append(second_passes.after_late_requests(second_passes.LATE_UPLOADS, now, self._oldest.key, chain))
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]
         if self._drops_history:
             notes += await self._checkout.read(partial(dates.noting, costs_a_commit=not news), None)

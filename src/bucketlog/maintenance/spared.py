@@ -8,43 +8,57 @@ from bucketlog.bucket.interface import Listed
 from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
-from bucketlog.protocol.frames import decode_frames
+from bucketlog.protocol.frames import Frame, decode_frames
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
-from bucketlog.protocol.places import is_end_mark
+from bucketlog.protocol.places import STOP_NOTICE, forward_in, handover_in, is_end_mark
 from bucketlog.resets.erased import ends_by
 from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import run_each
 
 
 async def erased_among_spared(
-    client: BucketClient, store_id: bytes, base: str, erased: int, spared_below: int
+    client: BucketClient, store_id: bytes, base: str, chain: bytes, erased: int, spared_below: int
 ) -> list[Listed]:
-    """A place that lacks the `base` which the erasure kept may hold another history, whose rounds say nothing."""
+    """The place may hold another history, whose rounds say nothing, unless it has the `base` which the erasure kept,
+    or a round that goes on from that base's `chain`.
+    """
     listed = {entry.key: entry for entry in await client.whole_listing(names.LINEAGES)}
     rounds = {key: round for key in listed if (round := names.round_of(key)) is not None and round < spared_below}
-    if base not in rounds:
-        return []
+    is_same_history = base in rounds
     ended = {key for key, round in rounds.items() if ends_by(erased, key, round)}
     unused = {key for key, round in rounds.items() if round <= erased and ("/parts/" in key or "/attachments/" in key)}
+
+    def used_by(key: str, data: bytes) -> list[str]:
+        nonlocal is_same_history
+        if "/snapshots/" in key:
+            return [part.key for part in decode_manifest(store_id, data).objects]
+        frames = _frames_in(store_id, key, data)
+        is_same_history |= any(frame.previous == chain for frame in frames)
+        return [attachment for frame in frames for attachment in frame.attachment_keys()]
 
     async def keep_used_by(key: str) -> None:
         try:
             with suppress(DamagedObject):  # it may be why the store was recovered
-                unused.difference_update(await client.read(key, partial(_used_by, store_id, key)))
+                unused.difference_update(await client.read(key, partial(used_by, key)))
         except Missing:
             raise
         except Unavailable as error:
             raise await with_way_out(client, key, error) from error
 
     kept = [key for key in rounds if key not in ended and not key.endswith(names.outline_of(""))]
-    for used, users in ("/parts/", "/snapshots/"), ("/attachments/", "/segments/"):
-        if any(used in key for key in unused):
-            await run_each([key for key in kept if users in key], keep_used_by)
+    if any("/attachments/" in key or not is_same_history for key in ended | unused):
+        await run_each([key for key in kept if "/segments/" in key or "/heads/" in key], keep_used_by)
+    if not is_same_history:
+        return []
+    if any("/parts/" in key for key in unused):
+        await run_each([key for key in kept if "/snapshots/" in key], keep_used_by)
     return [listed[key] for key in sorted(ended | unused)]
 
 
-def _used_by(store_id: bytes, key: str, data: bytes) -> list[str]:
-    if "/snapshots/" in key:
-        return [part.key for part in decode_manifest(store_id, data).objects]
-    frames = [] if is_end_mark(data) else decode_frames(unwrap(Kind.SEGMENT, store_id, data))
-    return [attachment for frame in frames for attachment in frame.attachment_keys()]
+def _frames_in(store_id: bytes, key: str, data: bytes) -> list[Frame]:
+    if "/segments/" in key:
+        return [] if is_end_mark(data) else decode_frames(unwrap(Kind.SEGMENT, store_id, data))
+    if data.startswith(STOP_NOTICE) or (forward_in(data) and not (data := handover_in(data).head)):
+        return []
+    return HeadBytes(data).whole().frames
