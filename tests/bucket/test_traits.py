@@ -363,3 +363,55 @@ def test_a_place_that_refuses_the_new_encryption_takes_backups_but_no_move(store
         with pytest.raises(errors.Unavailable, match="new encryption"):
             db.move(f"{url}/copy")
     assert encryptions_at(store, f"{url}/copy") == {"AES256"} and "new encryption" in caplog.text
+
+
+def test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(store, url, folders):
+    store.set_faults([Fault("bare_if_match")])
+    with backed_up_before_kms(store, url, folders, "AES256") as db:
+        db.backup(f"{url}/copy")
+    assert b"aws:kms" in store.read(f"{url}/copy/traits") and encryptions_at(store, f"{url}/copy") == {"aws:kms"}
+
+
+def test_a_backup_keeps_traits_that_an_older_release_may_have_made_of_a_persons(store, url, folders):
+    store.set_faults([Fault("bare_if_match")])
+    own = with_checksum(b'{"sse":"AES256","bare_etags":true}')
+    with backed_up_before_kms(store, url, folders, None, own) as db:
+        db.backup(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"AES256"}
+
+
+@pytest.mark.parametrize("sse", [None, "AES256"])
+def test_a_store_that_moves_back_keeps_its_newer_encryption(store, url, folders, sse):
+    store.set_faults([] if sse else [Fault("bare_if_match")])
+    [path] = checkouts(f"{url}/first", folders, 1, sse=sse)
+    traits = {"sse": "aws:kms", "sse_kms_key_id": KEY, "bare_etags": not sse}
+    with bucketlog.open(path, follow=False) as db:
+        db.move(f"{url}/second")
+        store.write(f"{url}/second/traits", json.dumps(traits).encode())
+        db.move(f"{url}/first")
+        db.put("k", 1)
+    assert b"aws:kms" in store.read(f"{url}/first/traits") and "aws:kms" in encryptions_at(store, f"{url}/first")
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_recovery_onto_an_unencrypted_backup_takes_the_stores_encryption(store, url, folders, is_refused, caplog):
+    store.set_faults(faults := [Fault("bare_if_match")])
+    backed_up_before_kms(store, url, folders, None).close()
+    bucketlog.join(f"{url}/first", path := folders())
+    for key in store.list(f"{url}/first/"):
+        store.delete(key)
+    store.set_faults(faults + [Fault("denied", method="PUT", prefix=f"{url}/copy/traits")] * is_refused)
+    bucketlog.recover(path, to=f"{url}/copy", timeout=5)
+    assert ("aws:kms" in encryptions_at(store, f"{url}/copy")) != is_refused
+    assert ("new encryption" in caplog.text) == is_refused
+
+
+def test_a_recovery_by_a_checkout_with_an_old_note_keeps_the_backups_newer_encryption(store, url, folders, caplog):
+    with backed_up_before_kms(store, url, folders, "AES256") as db:
+        db.backup(f"{url}/copy")
+    bucketlog.join(f"{url}/first", path := folders())
+    (path / ".bucketlog" / "traits").write_text(json.dumps([f"{url}/first", {"sse": "AES256"}]))
+    for key in store.list(f"{url}/first/"):
+        store.delete(key)
+    bucketlog.recover(path, to=f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"aws:kms"} and "keeps its own encryption" in caplog.text

@@ -44,6 +44,9 @@ async def erased_among_spared(
         except Missing:
             raise
         except Unavailable as error:
+            if "/heads/" in key:  # it may have been kept damaged, which not every server can prove
+                advice = f"Try again. If {client.bucket.url}/{key} is damaged or lost for good, delete that object."
+                raise Unavailable(error.problem, advice=advice) from error
             raise await with_way_out(client, key, error) from error
 
     kept = [key for key in rounds if key not in ended and not key.endswith(names.outline_of(""))]
