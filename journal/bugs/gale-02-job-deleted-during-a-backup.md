@@ -1,6 +1,6 @@
 # gale-02: a backup lacks the output of a job that is deleted while it runs
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -15,12 +15,6 @@ Cost: A checkout that is on demand, or has already passed that `head`, fetches t
 
 Test: `tests/copies/test_job_output.py`.
 
-Still open: If a job ends and is deleted during each of four passes, the backup warns, and lacks that output. Trying
-without end hung it (holm-06). The test of this is in `tests/known_issues/test_open_bugs_of_copies.py`.
-
-No backup can have it all. Let another job end, and the last be deleted, just before each read of an output arrives.
-Then every `head` since the call lists a job whose output the backup cannot read, and it must copy one of them. Only
-holding deletions back would help, but `job delete` must erase at once, and a backup may have keys that only read.
-
-The tester `race`, a model, checked that by reading. It does not show that this bug has no fix: a note in the backup that the
-output was deleted would let `verify --bucket` pass. That is untried, so the bug stays open.
+Later: If a job ended and was deleted during each of four passes, the backup still lacked that output. Trying without end
+hung it (holm-06), and deletions cannot be held back, since `job delete` must erase at once. Now the backup warns, and
+stores a one-line notice as that output. So `verify --bucket` passes there, and `job logs` says what happened.

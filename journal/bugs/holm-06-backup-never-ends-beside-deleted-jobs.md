@@ -10,6 +10,6 @@ Cause: The fix of gale-02 began again with the whole listing, with no limit.
 
 Fix: A move does not begin again. A backup does so three times at most, and lists only the new attempts.
 
-Cost: gale-02 is only narrowed.
+Cost: gale-02 was only narrowed, until its later fix.
 
 Test: `test_a_backup_ends_though_jobs_keep_being_deleted`, in `tests/copies/test_job_output.py`.

@@ -1,6 +1,6 @@
 # kyle-07: no recovery lands if the anchor cannot be replaced
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `kyle`, a model.
 
@@ -19,5 +19,5 @@ Cost: None.
 
 Test: In `tests/copies/test_recovery_evidence.py`.
 
-Still open: Such a write's error gives the 403, but not the request that got it. The test is in
-`tests/known_issues/test_open_recoveries.py`.
+Later: Such a write's error gave the 403, but not the request that got it. A write that ends in a denial now names the
+request that was denied.

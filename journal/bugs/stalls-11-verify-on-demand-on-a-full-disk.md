@@ -1,6 +1,6 @@
 # stalls-11: `verify` on demand fails on a full disk
 
-State: open
+State: fixed
 
 Found by: a tester, a model.
 
@@ -10,6 +10,9 @@ Cause: It ends with a `sync`, which must store the time of the bucket's confirma
 
 Not chosen: Ignoring that error. One may also come before the copy is compared with `head`, so a copy that has diverged could pass.
 
-Left to try: Keep a confirmation in memory when the disk refuses it.
+Fix: After that error, a copy that needed no repair is compared with the log, which stores nothing. It passes, at its own
+commit, only if it is proven to be a prefix.
 
-Test: In `tests/known_issues/test_open_needless_refusals.py`.
+Cost: One more read of `head` on a full disk.
+
+Test: `tests/on_demand/test_verify_on_a_full_disk.py`.

@@ -1,6 +1,6 @@
 # wick-02: on a narrow, bursty link a large result costs its runner the lease
 
-State: open
+State: partly fixed
 
 Found by: the tester `wick`, a model.
 
@@ -10,9 +10,16 @@ lease was lost during the upload itself. This is what is left of loch-06.
 Cause: After a 412, the upload is read back, and another whole download begins after each 5 s with no headway. Reads of
 `head` then time out.
 
-Tried: Comparing the listed ETag instead mended the first case, in two runs of two. It is not adopted yet, and works
-only where ETags are MD5s. Waiting longer between downloads did not help.
+Fix: `create` compares the listed ETag of a large object before it downloads it. After a large upload has timed out, a
+holder of leases sends no second copy while small reads are answered late. The job then ran once at 30, 20 and 15 kB/s,
+in one run each.
 
-Test: The two `test_*_does_not_cost_its_writer_a_lease` in `tests/known_issues/test_open_bursty_links.py`, for the read
-back and the upload. They show a plain lease being lost, and run no job. The first injects the 412 and the delay of the
-first reads.
+Cost: One listing after such a 412, and two or more small reads after such a timeout.
+
+Tried: Waiting longer between downloads did not help. Giving a holder's first try the longest timeout kept the lease down
+to 10 kB/s, in one run each. It was not chosen, since one hung upload on a good link would then take up to ten minutes.
+
+Test: In `tests/bucket/test_bursty_links.py`.
+
+Still open: The job ran twice at 12 and at 10 kB/s. Where ETags are not MD5s, the upload is still read back. The test of
+that is in `tests/known_issues/test_open_bursty_links.py`.

@@ -1,6 +1,6 @@
 # wick-03: on a slow link, `backup` fails with a 412 for its own upload
 
-State: open
+State: fixed
 
 Found by: the tester `wick`, a model.
 
@@ -8,6 +8,10 @@ Showed: It exited 7 at 30 kB/s, in three runs of three, and in 0.3.0 too. A seco
 
 Cause: `BucketClient.swap` reads the object back under the upload's spent deadline, as `create` did in loch-06.
 
-Tried: Giving that read its own timeout mended one run. It is not adopted yet.
+Fix: That read has its own timeout. If it times out for a large object, `swap` looks for its upload as `create` does.
 
-Test: `test_a_backup_is_not_refused_for_its_own_upload` in `tests/known_issues/test_open_bursty_links.py`.
+Failed attempt: With the timeout alone, `backup` still failed at 30 kB/s in turns of 64 KiB.
+
+Cost: An outage that begins just then can take one more timeout to be reported.
+
+Test: In `tests/bucket/test_bursty_links.py`.

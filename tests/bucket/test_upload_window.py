@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Fetched, Hint, Stored, Traffic, Unknown
+from bucketlog.bucket.interface import DIRECTORY, Fetched, Hint, Stored, Traffic, Unknown
 from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog.tasks import run_each
 from bucketlog_lab.simulation import virtual
@@ -54,7 +54,7 @@ async def test_many_middling_ones_get_the_time_that_they_need_together():
 class BurstyLink(ProxiedLink):
     """The first upload lands unseen, so the later ones are refused. Downloads move every 2 s."""
 
-    downloads = 0
+    downloads, capabilities = 0, DIRECTORY  # whose ETags prove nothing
 
     async def put(self, key, body, replaces, timeout_s):
         reply = await super().put(key, body, replaces, timeout_s)

@@ -353,6 +353,15 @@ async def test_a_backup_ends_though_jobs_keep_being_deleted(caplog):
         assert "lacks the output" in caplog.text
 
 
+@virtual
+async def test_a_backup_is_sound_though_jobs_are_deleted_during_each_pass():
+    with World() as world:
+        last_deleted = str(await back_up_beside_deleted_jobs(world) - 1)
+        db = (await start_at(world, "c", BACKUP)).db
+        await db.verify(bucket=True)
+        assert "was deleted before the backup" in "".join([part.text async for part in db.jobs.logs(last_deleted)])
+
+
 async def move_beside_late_output(world):
     """Gives the mover, its move, and the output. That arrives just before the closing, and changes no record."""
     a = await world.start("a", follow=False)

@@ -300,3 +300,15 @@ async def test_the_end_mark_decides_between_it_and_a_move_whose_forwarding_addre
     with pytest.raises(Conflict):
         await recover_to(b, THIRD)
     assert open_places(world) == [url]
+
+
+@virtual
+async def test_a_write_that_is_refused_for_the_anchor_names_it(world):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    world.bucket.delete("head")
+    world.bucket.inject("denied", "PUT", names.ANCHOR)
+    await recover_to(a, None, without=[f"{HOME}/{names.ANCHOR}"])
+    with pytest.raises(Unavailable) as refusal:
+        await a.db.put("later", 1)
+    assert names.ANCHOR in str(refusal.value)

@@ -1,22 +1,13 @@
 """Open bugs of backups and moves beside other work."""
 
-from copies.places import BACKUP, FAR, NEW, start_at
+from copies.places import FAR, NEW, start_at
 from copies.test_erasure_after_recovery import erase
-from copies.test_job_output import back_up_beside_deleted_jobs
 from mirror.mirror_world import founder
 from open_bugs import expect_no, open_bug
 
-from bucketlog import Corrupt, Unfinished
+from bucketlog import Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
-
-
-@open_bug("gale-02")
-@virtual
-async def test_a_backup_is_sound_though_jobs_are_deleted_during_each_pass(world):
-    await back_up_beside_deleted_jobs(world)
-    with expect_no(Corrupt, "the output of job"):
-        await (await start_at(world, "c", BACKUP)).db.verify(bucket=True)
 
 
 @open_bug("holm-02")

@@ -31,11 +31,11 @@ from bucketlog.bucket.interface import (
 )
 from bucketlog.bucket.listing import look_up
 from bucketlog.bucket.replies import BAD_KEY_CODES
-from bucketlog.bucket.slowness import Headway, OverlappingTries, UploadWindow
+from bucketlog.bucket.slowness import LARGE_UPLOAD_BYTES, Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.protocol.names import SPOT_CHECK
+from bucketlog.protocol.names import HEAD, SPOT_CHECK
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -46,6 +46,8 @@ _LONGEST_TIMEOUT_S = 8.0
 _MISSES_BEFORE_LISTING = 2
 _UPLOAD_TIMEOUT_FACTOR = 4
 _LONGEST_UPLOAD_SILENCE_S = 600.0
+_PROMPT_S, _BUSY_LINK_TIMEOUT_S = 1.0, 10.0
+_PROMPT_ANSWERS = 2  # one may have come just between two bursts
 _REMEMBERED_KEYS = 10_000
 _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behind a timeout
 _DENIALS_TO_BELIEVE = 4
@@ -167,6 +169,7 @@ class BucketClient:
         self.moved_at = -math.inf  # when it last changed to another place
         self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None
+        self._last_failed = ""  # what that request was to do
         self.log_downloads = DownloadWindow(self)
         self.part_downloads = DownloadWindow(self)  # apart, so that the log never waits for a snapshot
 
@@ -211,7 +214,7 @@ class BucketClient:
         self.failures += 1
         self.denials += failure.hint is Hint.DENIED
         self.other_failures += failure.hint is not Hint.DENIED and failure.code != AWAITING_KEYS
-        self.last_failure = failure
+        self.last_failure, self._last_failed = failure, what
         logger.debug("could not %s: %s", what, failure.detail, extra={"failure": failure})
 
     @property
@@ -243,9 +246,9 @@ class BucketClient:
             advice = "Try again"
         return Unavailable(f"Could not {what}{self.reason()}", advice=f"{advice}, or run `bucketlog doctor`.")
 
-    def nothing_written(self, what: str = "reach the log") -> Unavailable:
+    def nothing_written(self, what: str = "") -> Unavailable:
         """Only for a write that is proven not to have landed."""
-        cause = self.unavailable(what)
+        cause = self.unavailable(what or (self._last_failed if self.was_denied else "reach the log"))
         return Unavailable(f"Nothing was written. {cause.problem}", advice=cause.advice)
 
     def reason(self) -> str:
@@ -311,6 +314,10 @@ class BucketClient:
         """It is longer for as long as answers are slow."""
         return max(self.request_timeout_s, min(self.patience_s, 2 * self._last_took_s.get(action, 0)))
 
+    def _whole_timeout_s(self, action: Action) -> float:
+        """Even if the caller's deadline is spent, as a slow upload's is."""
+        return Context().run(self._timeout_s, action)
+
     async def _timed(self, action: Action, request: Callable[[float], Awaitable[T]], timeout_s: float) -> T:
         began_at = self.env.now()
         if not isinstance(reply := await request(timeout_s), Unknown):
@@ -319,7 +326,7 @@ class BucketClient:
 
     def _tries(self, action: Action, request: Callable[[float], Awaitable[T | Unknown]]) -> OverlappingTries[T]:
         timed = partial(self._timed, action, request)
-        usual_s = Context().run(self._timeout_s, action)  # they get their own deadline, and the caller's may be spent
+        usual_s = self._whole_timeout_s(action)  # they get their own deadline
         return OverlappingTries(timed, lambda: self.bucket.traffic, usual_s, self.patience_s, _left_s)
 
     def tries_at_range(self, key: str, start: int, length: int) -> OverlappingTries[Fetched | NotModified]:
@@ -425,6 +432,8 @@ class BucketClient:
             reply = await (self._while_answering(sending) if expected_s > REQUEST_TIMEOUT_S else sending)
             if has_grown := isinstance(reply, Unknown) and reply.is_timeout and timeout_s < longest_s():
                 timeout_s = min(longest_s(), _UPLOAD_TIMEOUT_FACTOR * timeout_s)
+                if self.holds_leases and len(body) >= LARGE_UPLOAD_BYTES:
+                    await self._wait_for_free_link(longest_s())
             return await judge(reply)
 
         async with self._uploads.place_for(len(body)) as expected_s:
@@ -435,6 +444,14 @@ class BucketClient:
                 except Unavailable:
                     if not has_grown or isinstance(await self._try_small_write(), Unknown):
                         raise
+
+    async def _wait_for_free_link(self, longest_s: float) -> None:
+        """While small requests are answered late, the last try may be on its way, and another would starve renewals."""
+        ends_at, prompt_s, prompt_answers = self.env.now() + longest_s, _PROMPT_S + 2 * self.distance_s, 0
+        while prompt_answers < _PROMPT_ANSWERS and (sent_at := self.env.now()) < ends_at:
+            if isinstance(await self.bucket.get(HEAD, length=1, timeout_s=_BUSY_LINK_TIMEOUT_S), Unknown):
+                return
+            prompt_answers = prompt_answers + 1 if self.env.now() - sent_at < prompt_s else 0
 
     async def _try_small_write(self) -> Unknown | None:
         """None if the server answers it, even with a refusal. One whose disk has stalled may still answer reads."""
@@ -457,15 +474,22 @@ class BucketClient:
         finally:
             await stop(task)
 
+    async def _holds(self, key: str, body: bytes) -> bool:
+        """Whether an earlier try has landed. A large download would hold up renewals, so the ETag is tried first."""
+        if len(body) >= LARGE_UPLOAD_BYTES and self.bucket.capabilities.md5_etags:
+            entry = await look_up(self.bucket, key, self._whole_timeout_s(Action.LIST))
+            if isinstance(entry, Listed) and await self.env.offload(partial(is_etag_of, body, entry.etag)):
+                return True
+        with suppress(Missing):
+            return await self.read(key, bytes) == body
+        return False
+
     async def create(self, key: str, body: bytes) -> None:
         """Upload an object whose name is ours alone."""
 
         async def judge(reply: Stored | Unknown) -> Stored | Unknown:
-            if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
-                # Probably an earlier try of ours, but only its bytes can prove that.
-                with suppress(Missing):
-                    if await self.read(key, bytes) == body:
-                        return Stored("")
+            if isinstance(reply, Unknown) and reply.hint is Hint.RACED and await self._holds(key, body):
+                return Stored("")
             return reply
 
         await self._upload(key, body, CREATE, judge)
@@ -480,8 +504,10 @@ class BucketClient:
                 return CREATE
             if reply.hint is not Hint.RACED:
                 return reply
-            if isinstance(found := await self.get(key), Fetched):
+            if isinstance(found := await self.get(key, self._whole_timeout_s(Action.READ)), Fetched):
                 return None if found.body == body else reply if found.etag == replaces else found.etag
+            if found.is_timeout and len(body) >= LARGE_UPLOAD_BYTES and await self._holds(key, body):
+                return None  # the other tries may still fill the link
             return CREATE if found.hint is Hint.MISSING and replaces != CREATE else reply  # SeaweedFS gives no 404
 
         return await self._upload(key, body, replaces, judge)

@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 _VAIN_TRANSFERS = 3
 _FIRST_WINDOW_BYTES = 4 << 20
-_LARGE_UPLOAD_BYTES = 16 << 10
+LARGE_UPLOAD_BYTES = 16 << 10
 
 
 class Headway:
@@ -47,7 +47,7 @@ class UploadWindow:
     @asynccontextmanager
     async def place_for(self, size: int) -> AsyncIterator[float]:
         """Gives how long the upload can be expected to take, if that is known."""
-        if size < _LARGE_UPLOAD_BYTES:
+        if size < LARGE_UPLOAD_BYTES:
             yield 0.0
             return
         while self.bytes and self.bytes + size > self._allowed_bytes:

@@ -27,9 +27,11 @@ from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.checkout import Checkout, Collected
-from bucketlog.copies.unlisted import shared_in
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
-from bucketlog.jobs.output.output import of_pruned_jobs, pruned_in
+from bucketlog.history.outputs import END
+from bucketlog.jobs.model import Attempt
+from bucketlog.jobs.output.output import Tail, encode_end, of_pruned_jobs, prefix_of, pruned_in
+from bucketlog.jobs.output.verification import sharing_attempts
 from bucketlog.maintenance.collection import first_collected_round, garbage_test
 from bucketlog.maintenance.unfinished import name_folders, uploads_among
 from bucketlog.places.departures import has_left
@@ -59,6 +61,7 @@ _VAIN_PASSES = 8
 _MOST_OUTPUT_RACES = 4
 _SMALL_AT_ONCE = 64
 _SMALL_BYTES = 1 << 20
+_DELETED_NOTICE = "[the job was deleted before the backup could copy this output]\n"
 
 
 async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None) -> Backup:
@@ -164,15 +167,16 @@ class Copier:
     async def _copy_with_outputs(self, head: Head) -> Head:
         """The ledger of that very `head` says which output the copy needs."""
 
-        async def read_ledger() -> tuple[list[str], list[str]]:
+        async def read_ledger() -> tuple[list[tuple[str, Attempt]], list[str]]:
             async with records_at(self._checkout, self._source, head) as records:
-                there = self.outputs_at_target()
-                return await records.read(shared_in), await records.read(partial(pruned_in, object_keys=there))
+                pruned = partial(pruned_in, object_keys=self.outputs_at_target())
+                return await records.read(sharing_attempts), await records.read(pruned)
 
         try:
-            shared, self._unneeded_outputs = await self._checkout.repairing(read_ledger)
+            attempts, self._unneeded_outputs = await self._checkout.repairing(read_ledger)
         except Collected as error:
             raise Missing(error.problem) from error
+        shared = {prefix_of(id, attempt.generation) + END: (id, attempt) for id, attempt in attempts}
         await self.copy(head)
         self.outputs_commit = head.position.commit
         if self._output_races:  # a whole listing would take long enough to lose again
@@ -185,7 +189,7 @@ class Copier:
             await self._require_outputs(shared)
         return head
 
-    async def _require_outputs(self, shared: list[str]) -> None:
+    async def _require_outputs(self, shared: Mapping[str, tuple[str, Attempt]]) -> None:
         attempts = set(map(dirname, shared))
         needed = {*shared, *(key for key in self._outputs if dirname(key) in attempts)}
         if lacking := needed.difference(self.outputs_at_target()):
@@ -194,7 +198,18 @@ class Copier:
                 self._output_races += 1
                 if self._output_races < _MOST_OUTPUT_RACES:
                     raise Missing(f"{deleted[0]} was deleted with its job during the copy", advice="Try again.")
-                logger.warning("The backup lacks the output of jobs that were deleted as it ran, as `verify` will say.")
+                logger.warning("The backup lacks the output of jobs that were deleted as it ran.")
+                ends = sorted({f"{dirname(key)}/{END}" for key in deleted})
+                await run_each(ends, lambda end: self._note_deleted(end, *shared[end]))
+
+    async def _note_deleted(self, end: str, id: str, attempt: Attempt) -> None:
+        """The copy's ledger still has the job, so a notice stands for its output."""
+        notice = encode_end(Tail(id, _DELETED_NOTICE, ""))
+        self._uploads.add(end)
+        if end in self._sound:  # it counts chunks that are gone
+            await self._to.overwrite(end, notice)
+        elif attempt.is_output_shared:
+            await self._to.swap(end, notice, CREATE)  # another backup may have been in time
 
     def as_backup(self, head: Head) -> bytes:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)

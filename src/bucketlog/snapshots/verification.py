@@ -7,17 +7,18 @@ from itertools import pairwise
 
 from bucketlog.bucket.client import Missing
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Corrupt, Unavailable
+from bucketlog.errors import Corrupt, DiskError, Unavailable
 from bucketlog.local.fold import recounted_digest
 from bucketlog.places.whereabouts import original_of
-from bucketlog.protocol import names
+from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_writes, decode_frames
-from bucketlog.protocol.head import Head
+from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
 from bucketlog.protocol.names import TRAIL
-from bucketlog.protocol.places import is_end_mark
+from bucketlog.protocol.places import STOP_NOTICE, forward_in, is_end_mark
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.kept_records import require_kept_records
@@ -45,10 +46,26 @@ async def verify_checkout(checkout: Checkout) -> Verification:
         await check()
         await require_kept_records(checkout)
     repaired |= checkout.health.is_damaged
-    position = await checkout.sync()
+    try:
+        position = await checkout.sync()
+    except DiskError:  # a sound copy can be compared with the log without storing anything
+        if repaired or not await _is_in_log(checkout, position := checkout.position):
+            raise
     if repaired:
         await check()
     return Verification(position.commit, position.lineage.hex(), repaired, 0, 0)
+
+
+async def _is_in_log(checkout: Checkout, held: Position) -> bool:
+    head = await checkout.client.read(names.HEAD, _open_head)
+    if head is None:
+        return False
+    divergence.require_not_ahead(held, head.position)
+    return await checkout.is_proven_prefix(held, head)
+
+
+def _open_head(data: bytes) -> Head | None:
+    return None if data.startswith(STOP_NOTICE) or forward_in(data) else HeadBytes(data).whole()
 
 
 async def verify_bucket(
