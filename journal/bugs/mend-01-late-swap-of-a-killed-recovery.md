@@ -25,6 +25,10 @@ Still open:
 - Writers go on if neither sign is there. The mark tells nothing if the forks differ or an earlier recovery left one.
   The anchor tells nothing if it was lost too, or if the winner went elsewhere.
 
+Tried: A reader called `is_overtaken` before it showed a recovery that had not opened. The test of reads then passed. But
+`test_nothing_builds_on_a_killed_recovery_that_lacks_the_write` failed, since it needs a checkout that has joined such a
+`head`. It is not adopted: only `tests/copies` has run on it, and it does nothing if neither sign is there.
+
 Left to try: `origin` could list the lineages that had opened, and readers could check it too. That takes a listing of
 all of `lineages/`.
 

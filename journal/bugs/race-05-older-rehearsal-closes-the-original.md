@@ -1,6 +1,6 @@
 # race-05: the recovery of a rehearsal closes an original that has moved back
 
-State: open
+State: fixed
 
 Found by: the tester `race`, a model.
 
@@ -13,7 +13,13 @@ Tried: Passing over a departure if a later one leads back to that place. The tes
 departure, so after its real `move` or `recover --to` from that place, and a rollback, `recover` started a second store in
 the simulation. Without the change it refuses. The `left/` records are the same in both cases, so the change was undone.
 
-Test: In `tests/known_issues/test_open_second_stores.py`.
+Fix: A recovery closes a live former place only if closings lead from the store's last stay there to its own place. None
+leads to a rehearsal. Otherwise it refuses, and says what to run in either case.
+
+Cost: After a forced recovery of the real store, or an unrecorded move, a former place that is rolled back is closed by no
+recovery elsewhere. `recover --to` that place replaces it.
+
+Test: `test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back`, in `tests/copies/test_former_places.py`.
 
 Later: The tester `yare`, a model, showed it for a rehearsal that this release made while the original answered 403. Since
 the fix of race-01, which was worse, such a one keeps the original's earlier places.

@@ -1,14 +1,19 @@
 # yare-02: a recovery in place that loses to a move strands the old place's checkouts
 
-State: open
+State: partly fixed
 
 Found by: the tester `yare`, a model.
 
 Showed: Only the new place was live, as it should be. But `sync` at the old one exited 7 and advised `recover`, which refused
 without naming the new URL.
 
-Cause: Not traced. It follows the race of race-02.
+Cause: After the race of race-02, the overtaken recovery left a stop notice, though the end mark had the move's address.
 
-Tried: No fix.
+Fix: That mark now replaces the overtaken `head`.
 
-Test: none. It was seen once, on real processes.
+Cost: One GET, if a recovery is overtaken.
+
+Test: `test_checkouts_follow_a_move_to_which_a_recovery_in_place_lost`, in `tests/copies/test_former_places.py`.
+
+Still open: If the old place is left with no `head`, checkouts cannot follow, and `recover` does not name the new URL. A rerun
+on real processes ended so. The test is in `tests/known_issues/test_open_second_stores.py`.

@@ -5,10 +5,11 @@ import asyncio
 import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import idle
-from upkeep_helpers import ON_REQUEST, head_of
+from upkeep_helpers import ON_REQUEST, head_of, joined_records
 
 from bucketlog import Conflict, Error, NotLive
 from bucketlog.protocol import names
+from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
@@ -136,9 +137,11 @@ async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world)
     await asyncio.sleep(1)
     world.bucket.objects = earlier
     world.bucket.place(THIRD).objects.clear()
-    with pytest.raises(NotLive):
+    with pytest.raises(NotLive, match=f"recover --to {HOME}"):
         await recover_to(joiner, None)
     assert open_places(world) == [HOME]
+    await recover_to(joiner, HOME)
+    assert open_places(world) == [HOME] and set(await joined_records(world)) == {"k"}
 
 
 @virtual
@@ -147,3 +150,38 @@ async def test_a_recovery_in_place_stops_at_the_mark_of_a_move(world):
     with pytest.raises(Error):
         await recovering
     assert open_places(world) == [NEW]
+
+
+@virtual
+async def test_checkouts_follow_a_move_to_which_a_recovery_in_place_lost(world):
+    recovering, c = await let_a_move_mark_first(world, None)
+    with pytest.raises(NotLive, match=f"moved to {NEW}"):
+        await recovering
+    await c.db.sync()
+    assert (await c.db.get("k")).value == 2
+
+
+@pytest.mark.parametrize(("url", "moves_back_first"), [(THIRD, True), (THIRD, False), (NEW, True)])
+@virtual
+async def test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back(
+    world, monkeypatch, url, moves_back_first
+):
+    [a] = await idle(world, "a")
+    await a.run(a.db.move(NEW))
+    if moves_back_first:
+        await a.run(a.db.move(HOME))
+        world.bucket.place(NEW).objects.clear()
+    await a.run(a.db.backup(BACKUP))
+    await (drill := await start_at(world, "drill", BACKUP, follow=False)).db.close()
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.resets.recovery.forgetting", lambda *_: Writes())
+        await recover_to(drill, url, force=True)
+    await a.run(a.db.move(HOME))
+    drill = await start_at(world, "drill", url, follow=False)
+    world.bucket.place(url).delete("head")
+    original = dict(world.bucket.objects)
+    for to in None, url:
+        with pytest.raises(NotLive, match="healthy original"):
+            await recover_to(drill, to)
+    await recover_to(drill, url, force=True)
+    assert set(open_places(world)) == {HOME, url} and world.bucket.objects == original

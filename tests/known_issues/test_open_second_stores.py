@@ -4,9 +4,8 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
+from copies.places import FAR, NEW, open_places, recover_to, start_at
 from copies.test_endpoints import takes_writes
-from copies.test_former_places import checkout_of_a_backup_after_a_round_trip
 from copies.test_left_out import idle
 from copies.test_outdated_recoverers import renamed_after_a_move
 from copies.test_rival_rounds import in_step
@@ -83,15 +82,12 @@ async def test_a_recovery_keeps_an_older_releases_renaming_of_the_server_since_a
         expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")
 
 
-@open_bug("race-05")
+@open_bug("yare-02")
 @virtual
-async def test_the_recovery_of_an_older_releases_rehearsal_spares_an_original_that_moved_back(world, monkeypatch):
-    drill = await checkout_of_a_backup_after_a_round_trip(world)
-    with monkeypatch.context() as older_release:
-        older_release.setattr("bucketlog.resets.recovery.forgetting", lambda *_: Writes())
-        await recover_to(drill, THIRD, force=True)
-    drill = await start_at(world, "drill", THIRD, follow=False)
-    world.bucket.place(THIRD).delete("head")
-    with suppress(Error):
-        await recover_to(drill, THIRD)
-    expect(HOME in open_places(world), "the healthy original was closed")
+async def test_a_recovery_names_the_new_place_though_the_forwarding_address_is_lost(world):
+    a, b = await idle(world, "a", "b")
+    await a.run(a.db.move(NEW))
+    world.bucket.delete("head")
+    with pytest.raises(NotLive) as refusal:
+        await recover_to(b, None)
+    expect(NEW in str(refusal.value), "the refusal does not name the new place")

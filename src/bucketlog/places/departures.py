@@ -92,10 +92,30 @@ def places_before(state: State, folder: Path, urls: Collection[str], endpoints: 
     for each in (departures := _recorded(state)):
         recorded = recorded | {each.url: each.went_to} if each.went_to else {}
     named = [each.url for each in departures if any(map(each.was_on, endpoints))]
-    steps, places = dict.fromkeys([*recorded.items(), *_recall(folder).items()]), list(dict.fromkeys([*urls, *named]))
+    steps = dict.fromkeys([*recorded.items(), *_recall(folder).items()])
+    return [place for place in _leading_to([*urls, *named], steps) if place not in urls]
+
+
+def came_from(state: State, folder: Path, url: str, urls: Collection[str], at_round: int) -> bool:
+    """Whether closings lead from the store's last stay at `url` to one of `urls`. None leads to a rehearsal."""
+    departures, steps = _recorded(state), set(_recall(folder).items())
+    moves: list[tuple[str, str, int]] = []
+    stays = [(each.url, each.round) for each in departures] + [(here, at_round) for here in urls]
+    for each in departures:
+        # Its place on another server is the next that it has had, unless a recovery came between.
+        later = (place for place, round in stays if 0 < round - each.round < RECOVERY_GAP)
+        if went_to := each.went_to or next(later, None):
+            steps -= {(left, to) for left, to, round in moves if left == went_to and round < each.round}
+            steps.add((each.url, went_to))
+            moves.append((each.url, went_to, each.round))
+    return url in _leading_to(urls, steps)
+
+
+def _leading_to(urls: Iterable[str], steps: Collection[tuple[str, str]]) -> list[str]:
+    places = list(dict.fromkeys(urls))
     for place in places:
         places += [left for left, went_to in steps if went_to == place and left not in places]
-    return [place for place in places if place not in urls]
+    return places
 
 
 def _recorded(state: State) -> list[Departure]:

@@ -236,7 +236,7 @@ class Confirmer:
         head = known.head or await _answered(self._current_head())
         if not await _answered(settle_recovery(self._client, head)):
             with suppress(Unavailable):  # the next writer tries again
-                await self._client.swap(names.HEAD, overtaken_notice(frame.round), etag)
+                await self._client.swap(names.HEAD, await overtaken_notice(self._client, head), etag)
             raise Unavailable(
                 "The store took a write while it was being recovered, and `head` lacks it",
                 advice="Run `bucketlog recover`, which finds it.",

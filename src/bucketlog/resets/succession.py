@@ -9,7 +9,7 @@ from msgspec import Struct
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, Unavailable
-from bucketlog.places.departures import Departure, places_before
+from bucketlog.places.departures import Departure, came_from, places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
 from bucketlog.protocol.places import Forward, Handover, Home, closed_head, forward_in
@@ -83,6 +83,7 @@ class Predecessors:
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
         self.unread: list[str] = []  # those of them that gave no answer
         self.left_unread: list[str] = []  # places that the store has left, and that gave no answer
+        self.maybe_originals: list[str] = []  # live places that it once left, but may not have come here from
         self.has_met_target = False
 
     async def visit(self, target: Place) -> None:
@@ -113,23 +114,28 @@ class Predecessors:
         return [(url, name) for name, server in self._servers.items() for url in await self._reopened_on(server)]
 
     async def _reopened_on(self, server: BucketClient) -> list[str]:
-        own, to, endpoint, found = self._origin.bucket, self._to.bucket, server.bucket.endpoint, []
+        own, to, endpoint = self._origin.bucket, self._to.bucket, server.bucket.endpoint
         met = [each for each in self._seen if self.has_met_target or each != (to.url, to.endpoint)]
         known = [url for url, at in [(own.url, own.endpoint), *met] if at == endpoint]
         urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
         leading_here = places_before(self._checkout.local.view(), self._checkout.folder, known, set())
+        found: list[str] = []
+        passed: list[str] = []  # that only forwarding addresses name
         for url in urls:
             if (url, endpoint) not in (*self._seen, *self._former):
                 self._former.add((url, endpoint))
                 try:
                     place = await self._look_at(url, server)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
-                    found += [url] * (place.is_live and is_ours)
+                    if place.is_live and is_ours:
+                        view = self._checkout.local.view()
+                        is_left = came_from(view, self._checkout.folder, url, known, view.position.round)
+                        (found if is_left or url in passed else self.maybe_originals).append(url)
                     # A checkout that followed several moves at once noted only the first place.
-                    leads_here = is_ours and url in leading_here
+                    leads_here = is_ours and url in (*leading_here, *passed)
                     if leads_here and forward and forward.endpoint is None and forward.url not in (*urls, *known):
                         urls.append(forward.url)
-                        leading_here.append(forward.url)
+                        passed.append(forward.url)
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found

@@ -216,7 +216,7 @@ class RecoverySurvey:
             )
         found = await examine(client)
         if found.head and found.head.position == head.position:
-            await client.swap(names.HEAD, overtaken_notice(head.position.round), found.replaces)
+            await client.swap(names.HEAD, await overtaken_notice(client, head), found.replaces)
         raise RecoveryOvertaken(late_write_message(client.bucket.url))
 
     async def _plan_purge(self, target: Place) -> None:
@@ -404,6 +404,13 @@ class RecoverySurvey:
 
     def _require_former_places_read(self) -> None:
         """A rollback may have opened one again."""
+        for url in self.predecessors.maybe_originals:
+            raise NotLive(
+                f"The store had left {url}, which takes writes again. It may be a healthy original that has moved "
+                "back, so nothing was changed",
+                advice="If this is a rehearsal, recover it with `--to URL --force`, which leaves that place alone. "
+                f"If this is the real store and that place was rolled back, `recover --to {url}` replaces it.",
+            )
         if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
             raise NotLive(
                 f"{' and '.join(silent)}, which the store had left, did not answer and may take writes again, "

@@ -4,6 +4,7 @@ A recovery stores it after its swap, which may have been held up while such a wr
 between them: a recovery's round counts only once the mark has that name, or the recovery has said that it opened.
 """
 
+from contextlib import suppress
 from typing import Final
 
 from bucketlog.bucket.checksums import is_etag_of
@@ -12,7 +13,7 @@ from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.places import OVERTAKEN, is_end_mark, recovery_mark, stop_notice
+from bucketlog.protocol.places import OVERTAKEN, forward_in, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Origin, Position
 from bucketlog.stored_log.anchor import Reached, last_stated_round, read_anchor
 
@@ -99,5 +100,10 @@ async def settle_recovery(client: BucketClient, head: Head) -> bool:
     return head.needs_end_mark or not await is_overtaken(client, head)
 
 
-def overtaken_notice(round: int) -> bytes:
-    return stop_notice(round, OVERTAKEN)
+async def overtaken_notice(client: BucketClient, head: Head) -> bytes:
+    """What replaces an overtaken recovery's `head`: the winner's forwarding address, if that went elsewhere."""
+    if (fork := head.recovered_end) and head.needs_end_mark:  # or the mark may be from before this recovery
+        with suppress(Missing):
+            if forward_in(mark := await read_end_mark(client, fork)):
+                return mark
+    return stop_notice(head.position.round, OVERTAKEN)
