@@ -167,6 +167,7 @@ class Upgrade(Struct, frozen=True):
     stopped_schedules: list[str]  # the first release's, until `apply`
     dry_run: bool
     starts_waiting: bool = False  # for spares, which the store did not, though nobody had chosen that
+    waits_needlessly: bool = False  # no store does, but a field of `--json` is never removed
 
 
 class BucketStatus(Struct, frozen=True):
