@@ -53,15 +53,6 @@ class Traits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
         return headers
 
 
-def _generated(traits: Traits) -> bytes:
-    return with_checksum(msgspec.json.encode(traits, order="sorted"))
-
-
-def _is_generated(body: bytes) -> bool:
-    """Until 0.4.0 a person's own key was given a checksum along with `bare_etags`, which then came last."""
-    return bool(checked_json(body)) and b',"bare_etags"' not in body
-
-
 class TraitSource:
     """Knows a place's traits, or reads them before the first PUT. It never forgets them for want of an answer."""
 
@@ -70,7 +61,7 @@ class TraitSource:
         self.known: Traits | None = None
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
-        self._is_generated = False  # no person uploaded the object that was last read
+        self._is_generated = False  # the object that was last read has a checksum, so no person wrote it
         self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
         self._reading_ahead: asyncio.Task[None] | None = None
@@ -175,19 +166,21 @@ class TraitSource:
             return None
         body, replaces = msgspec.json.encode(wanted), CREATE if stored is None else WHATEVER
         if stored is None or self._is_generated:
-            body = _generated(wanted)
+            body = with_checksum(body)
         return await self._bucket.put(TRAITS, body, replaces=replaces, timeout_s=timeout_s)
 
     async def inherit(self, timeout_s: float) -> Stored | Unknown | None:
-        """After `refresh`: store the origin's encryption in place of what this place took earlier."""
+        """For a backup, after `refresh`: store its origin's encryption in place of what it took earlier."""
         before, theirs = self.known, self.origin.known if self.origin else None
         if not (self._is_generated and before and theirs and theirs.sse):
             return None
         wanted = replace(theirs, bare_etags=before.bare_etags)
-        if wanted == before:
+        # Until 0.4.0 a person's own key was given a checksum along with `bare_etags`.
+        if wanted == before or (before.sse and before.bare_etags):
             return None
         self.known, self._is_doubted = wanted, False  # so this PUT shows whether the server accepts them
-        reply = await self._bucket.put(TRAITS, _generated(wanted), replaces=WHATEVER, timeout_s=timeout_s)
+        body = with_checksum(msgspec.json.encode(wanted))
+        reply = await self._bucket.put(TRAITS, body, replaces=WHATEVER, timeout_s=timeout_s)
         if isinstance(reply, Unknown):
             self.known = before
         return reply
@@ -197,7 +190,7 @@ class TraitSource:
     ) -> Traits | Unknown | None:
         """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-        self._is_generated = isinstance(first, Fetched) and _is_generated(first.body)
+        self._is_generated = isinstance(first, Fetched) and bool(checked_json(first.body))
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first

@@ -7,7 +7,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
-from bucketlog.bucket.inheritance import inherit_unless_encrypted
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.checkout import Checkout, Fence, naming_writes
@@ -152,8 +151,6 @@ class _Recovery:
             await self._survey.require_none_reopened()
         self._survey.require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
-        if (found.is_backup or found.forward) and not is_same_address(client.bucket, self._origin.bucket):
-            await inherit_unless_encrypted(client)
         if (
             self._survey.is_elsewhere and found.replaces == CREATE
         ):  # so that a rerun knows the objects there for its own
