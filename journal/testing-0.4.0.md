@@ -11,6 +11,10 @@ Three more (`loch`, `mere` and `ness`) tried 7bad9cc for an hour, and made 20 fi
 Seven tried the fixes that followed (`oxbow`, `pond`, `race`, `sound`, `tarn`, `voe` and `wick`), and made 28 more, about half of them regressions.
 Two had under 20 minutes for the mends of those (`yare` and `zee`), and made two finds.
 
+Three more (`alder`, `birch` and `cedar`) tried 66d667d, with much less than an hour of work each. `cedar` followed the changelog's upgrade
+steps from 4384079 on the test store and MinIO, and opened the stores, backups and checkouts of d2eef10 and c3467f6. All of that worked.
+`fir` tried the last fixes of recovery and erasure. These testers still found new bugs, so the list is unlikely to be whole.
+
 No tester has yet tried to break these fixes, or one has only read them:
 
 - reef-02, reef-07, dusk-03, fetch-21, tide-07, wrong-60, ci-10, ci-12, sweep-03, sweep-04, sweep-05, stalls-05, stalls-06, other-29, other-45 and core-01.
@@ -51,6 +55,20 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | CI at f702fe0 | Two failures: bend-01, and a test of expiry whose set-up leapt both dates, which the fix of loss-72 holds back. It now writes under an earlier boot. |
 | Fresh seeds at e2868d4: 500 mixed from 910000, and new examples for the 25 property tests | One seed failed: [seed-02](bugs/seed-02-overtaken-recovery-is-not-judged.md). |
 | CI at 2958353, stopped one test from its end | Mixed seed 63 failed, and the simulation was wrong: a client's `verify` rightly missed output that the simulated rollback had deleted. It may now report just those objects. |
+| The 356 scripts at 66d667d | 342 passed. Nine need the wait off, three need another user, other-41 needs `--without`, and other-49 is open. |
+| The promise check at 66d667d, with the fresh seed 4101 | 150 passed. The 14 that overload the machine were skipped. |
+| CI at 7352791 | Five failures: three of the unfinished fix of tarn-02, which was undone, and two for documents that were not yet written. |
+
+## What is open
+
+The README lists every open bug, and each entry says what was tried. These are the losses and wrong answers.
+
+| State | Ids |
+|---|---|
+| Narrowed, or tried and failed | loss-79, loss-82, loss-72, loss-73, loss-59, race-05, mend-01, sieve-01, extra-01, labels-01, isle-05, apis-10, ness-06, dune-07, pond-02, reef-05, oxbow-01 |
+| No fix tried | oxbow-06, birch-01 |
+
+Some of the first have a fix left to try, as loss-82, race-05, mend-01, sieve-01 and pond-02 do.
 
 ## Tests that are less strict, or unsteady
 

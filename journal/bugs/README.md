@@ -807,7 +807,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [stalls-08](stalls-08-ci-recipe-with-a-folder-outside.md) | the recipe for CI fails with `BUCKETLOG_DIR` outside the clone | fixed |
 | [stalls-09](stalls-09-show-names-another-commit.md) | `show 9999` says that there is no commit 9998 | fixed |
 | [stalls-10](stalls-10-empty-scan-has-text-columns.md) | an empty scan's Arrow columns are text | fixed |
-| [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | open |
+| [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | fixed |
 | [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | fixed |
 | [stalls-13](stalls-13-swap-expects-a-404.md) | an object that has gone is never overwritten on a server that answers 412 | fixed |
 | [stalls-14](stalls-14-join-on-a-thin-link.md) | a join gives up on a link of 30 kB/s | open |
@@ -897,7 +897,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [firth-08](firth-08-short-wait-on-a-slow-bucket.md) | `lock -w 1` on a free lease exits 7 if the bucket is slow | fixed |
 | [firth-09](firth-09-late-feed-skips-a-held-commit.md) | a feed that is opened in an outage skips a commit that was already on its way | fixed |
 | [gale-01](gale-01-recovery-reads-every-spare.md) | `recover` downloads every spare | fixed |
-| [gale-02](gale-02-job-deleted-during-a-backup.md) | a backup lacks the output of a job that is deleted while it runs | partly fixed |
+| [gale-02](gale-02-job-deleted-during-a-backup.md) | a backup lacks the output of a job that is deleted while it runs | fixed |
 | [gale-03](gale-03-recovery-in-place-keeps-erased-output.md) | after a rollback, a recovery in place keeps an erased job's output | fixed |
 | [gale-04](gale-04-move-back-after-a-collected-recovery.md) | after a recovery has left the history, a move back deletes a rolled-back history | fixed |
 | [gale-05](gale-05-recovery-over-a-collected-write.md) | `recover` misses a write whose spare was collected during its swap | fixed |
@@ -960,7 +960,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kyle-04](kyle-04-paused-recovery-stops-a-later-home.md) | a paused recovery stops a store that has moved there meanwhile | fixed |
 | [kyle-05](kyle-05-refused-recovery-lowers-the-anchor.md) | a refused recovery lowers the anchor | fixed |
 | [kyle-06](kyle-06-forked-child-pins-tables.md) | a child that is forked while another thread writes keeps an erased value | fixed |
-| [kyle-07](kyle-07-anchor-cannot-be-replaced.md) | no recovery lands if the anchor cannot be replaced | partly fixed |
+| [kyle-07](kyle-07-anchor-cannot-be-replaced.md) | no recovery lands if the anchor cannot be replaced | fixed |
 | [kyle-08](kyle-08-trail-is-not-asked.md) | a sound recovery of a `head` that was put back needs `--discard` | fixed |
 | [rerun-01](rerun-01-recovery-overruns-its-timeout.md) | `recover` overruns a short timeout at a silent bucket | fixed |
 | [rerun-02](rerun-02-lost-race-delays-erasure.md) | a recovery that was throttled, and lost a race, holds up erasure for ten minutes | fixed |
@@ -999,7 +999,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | fixed |
 | [race-03](race-03-address-of-a-refused-recovery.md) | a refused recovery leaves an address that leads nowhere | fixed |
 | [race-04](race-04-unread-segment-stops-an-upgrade.md) | one unreadable old segment stops `upgrade` | fixed |
-| [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | open |
+| [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | partly fixed |
 | [race-06](race-06-move-from-an-emptied-place.md) | upgrade` records no move from a place that was emptied | fixed |
 | [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | open |
 | [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
@@ -1013,11 +1013,14 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | open |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
 | [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
-| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | open |
+| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | fixed |
 | [weir-01](weir-01-serve-refuses-a-delay-as-text.md) | serve` refused `delay: "1h"` | fixed |
 | [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
-| [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | open |
-| [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | open |
-| [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | open |
-| [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | open |
-| [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | open |
+| [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | partly fixed |
+| [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | fixed |
+| [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | partly fixed |
+| [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
+| [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
+| [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | open |
+| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
+| [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |

@@ -21,5 +21,9 @@ Still open: A post overtakes one of other keys. A write of 64 KiB or more is upl
 put of its own key passes it, on any link. `tests/known_issues/test_open_windows.py` shows both. By reading, the same holds
 for a write of 16 KiB in a series, a deletion by prefix, and a write that the combiner puts off.
 
-No fix was tried for those. Each write could name the one before it in `follows`, as those of a stopped loop do. Every
+Failed attempt: On the branch `order-of-one-key`, a write waits for each earlier one that changes its keys. Of 35 new cases,
+28 failed before, and 34 pass there. But mixed seed 18 then fails, with a lease refused in calm, and the cause is unknown. A
+`delete_prefix` also still deletes a put that is gathered after it, since it reads before it takes its place.
+
+Left to try: Each write could name the one before it in `follows`, as those of a stopped loop do. Every
 write would then wait for earlier uploads, and be sent again after an earlier one's conflict.

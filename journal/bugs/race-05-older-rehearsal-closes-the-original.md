@@ -1,6 +1,6 @@
 # race-05: the recovery of a rehearsal closes an original that has moved back
 
-State: fixed
+State: partly fixed
 
 Found by: the tester `race`, a model.
 
@@ -23,3 +23,7 @@ Test: `test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back`, in 
 
 Later: The tester `yare`, a model, showed it for a rehearsal that this release made while the original answered 403. Since
 the fix of race-01, which was worse, such a one keeps the original's earlier places.
+
+Still open: The tester `fir`, a model, showed it with no older release, for a rehearsal at a former prefix whose checkout had
+followed the moves. Its own note of departures then leads there. A forced recovery could clear that note, which was not tried.
+Test: none. There was no time to write one for this case.

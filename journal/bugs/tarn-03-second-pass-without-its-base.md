@@ -1,6 +1,6 @@
 # tarn-03: a second pass after a recovery needs the erasure's manifest
 
-State: open
+State: partly fixed
 
 Found by: the tester `tarn`, a model. It came with the fix of ness-08, whose leak was worse.
 
@@ -9,7 +9,8 @@ Showed: If that manifest was lost, the pass left a late upload and called itself
 
 Cause: `spared.erased_among_spared` does nothing at a place that lacks that base, and reads every manifest that it keeps.
 
-Tried: No fix.
+Fix: The erasure also states its base's chain. A kept round that goes on from it proves that the history is the same.
 
-Test: The two `test_*_though_the_erasures_manifest_*` in `tests/known_issues/test_open_second_passes.py`, for a lost
-manifest and a rotted one.
+Test: In `tests/maintenance/test_second_passes.py`.
+
+Still open: A rotted manifest, which `tests/known_issues/test_open_second_passes.py` shows, and a lost one with no such round.

@@ -1,6 +1,6 @@
 # tarn-04: a second pass deletes an attachment that only a kept `head` needs
 
-State: open
+State: fixed
 
 Found by: the tester `tarn`, a model. It came with the fix of ness-08, whose leak was worse.
 
@@ -8,9 +8,8 @@ Showed: After `recover --to` a backup, the backup's older history was no longer 
 
 Cause: `maintenance/spared.py` looks for an attachment's users only in segments.
 
-Tried: No fix.
+Fix: It reads the kept `heads/` too.
 
-Left to try: Read the kept `heads/` too.
+Cost: One GET for each of them. One that cannot be read stops the pass, which names it.
 
-Test: `test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs` in
-`tests/known_issues/test_open_second_passes.py`.
+Test: `test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs` in `tests/maintenance/test_second_passes.py`.

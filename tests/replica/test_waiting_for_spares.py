@@ -299,6 +299,7 @@ async def test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice()
         assert (await a.db.upgrade()).starts_waiting and await is_held_up_by_its_spare(world, a)
         await a.db.set_wait_for_spares(False)
         assert not (await a.db.upgrade()).starts_waiting and not await waits(a)
+        assert (await a.db.upgrade(dry_run=True)).waits_needlessly is False
 
 
 @virtual
