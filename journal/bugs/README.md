@@ -1013,7 +1013,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | open |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
 | [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
-| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | fixed |
+| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | open |
 | [weir-01](weir-01-serve-refuses-a-delay-as-text.md) | serve` refused `delay: "1h"` | fixed |
 | [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
 | [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | partly fixed |
@@ -1024,3 +1024,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | open |
 | [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
+| [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |

@@ -1,6 +1,6 @@
 # voe-02: a typed read is refused if its type computes a stored long number again
 
-State: fixed
+State: open
 
 Found by: the tester `voe`, a model. It came with the fix of mere-01.
 
@@ -8,7 +8,8 @@ Showed: With `balance = credit - debit` in `__post_init__`, 102 of 300 records w
 
 Cause: The result equals the stored number's float, while the second decoding's is neither that nor its stand-in.
 
-Fix: A field whose second decoding is a float that the value holds nowhere was computed, so it stays as the type made it.
-Every float between a number and its stand-in is one that the value holds, so a bound or a sort cannot give such a one.
+Tried: 39be942 took a twin that the value holds nowhere as proof that the type had computed the field. The tester `gum` broke that:
+with 1.00000000000000001 stored and `if self.x > 1.0: self.x = 0.0`, the read silently gave 1.0. Only the twin had been computed.
+It was undone, since a refusal is better than a wrong value. `test_a_number_is_not_rounded_because_a_type_replaced_its_stand_in` holds that case.
 
-Test: `test_a_type_may_compute_a_stored_long_number_again`, in `tests/api/test_unchanged_values.py`.
+Test: In `tests/known_issues/test_open_long_numbers.py`.

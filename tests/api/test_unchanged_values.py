@@ -17,7 +17,6 @@ import pytest
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import ExactFloat, InvalidInput
-from bucketlog.api.typed_values import unrounded
 from bucketlog.jobs.definitions import read_config
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -283,18 +282,16 @@ async def test_the_lesser_of_two_numbers_that_round_alike_stays_the_lesser(world
     assert vars((await db.get("a", type=Quota)).value) == stored
 
 
-def test_a_type_may_compute_a_stored_long_number_again():
-    class Account(msgspec.Struct):
-        credit: float
-        debit: float
-        balance: float
+@virtual
+async def test_a_number_is_not_rounded_because_a_type_replaced_its_stand_in(world):
+    class Share(msgspec.Struct):
+        x: float
 
         def __post_init__(self):
-            self.balance = self.credit - self.debit
+            if self.x > 1.0:
+                self.x = 0.0
 
-    for n in range(1, 300):
-        credit, debit = (Decimal(repr(n / by)) + Decimal(repr(1 / (n + by))) for by in (7, 11))
-        stored = f'{{"credit":{credit},"debit":{debit},"balance":{credit - debit}}}'
-        read = unrounded(stored.encode(), msgspec.json.Decoder(Account).decode)
-        assert (Decimal(repr(read.credit)), Decimal(repr(read.debit))) == (credit, debit)
-        assert Decimal(repr(read.balance)) in (credit - debit, Decimal(repr(float(credit) - float(debit))))
+    db = (await world.start("a")).db
+    await db.put("a", {"x": ExactFloat("1.00000000000000001")})
+    with pytest.raises(InvalidInput, match="would round"):
+        await db.get("a", type=Share)

@@ -195,7 +195,7 @@ async def test_checkouts_on_one_machine_share_parts_but_not_damage(store, tmp_pa
     assert copies[0].view().tables.parts[0].path.samefile(copies[1].view().tables.parts[0].path)
     assert (cache / "bucketlog-parts").stat().st_mode & 0o077 == 0
 
-    flip_bit(next((cache / "bucketlog-parts").iterdir()), 300)
+    flip_bit(cache / "bucketlog-parts" / store.manifest.parts[0].checksum.hex(), 300)
     await store.restore(copies[2], client="third")
     await store.restore(copies[3], client="fourth")
     assert (store.downloads("third"), store.downloads("fourth")) == (1, 0)

@@ -40,7 +40,6 @@ def unrounded(stored: bytes, decode: Callable[[bytes], Any]) -> Any:
     if not (floats and (alike := _numbers_rounded_to(floats, stored))):
         return typed
     stand_ins = dict(_stand_ins(alike, set(floats)))
-    held = floats | set(stand_ins.values())
 
     def with_stand_in(token: re.Match[bytes]) -> bytes:
         if (number := _number_in(token)) is None or (stand_in := stand_ins.get(_exact(number))) is None:
@@ -53,7 +52,7 @@ def unrounded(stored: bytes, decode: Callable[[bytes], Any]) -> Any:
     exact: dict[float, dict[float, float]] = {rough: {} for rough in alike}
     for number, stand_in in stand_ins.items():
         exact[float(number)][stand_in] = ExactFloat(number)
-    return _restored(typed, twin, exact, held, set())
+    return _restored(typed, twin, exact, set())
 
 
 def _would_round(rough: object, stored: object) -> msgspec.ValidationError:
@@ -129,13 +128,11 @@ def _is_nearly_same(typed: object, twin: object) -> bool:
     )
 
 
-def _restored(value: Any, twin: Any, exact: dict[float, dict[float, float]], held: set[float], seen: set[int]) -> Any:
+def _restored(value: Any, twin: Any, exact: dict[float, dict[float, float]], seen: set[int]) -> Any:
     """`exact` is by a number's two floats. Objects are changed in place, so no `__post_init__` runs on them again."""
     if type(value) is float:
         if value not in exact or value == twin:
             return value
-        if type(twin) is float and twin not in held:
-            return value  # the type computed it, since choosing or sorting gives only floats that the value holds
         if type(twin) is not float or twin not in exact[value]:
             raise _would_round(value, next(iter(exact[value].values())))
         return exact[value][twin]
@@ -146,8 +143,8 @@ def _restored(value: Any, twin: Any, exact: dict[float, dict[float, float]], hel
     if [name for name, _ in old] != [name for name, _ in twins]:
         twins = [(None, None)] * len(old)
         for key in value if isinstance(value, dict) else ():
-            _restored(key, None, exact, held, seen)
-    new = [_restored(child, other, exact, held, seen) for (_, child), (_, other) in zip(old, twins, strict=True)]
+            _restored(key, None, exact, seen)
+    new = [_restored(child, other, exact, seen) for (_, child), (_, other) in zip(old, twins, strict=True)]
     if not (changed := [n for n, (_, child) in enumerate(old) if new[n] is not child]):
         return value
     if isinstance(value, tuple | set | frozenset):
