@@ -8,8 +8,9 @@ Showed: With `[2**64, 1e-25, -3.5]`, DuckDB 2.0.1 read -3.4999999999999996 from 
 
 Cause: Past 38 digits `questions/arrow.py` gives `decimal256`, which those readers lack. The file itself has every digit.
 
-Tried: No fix.
+Tried: Giving such a column as JSON text. It brought back [pier-03](pier-03-counters-stop-being-numbers.md): after an `add` of
+`0.1 + 0.2 - 0.3`, DuckDB gave 7 as the largest of 1250000.5, 3.5 and 7. That is worse than a float's rounding, so it was undone.
 
-Left to try: Give such a column as text, or refuse it.
+Not chosen: Refusing the export. One such `add` would then stop a Parquet export that worked in 0.3.0, and that pyarrow reads exactly.
 
-Test: none. There was no time to write one.
+Test: In `tests/known_issues/test_open_long_numbers.py`.

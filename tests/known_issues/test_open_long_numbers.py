@@ -3,7 +3,8 @@
 from decimal import Decimal
 
 import msgspec
-from open_bugs import expect_no, open_bug
+import pyarrow
+from open_bugs import expect, expect_no, open_bug
 
 from bucketlog.api.typed_values import unrounded
 from bucketlog_lab.simulation import virtual
@@ -35,3 +36,13 @@ def test_a_type_may_compute_a_stored_long_number_again():
             credit, debit = (Decimal(repr(n / by)) + Decimal(repr(1 / (n + by))) for by in (7, 11))
             stored = f'{{"credit":{credit},"debit":{debit},"balance":{credit - debit}}}'
             unrounded(stored.encode(), msgspec.json.Decoder(Account).decode)
+
+
+@open_bug("birch-01")
+@virtual
+async def test_a_column_of_sums_has_a_type_that_other_readers_know(world):
+    db = (await world.start("a")).db
+    for amount in 1250000.5, 0.1 + 0.2 - 0.3:
+        await db.add("total", amount)
+    column = pyarrow.table(await db.scan())["value"]
+    expect(not pyarrow.types.is_decimal256(column.type), column.type)
