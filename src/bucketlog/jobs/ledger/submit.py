@@ -36,6 +36,7 @@ T = TypeVar("T")
 MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
+_MOST_EXPECTED_PENDING: Final = 20  # each that ends costs a try, so busy runners would starve a commit with many
 _CLOCK_CHECK_S: Final = 1.0
 _CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a delay counts from
 
@@ -79,6 +80,7 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
     """A dependency is in the ledger already or is one of `jobs`, so only those can form a cycle."""
     ledger.fetch_together(view, _with_dependencies(jobs))
     sequences: dict[str, int] = {}
+    pending, ended = list[str](), list[str]()
     for sequence, (id, job) in enumerate(jobs.items()):
         if (existing := ledger.load(view, id)) is None:
             sequences[id] = sequence
@@ -87,8 +89,10 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 f"The job {id!r} exists with another name, other arguments or other dependencies, "
                 "so nothing was written. Use a new id."
             )
-        elif existing.stored.state != "pending":
-            edit.find(id)  # so that the commit is planned again if it is pruned first
+        else:
+            (pending if existing.stored.state == "pending" else ended).append(id)
+    for id in ended + pending if len(pending) <= _MOST_EXPECTED_PENDING else ended:
+        edit.find(id)  # so that the commit is planned again if it is pruned or deleted first
     needs = {id: jobs[id].after for id in sequences if jobs[id].after}
     try:
         in_order = list(TopologicalSorter(needs).static_order())
