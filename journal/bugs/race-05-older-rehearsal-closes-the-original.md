@@ -1,6 +1,6 @@
 # race-05: the recovery of a rehearsal closes an original that has moved back
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `race`, a model.
 
@@ -24,6 +24,13 @@ Test: `test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back`, in 
 Later: The tester `yare`, a model, showed it for a rehearsal that this release made while the original answered 403. Since
 the fix of race-01, which was worse, such a one keeps the original's earlier places.
 
-Still open: The tester `fir`, a model, showed it with no older release, for a rehearsal at a former prefix whose checkout had
-followed the moves. Its own note of departures then leads there. A forced recovery could clear that note, which was not tried.
-Test: none. There was no time to write one for this case.
+Later: The tester `fir`, a model, showed it with no older release, for a rehearsal at a former prefix whose checkout had
+followed the moves. Its own note of departures led there. So did that of a checkout which had slept at that prefix, and the
+records that `upgrade` makes from a note. Clearing the note in a forced recovery would mend only the first, so that was not done.
+
+Second fix: Those steps have no round, so they may have been undone before a rehearsal. In a store that has ever been recovered,
+they no longer show where it came from. A place that only a former place's forwarding address names needs the same proof as that one.
+
+Its cost: In such a store, a rolled-back place that an older release had left gets the refusal too.
+
+Its test: `test_a_rehearsal_at_a_former_place_spares_the_original_though_its_checkout_followed_the_moves`, in the same file.

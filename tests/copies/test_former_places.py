@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
-from copies.test_left_out import idle
+from copies.test_left_out import die_before_opening, idle
 from upkeep_helpers import ON_REQUEST, head_of, joined_records
 
 from bucketlog import Conflict, Error, NotLive
@@ -185,3 +185,46 @@ async def test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back(
             await recover_to(drill, to)
     await recover_to(drill, url, force=True)
     assert set(open_places(world)) == {HOME, url} and world.bucket.objects == original
+
+
+@pytest.mark.parametrize("then", ["nothing", "upgrade", "move"])
+@pytest.mark.parametrize("recoverer", ["drill", "sleeper"])
+@virtual
+async def test_a_rehearsal_at_a_former_place_spares_the_original_though_its_checkout_followed_the_moves(
+    world, recoverer, then
+):
+    a, drill, sleeper = await idle(world, "a", "drill", "sleeper")
+    await a.run(a.db.move(NEW))
+    await drill.db.sync()
+    await sleeper.db.sync()
+    await sleeper.db.close()
+    await a.run(a.db.move(HOME))
+    await drill.db.sync()
+    await drill.db.close()
+    world.bucket.place(NEW).objects.clear()
+    await recover_to(drill, NEW, force=True)
+    node = await start_at(world, recoverer, NEW, follow=False)
+    await node.db.put("junk", 1)
+    if then == "upgrade":
+        await node.db.upgrade()
+    elif then == "move":
+        await a.run(a.db.move(THIRD))
+    original = THIRD if then == "move" else HOME
+    world.bucket.place(NEW).delete("head")
+    for to in None, NEW:
+        with pytest.raises(NotLive, match="healthy original"):
+            await recover_to(node, to)
+    await recover_to(node, NEW, force=True)
+    assert set(open_places(world)) == {original, NEW}
+
+
+@virtual
+async def test_a_move_that_only_a_recovery_can_finish_says_so(world):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("k", 1)
+    world.bucket.delete("head")
+    await die_before_opening(world, a, NEW)
+    with pytest.raises(Conflict, match=f"bucketlog recover --to {NEW}"):
+        await b.run(b.db.move(NEW))
+    await recover_to(b, NEW)
+    assert open_places(world) == [NEW] and (await b.db.get("k")).value == 1

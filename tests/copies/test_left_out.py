@@ -572,3 +572,30 @@ async def test_a_backup_of_another_history_is_not_known_by_its_records():
             await recover_to(b, BACKUP)
         await recover_to(b, NEW)
         assert contents(world.bucket.place(BACKUP)) == before
+
+
+@pytest.mark.parametrize("missed", ["recovery", "collection"])
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write(missed, target):
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await a.db.put("k", 1)
+        [sleeper] = await idle(world, "sleeper")
+        await sleeper.db.close()
+        await a.db.put("k", 2)
+        if missed == "recovery":
+            world.bucket.delete("head")
+            await recover_to(a, None)
+        else:
+            await fill(a.db, 300)
+            await a.db.snapshot()
+            await a.db.gc(keep_history=0)
+        await a.db.put("k", 3)
+        earlier = world.bucket.read("head")
+        await a.db.put("k", 4)
+        saved = await records(a.db)
+        await a.db.close()
+        world.bucket.write("head", earlier)
+        assert (await recover_to(sleeper, target)).abandoned_commit is None
+        assert await records((await start_at(world, "joiner", target or HOME)).db) == saved

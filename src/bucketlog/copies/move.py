@@ -293,10 +293,16 @@ class _Mover:
                 self._may_be_closed = False  # it is a copy that was made during the move
                 raise not_home(self._old.bucket, home)
             return handover
-        if is_ours and (there := await examine(self._to)).head and has_opened(there, found.forward):
-            kept = await self._kept_head(found.forward)
-            self._last_head = (self._old, kept) if kept else (self._to, there.head)
-            raise _Finished(there.head.position)
+        if is_ours:
+            if not has_opened(there := await examine(self._to), found.forward):
+                raise Conflict(
+                    f"A move or recovery to {found.forward.url} has closed this place, and `move` cannot finish it. "
+                    f"If it has ended, run `bucketlog recover --to {found.forward.url}` with the same options."
+                )
+            if there.head:
+                kept = await self._kept_head(found.forward)
+                self._last_head = (self._old, kept) if kept else (self._to, there.head)
+                raise _Finished(there.head.position)
         cause = "move" if handover.head else "move or recovery"
         raise Conflict(f"A {cause} to {found.forward.url} has closed this place. Finish that first, or work there.")
 

@@ -99,6 +99,8 @@ def places_before(state: State, folder: Path, urls: Collection[str], endpoints: 
 def came_from(state: State, folder: Path, url: str, urls: Collection[str], at_round: int) -> bool:
     """Whether closings lead from the store's last stay at `url` to one of `urls`. None leads to a rehearsal."""
     departures, steps = _recorded(state), set(_recall(folder).items())
+    if at_round >= RECOVERY_GAP:  # it may be a rehearsal, and a step with no round may have been undone before that
+        departures, steps = [each for each in departures if each.round], set()
     moves: list[tuple[str, str, int]] = []
     stays = [(each.url, each.round) for each in departures] + [(here, at_round) for here in urls]
     for each in departures:

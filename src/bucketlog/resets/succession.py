@@ -120,22 +120,22 @@ class Predecessors:
         urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
         leading_here = places_before(self._checkout.local.view(), self._checkout.folder, known, set())
         found: list[str] = []
-        passed: list[str] = []  # that only forwarding addresses name
+        passed: dict[str, str] = {}  # that only forwarding addresses name, each with the place where those begin
         for url in urls:
             if (url, endpoint) not in (*self._seen, *self._former):
                 self._former.add((url, endpoint))
                 try:
-                    place = await self._look_at(url, server)
+                    place, first = await self._look_at(url, server), passed.get(url, url)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
                     if place.is_live and is_ours:
                         view = self._checkout.local.view()
-                        is_left = came_from(view, self._checkout.folder, url, known, view.position.round)
-                        (found if is_left or url in passed else self.maybe_originals).append(url)
+                        is_left = came_from(view, self._checkout.folder, first, known, view.position.round)
+                        (found if is_left else self.maybe_originals).append(url)
                     # A checkout that followed several moves at once noted only the first place.
-                    leads_here = is_ours and url in (*leading_here, *passed)
+                    leads_here = is_ours and first in leading_here
                     if leads_here and forward and forward.endpoint is None and forward.url not in (*urls, *known):
                         urls.append(forward.url)
-                        passed.append(forward.url)
+                        passed[forward.url] = first
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
