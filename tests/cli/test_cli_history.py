@@ -122,3 +122,11 @@ def test_log_says_where_the_history_ends(cli, teammate, mistake):
 
 def test_show_names_the_commit_that_it_was_asked_for(cli):
     assert "no commit 9999:" in cli("show", "9999", code=2).err
+
+
+def test_gc_asks_before_it_deletes_what_a_recovery_left_behind(cli, store, url):
+    cli("put", "k", "1")
+    store.delete(f"{url}/head")
+    cli("recover", "--yes")
+    cli("gc", "--keep-history", "1d")
+    assert "what a recovery left behind" in cli("gc", "--keep-history", "0", code=2).err

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.listing import submitted_in
 from bucketlog.protocol.records import Changes
@@ -83,3 +85,16 @@ def test_a_job_that_a_commit_only_skips_is_none_of_its_submissions():
         [keys.job_key("old"), keys.unmet_key("old"), keys.job_key("new")], [skipped, None, skipped], [7] * 3
     )
     assert submitted_in(changes) == ["new"]
+
+
+@pytest.mark.parametrize(("is_brought_back", "state"), [(True, "cancelled"), (False, "pending")])
+@virtual
+async def test_a_rewind_to_an_earlier_rewind_cancels_a_job_whose_records_it_undoes_again(world, is_brought_back, state):
+    db = (await world.start("a")).db
+    before, ordered = await db.put("k", 1), await submit_with_a_record(db, "1")
+    first = await db.rewind(before.commit)
+    if is_brought_back:
+        await db.rewind(ordered.commit)
+    await db.jobs.retry("1")
+    await db.rewind(first.commit)
+    assert await states(db) == {"1": state}

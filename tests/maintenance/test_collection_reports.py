@@ -162,3 +162,17 @@ async def test_a_recovery_does_not_finish_an_interrupted_shortening_of_the_histo
         world.bucket.delete("head")
         await recover(a)
         assert head_of(world).index.history_s >= history_s
+
+
+@pytest.mark.parametrize(("keep_s", "said"), [(50, ["gc: delete what a recovery left behind"]), (2000, [])])
+@virtual
+async def test_a_shorter_history_that_gives_up_a_recoverys_remains_leaves_a_commit(keep_s, said):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await fill(a.db, 3)
+        world.bucket.delete("head")
+        await recover(a)
+        recovered = await a.db.sync()
+        await asyncio.sleep(100)
+        await a.db.gc(keep_history=keep_s)
+        assert [commit.message async for commit in a.db.log(after=recovered.commit)] == said

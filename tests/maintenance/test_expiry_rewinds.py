@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from expiry_helpers import keys_of, set_keeps
-from upkeep_helpers import ON_REQUEST
+from upkeep_helpers import ON_REQUEST, bulk_import, head_of
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -48,3 +48,20 @@ async def test_a_rewind_under_one_rule_does_not_delay_another(rewound, other):
         await asyncio.sleep(60)
         await db.gc()
         assert await keys_of(db) == [rewound + "1", rewound + "3"]
+
+
+@virtual
+async def test_a_rewind_over_a_new_base_delays_only_what_it_puts_back():
+    with World(tuning=ON_REQUEST) as world:
+        db = (node := await world.start("a", follow=False)).db
+        await set_keeps(node, {"t/": "100s"})
+        for key in "t/untouched", "t/deleted", "t/replaced":
+            written = await db.put(key, 1)
+        await asyncio.sleep(60)
+        await db.delete("t/deleted")
+        await bulk_import(db, {"t/replaced": 2} | {f"u/{n}": n for n in range(300)})
+        assert head_of(world).index.snapshots[-1].is_base
+        await db.rewind(written.commit)
+        await asyncio.sleep(60)
+        await db.gc()
+        assert await keys_of(db) == ["t/deleted", "t/replaced"]

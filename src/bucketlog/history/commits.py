@@ -18,7 +18,6 @@ from bucketlog.history.erasures import ERASED_KEY
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
-from bucketlog.history.past import snapshot_for
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.history.second_passes import SECOND_PASSES
 from bucketlog.history.setting import HISTORY_KEY
@@ -178,27 +177,3 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if len(listed) > most:
                     return Commit(*about, "import", listed[:most], is_partial=True)
         return Commit(*about, "import", listed, count=len(listed)) if listed or not wanted.is_narrow else None
-
-
-class Undone(Struct):
-    """What a rewind would undo, leaving out leases and jobs."""
-
-    to: int
-    commits: int
-    authors: int
-    changes: int
-
-
-async def undone_by_rewind(checkout: Checkout, to: int) -> Undone:
-    archive, log = Archive(checkout, keeps=False), CommitLog(checkout, Query(after=to, is_forwards=True, brief=True))
-    snapshot_for(await archive.refresh(), to)
-    undone, authors = Undone(to, 0, 0, 0), set()
-    while commits := await log.next_batch():
-        for commit in commits:
-            authors.add(commit.author)
-            undone.commits, undone.authors = undone.commits + 1, len(authors)
-            undone.changes += commit.count or 0
-            if commit.count is None and commit.kind == "import":
-                await archive.refresh()
-                undone.changes += sum([len(it.keys) async for it in archive.imported_by(commit.commit, b"", SYSTEM)])
-    return undone

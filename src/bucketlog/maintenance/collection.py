@@ -276,6 +276,8 @@ class _Collector:
     async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
+        if not (news or self._is_erasure) and ends_sparing(self._client, self._before, self._history_s):
+            news.append("delete what a recovery left behind")
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
         notes = [setting.noting(max(self._history_s, self._before.index.history_s))] * self._changes_setting
         # A reset's manifest is named by the round at which its upload began, and must not pass for an erased one.
@@ -364,6 +366,12 @@ def first_collected_round(client: BucketClient, head: Head, history_s: float) ->
     begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
     recent = [ref for ref in head.index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
     return recent[-1].position.round if recent else 0
+
+
+def ends_sparing(client: BucketClient, head: Head, history_s: float) -> bool:
+    """Whether to keep only so much history gives up what the store's setting still spares for a recovery."""
+    by_the_setting = first_collected_round(client, head, head.index.history_s)
+    return history_s < head.index.history_s and first_collected_round(client, head, history_s) < by_the_setting
 
 
 async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:

@@ -1,15 +1,14 @@
 """A rewind puts records back with their old versions. It notes which, so that their `keep` counts from the rewind."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import json
 
 from bucketlog.checkout import Checkout
 from bucketlog.local.merge import Stream
-from bucketlog.local.table import Table
-from bucketlog.local.view import Level, Tables
+from bucketlog.local.view import Tables
 from bucketlog.local.workers import until
 from bucketlog.protocol.expiry import NO_VERSIONS, RESTORED, Restored, Rules, ranges_of
 from bucketlog.protocol.records import Changes, State, Writes
@@ -29,9 +28,9 @@ class RestoredVersions:
         self._now, self._commit, self._others = now, commit, others
         self._restored: Restored = {}
 
-    async def note_tables(self, checkout: Checkout, put_back: Sequence[Table]) -> None:
+    async def note_changes(self, checkout: Checkout, within: Callable[[bytes, bytes], Stream]) -> None:
         for prefix, keys in self._ranges:
-            await in_thread(checkout, partial(self._note_stream, prefix, Level(put_back).stream(*keys)))
+            await in_thread(checkout, partial(self._note_stream, prefix, within(*keys)))
 
     def _note_stream(self, prefix: str, put_back: Stream, stop: threading.Event) -> None:
         for batch in until(stop, put_back):

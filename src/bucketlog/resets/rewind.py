@@ -12,13 +12,14 @@ from bucketlog.local.fold import with_tail_as_run
 from bucketlog.local.merge import select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
-from bucketlog.local.view import LocalView
+from bucketlog.local.view import Level, LocalView
 from bucketlog.local.workers import until
 from bucketlog.protocol.expiry import rules_in
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
+from bucketlog.resets.differences import differences
 from bucketlog.resets.replacement import Dependents, LayeredReplacement, Replacement
 from bucketlog.resets.reset import Reset, until_not_overtaken
 from bucketlog.resets.restored import RestoredVersions
@@ -37,11 +38,11 @@ async def rewind(
             await _note_undone(checkout, dependents, to, head)
         restored = RestoredVersions(rules_in(view), now, view.position.commit, dependents)
         if (layer := await Undoing(checkout, head, now, view.position).layer_back_to(to)) is not None:
-            await restored.note_tables(checkout, layer)
+            await restored.note_changes(checkout, Level(layer).stream)
             return LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=restored), lenders
         users = [part for part in await parts_at(checkout, head, to) if part.ref.first < SYSTEM]
         system = await in_thread(checkout, partial(_system_parts, checkout, view))
-        await restored.note_tables(checkout, users)
+        await restored.note_changes(checkout, partial(differences, now, Level(users)))
         return Replacement([*users, *system], view.position, went_back_to=to, dependents=restored), lenders
 
     async def attempt() -> Decision:
@@ -56,12 +57,29 @@ async def rewind(
 
 
 async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:
-    async with aclosing(read_rounds(checkout.client, head, round_before(head, to + 1))) as batches:
+    undone_again = _undone_as_of(head, to) - _undone_as_of(head, head.position.commit)
+    first = min([to + 1, *(span.start for span in undone_again)])
+    after = min(round_before(head, to + 1), max(round_before(head, first), head.index.history_round))
+
+    def is_undone(commit: int) -> bool:
+        return commit > to or any(commit in span for span in undone_again)
+
+    async with aclosing(read_rounds(checkout.client, head, after)) as batches:
         async for frames in batches:
             for frame in frames:
                 if frame.may_change_system:
                     changes = await changes_in(checkout, frame)
-                    dependents.note(select(changes, [commit > to for commit in changes.versions]))
+                    dependents.note(select(changes, list(map(is_undone, changes.versions))))
+
+
+def _undone_as_of(head: Head, commit: int) -> set[range]:
+    """The earlier commits that rewinds had taken back at that one."""
+    spans = set()
+    for lineage in reversed(head.index.lineages):
+        if lineage.cause == "rewind" and lineage.commit <= commit:
+            commit = lineage.went_back_to
+            spans.add(range(commit + 1, lineage.commit))
+    return spans
 
 
 def _system_parts(checkout: Checkout, view: LocalView, stop: threading.Event) -> list[Table]:

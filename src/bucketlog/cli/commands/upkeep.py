@@ -7,7 +7,6 @@ from bucketlog.cli import text
 from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
-from bucketlog.history.commits import undone_by_rewind
 from bucketlog.history.second_passes import last_due_at
 from bucketlog.snapshots.reports import spell_span
 
@@ -54,14 +53,19 @@ async def collect(session: Session) -> None:
 
 
 async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
+    from bucketlog.maintenance.collection import ends_sparing
+
     args, checkout = session.args, checkout_of(db)
-    index, span = (await checkout.head()).index, spell_span(args.keep_history)
+    index, span = (head := await checkout.head()).index, spell_span(args.keep_history)
     if args.keep_history >= index.history_s:
         return
     losses = []
     plan = await db.gc(dry_run=True, keep_history=args.keep_history)
     if plan.oldest_commit > index.snapshots[0].commit:
         losses.append(f"This drops the history of {checkout.url} before commit {plan.oldest_commit}, for good.")
+    if ends_sparing(checkout.client, head, args.keep_history):
+        losses.append("This deletes what a recovery left behind, which may hold saved writes that it left out.")
+    if losses:
         losses.append(f"It deletes {text.counted(plan.objects, 'object')} ({text.size(plan.bytes)}).")
     if args.remember:
         losses.append(f"From now on the store will keep {span} of history, in place of {spell_span(index.history_s)}.")
@@ -116,6 +120,8 @@ async def rewind(session: Session) -> None:
     async with session.open() as db:
         checkout_of(db).keep_to_one_lineage()
         if args.dry_run or not args.yes:
+            from bucketlog.resets.preview import undone_by_rewind
+
             undone = await undone_by_rewind(checkout_of(db), args.to)
             explanation = (
                 f"This puts every record of {checkout_of(db).url} back as it was at commit {args.to}, for every "

@@ -1,0 +1,14 @@
+# juniper-02: a rewind to an earlier rewind left a job whose records it undid
+
+State: fixed
+
+Found by: the tester `juniper`, a model. 0.3.0 has it too.
+
+Showed: One rewind undid an order, a second brought it back, and its job was retried. A third went to the first. The order was gone, and the job ran.
+
+Cause: Only commits after the target counted as undone.
+
+Fix: So do those that a rewind had taken back at the target, unless that rewind still stands. Their jobs are read from
+the log, so the history must still have them.
+
+Test: `test_a_rewind_to_an_earlier_rewind_cancels_a_job_whose_records_it_undoes_again`, in `tests/jobs/test_job_rewinds.py`.
