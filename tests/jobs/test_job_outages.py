@@ -8,7 +8,7 @@ import pytest
 from job_world import outcomes, start_runner, until
 from upkeep_helpers import recover
 
-from bucketlog import JobDefinition, LeaseLost
+from bucketlog import Error, JobDefinition, LeaseLost
 from bucketlog.jobs.runner import custody
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
@@ -353,6 +353,43 @@ async def test_a_runner_keeps_a_job_that_has_ended_while_nobody_can_commit(world
     await asyncio.sleep(305)
     world.bucket.heal()
     assert (outcomes(await db.jobs.wait("one", 100)), giving_up.call_count) == (["done"], 0)
+
+
+@virtual
+async def test_on_minio_a_runner_keeps_a_job_that_has_ended_while_nobody_can_store_spares(world, starts, monkeypatch):
+    """`head` then takes one more round, which is not saved."""
+    monkeypatch.setattr(custody, "give_up_openly", giving_up := AsyncMock(wraps=custody.give_up_openly))
+    world.bucket.is_like_minio = True
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await start_runner(world, "holder", starts.definition())
+    await until(lambda: starts)
+    await asyncio.sleep(10)  # so that the rounds of its first chores have their spares
+    world.bucket.inject("internal", "PUT", "lineages/")
+    world.bucket.inject("internal", "PUT", "head", client="holder")
+    await asyncio.sleep(50)  # until its first trial is under way
+    for number in range(6):
+        with pytest.raises(Error):
+            await db.put("k", number)
+    world.bucket.heal()
+    assert (outcomes(await db.jobs.wait("one", 100)), giving_up.call_count) == (["done"], 0)
+
+
+@virtual
+async def test_on_minio_a_runner_that_can_neither_commit_nor_read_spares_gives_up_a_finished_job(world, starts):
+    world.bucket.is_like_minio = True
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await start_runner(world, "holder", starts.definition())
+    await until(lambda: starts)
+    await start_runner(world, "other", starts.definition())
+    world.bucket.inject("internal", None, "lineages/", client="holder")
+    for prefix in "head", "inbox/":
+        world.bucket.inject("internal", "PUT", prefix, client="holder")
+    for number in range(100):
+        await db.put("k", number)
+        await asyncio.sleep(2)
+    assert len(starts) == 2
 
 
 @virtual

@@ -149,21 +149,3 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_qu
     await db.put("k", 0)
     outcomes = [attempt.outcome for attempt in (await db.jobs.wait("one", 300)).attempts]
     expect(outcomes == ["lost", "done"], "the job is still running")
-
-
-@open_bug("sound-05")
-@virtual
-async def test_on_minio_a_runner_that_can_neither_commit_nor_read_spares_gives_up_a_finished_job(world):
-    world.bucket.is_like_minio = True
-    db, starts = (await world.start("director", max_staleness=0)).db, Starts()
-    await db.jobs.submit("job", "one", {"seconds": 20})
-    await start_runner(world, "holder", starts.definition())
-    await until(lambda: starts)
-    await start_runner(world, "other", starts.definition())
-    world.bucket.inject("internal", None, "lineages/", client="holder")
-    for prefix in "head", "inbox/":
-        world.bucket.inject("internal", "PUT", prefix, client="holder")
-    for number in range(100):
-        await db.put("k", number)
-        await asyncio.sleep(2)
-    expect(len(starts) == 2, "the job is still running")
