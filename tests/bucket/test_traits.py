@@ -21,6 +21,7 @@ from bucketlog.environment import Environment
 from bucketlog_lab.store import Fault
 
 KEY = "arn:aws:kms:us-east-1:123456789012:key/1234"
+OLD_KEY = "arn:aws:kms:us-east-1:123456789012:key/old"
 
 
 @pytest.fixture
@@ -363,3 +364,151 @@ def test_a_place_that_refuses_the_new_encryption_takes_backups_but_no_move(store
         with pytest.raises(errors.Unavailable, match="new encryption"):
             db.move(f"{url}/copy")
     assert encryptions_at(store, f"{url}/copy") == {"AES256"} and "new encryption" in caplog.text
+
+
+def test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(store, url, folders):
+    store.set_faults([Fault("bare_if_match")])
+    with backed_up_before_kms(store, url, folders, "AES256") as db:
+        db.backup(f"{url}/copy")
+    assert b"aws:kms" in store.read(f"{url}/copy/traits") and encryptions_at(store, f"{url}/copy") == {"aws:kms"}
+
+
+def test_a_backup_keeps_traits_that_an_older_release_may_have_made_of_a_persons(store, url, folders):
+    store.set_faults([Fault("bare_if_match")])
+    own = with_checksum(b'{"sse":"AES256","bare_etags":true}')
+    with backed_up_before_kms(store, url, folders, None, own) as db:
+        db.backup(f"{url}/copy")
+    assert store.read(f"{url}/copy/traits") == own
+    store.delete(f"{url}/copy/traits")  # which this test uploaded unencrypted
+    assert encryptions_at(store, f"{url}/copy") == {"AES256"}
+
+
+def test_a_copy_takes_a_new_encryption_where_every_write_must_have_a_condition(store, url, folders):
+    with backed_up_before_kms(store, url, folders, "AES256") as db:
+        store.set_faults([Fault("require_condition", method="PUT", prefix=f"{url}/copy/traits")])
+        db.move(f"{url}/copy")
+    assert encryptions_at(store, f"{url}/copy") == {"aws:kms"}
+
+
+def encryption_of(store, url):
+    """The KMS key, or else the kind."""
+    _, _, bucket, key = url.split("/", 3)
+    said = s3_client(store.environ()).head_object(Bucket=bucket, Key=key)
+    return said.get("SSEKMSKeyId") or said.get("ServerSideEncryption")
+
+
+def first_used(store, url, folders, encryption, command):
+    """A checkout of a store at `first` that has been backed up or moved to `copy`."""
+    store.set_faults([] if encryption else [Fault("bare_if_match")])  # so that even then it has traits
+    options = {"sse": "aws:kms", "sse_kms_key_id": encryption} if encryption == OLD_KEY else {"sse": encryption}
+    [path] = checkouts(f"{url}/first", folders, 1, **options)
+    with bucketlog.open(path, follow=False) as db:
+        db.put("k", 1)
+        getattr(db, command)(f"{url}/copy")
+    return path
+
+
+def change_encryption(store, place, encryption):
+    traits = {"sse": "aws:kms", "sse_kms_key_id": KEY} if encryption == KEY else {"sse": encryption}
+    traits["bare_etags"] = b"bare_etags" in store.read(f"{place}/traits")
+    store.write(f"{place}/traits", json.dumps(traits).encode())
+
+
+def wipe(store, place):
+    for key in store.list(f"{place}/"):
+        store.delete(key)
+
+
+def encryption_after_a_write(store, place, folders):
+    bucketlog.join(place, path := folders())
+    before = encryption_of(store, f"{place}/head")
+    with bucketlog.open(path, follow=False) as db:
+        db.commit(add={"k": 1})
+        assert db.get("k").value == 2
+    assert encryption_of(store, f"{place}/head") == before
+    return before
+
+
+@pytest.mark.parametrize("old", [None, "AES256", OLD_KEY])
+@pytest.mark.parametrize("command", ["move", "recover"])
+def test_a_store_that_goes_back_keeps_its_newer_encryption(store, url, folders, old, command):
+    path = first_used(store, url, folders, old, "move")
+    change_encryption(store, f"{url}/copy", KEY)
+    if command == "move":
+        with bucketlog.open(path, follow=False) as db:
+            db.move(f"{url}/first")
+    else:
+        store.delete(f"{url}/copy/head")
+        bucketlog.recover(path, to=f"{url}/first")
+    assert encryption_after_a_write(store, f"{url}/first", folders) == KEY
+
+
+@pytest.mark.parametrize("old", ["AES256", OLD_KEY])
+def test_a_former_place_that_refuses_the_stores_key_takes_a_move_only_with_a_key_of_its_own(
+    store, url, folders, old, caplog
+):
+    path = first_used(store, url, folders, old, "move")
+    change_encryption(store, f"{url}/copy", KEY)
+    store.set_faults([Fault("denied", method="PUT", prefix=f"{url}/first/traits")])
+    with bucketlog.open(path, follow=False, timeout=5) as db:
+        if old != OLD_KEY:
+            with pytest.raises(errors.Unavailable, match="upload a `traits` object"):
+                db.move(f"{url}/first")
+            change_encryption(store, f"{url}/first", old)
+        db.move(f"{url}/first")
+    assert encryption_after_a_write(store, f"{url}/first", folders) == old
+    assert ("new encryption" in caplog.text) == (old == OLD_KEY)
+
+
+@pytest.mark.parametrize(("old", "new"), [(None, KEY), (OLD_KEY, KEY), (OLD_KEY, "AES256")])
+@pytest.mark.parametrize("to", ["copy", "new"])
+def test_a_recovery_in_a_checkout_of_a_backup_takes_the_stores_last_encryption(store, url, folders, old, new, to):
+    first_used(store, url, folders, old, "backup")
+    change_encryption(store, f"{url}/first", new)
+    store.delete(f"{url}/first/head")
+    bucketlog.join(f"{url}/copy", standby := folders())
+    bucketlog.recover(standby, to=f"{url}/{to}")
+    assert encryption_after_a_write(store, f"{url}/{to}", folders) == new
+
+
+@pytest.mark.parametrize("old", [None, "AES256"])
+def test_a_recovery_onto_a_backup_takes_a_stronger_encryption_from_the_checkouts_note(store, url, folders, old):
+    first_used(store, url, folders, old, "backup")
+    change_encryption(store, f"{url}/first", KEY)
+    bucketlog.join(f"{url}/first", path := folders())
+    wipe(store, f"{url}/first")
+    bucketlog.recover(path, to=f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
+
+
+@pytest.mark.parametrize(("old", "joins"), [("AES256", "first"), (OLD_KEY, "first"), (None, "copy")])
+def test_a_recovery_by_a_checkout_with_an_old_note_keeps_the_backups_newer_encryption(
+    store, url, folders, old, joins, caplog
+):
+    path = first_used(store, url, folders, old, "backup")
+    bucketlog.join(f"{url}/{joins}", idle := folders())
+    change_encryption(store, f"{url}/first", KEY)
+    with bucketlog.open(path, follow=False) as db:
+        db.backup(f"{url}/copy")
+    wipe(store, f"{url}/first")
+    bucketlog.recover(idle, to=f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
+    assert (f"goes on with {KEY}" in caplog.text) == (joins == "first")
+
+
+@pytest.mark.parametrize(("method", "place", "warning"), [("PUT", "copy", "new encryption"), ("GET", "first", "read")])
+def test_a_recovery_goes_on_if_it_cannot_take_the_encryption(store, url, folders, method, place, warning, caplog):
+    path = first_used(store, url, folders, "AES256", "backup")
+    change_encryption(store, f"{url}/first", KEY)
+    store.delete(f"{url}/first/head")
+    store.set_faults([Fault("denied", method=method, prefix=f"{url}/{place}/traits")])
+    bucketlog.recover(path, to=f"{url}/copy", timeout=5)
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == "AES256" and warning in caplog.text
+
+
+def test_a_recovery_keeps_the_traits_that_were_uploaded_for_it(store, url, folders):
+    path = first_used(store, url, folders, OLD_KEY, "backup")
+    change_encryption(store, f"{url}/copy", "AES256")
+    store.delete(f"{url}/first/head")
+    bucketlog.recover(path, to=f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == "AES256"

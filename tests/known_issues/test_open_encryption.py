@@ -3,13 +3,15 @@
 from open_bugs import expect, open_bug
 
 import bucketlog
+from bucketlog.bucket.checksums import with_checksum
 from bucketlog_lab.store import Fault
 
 
 @open_bug("ness-05")
-def test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(store, url, tmp_path):
+def test_an_older_releases_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(store, url, tmp_path):
     store.set_faults([Fault("bare_if_match")])
     bucketlog.init(f"{url}/first", tmp_path, sse="AES256")
+    store.write(f"{url}/copy/traits", with_checksum(b'{"sse":"AES256","bare_etags":true}'))  # as 0.3.0's backup does
     with bucketlog.open(tmp_path, follow=False) as db:
         db.backup(f"{url}/copy")
         store.write(f"{url}/first/traits", b'{"sse":"aws:kms","sse_kms_key_id":"arn:aws:kms:key","bare_etags":true}')
@@ -18,10 +20,13 @@ def test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(sto
 
 
 @open_bug("tarn-02")
-def test_a_store_that_moves_back_keeps_its_newer_encryption(store, url, tmp_path):
-    bucketlog.init(f"{url}/first", tmp_path, sse="AES256")
-    with bucketlog.open(tmp_path, follow=False) as db:
-        db.move(f"{url}/second")
-        store.write(f"{url}/second/traits", b'{"sse":"aws:kms","sse_kms_key_id":"arn:aws:kms:key"}')
-        db.move(f"{url}/first")
-    expect(b"aws:kms" in store.read(f"{url}/first/traits"), "the store went back to its earlier encryption")
+def test_a_store_that_is_recovered_onto_an_older_backup_keeps_its_newer_key(store, url, tmp_path):
+    bucketlog.init(f"{url}/first", tmp_path / "a", sse="aws:kms", sse_kms_key_id="arn:aws:kms:old")
+    with bucketlog.open(tmp_path / "a", follow=False) as db:
+        db.backup(f"{url}/copy")
+    store.write(f"{url}/first/traits", b'{"sse":"aws:kms","sse_kms_key_id":"arn:aws:kms:key"}')
+    bucketlog.join(f"{url}/first", tmp_path / "b")
+    for key in store.list(f"{url}/first/"):
+        store.delete(key)
+    bucketlog.recover(tmp_path / "b", to=f"{url}/copy")
+    expect(b"aws:kms:key" in store.read(f"{url}/copy/traits"), "the store went back to its earlier key")

@@ -7,6 +7,7 @@ import asyncio
 import re
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -22,7 +23,7 @@ from bucketlog.tasks import stop
 
 TRAITS: Final = "traits"  # the object's key, and the name of a checkout's note
 KMS: Final = "aws:kms"
-SSE_KINDS: Final = "AES256", KMS
+SSE_KINDS: Final = "AES256", KMS  # the weaker first
 SSE_HEADER: Final = "x-amz-server-side-encryption"
 
 
@@ -53,6 +54,15 @@ class Traits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
         return headers
 
 
+def _generated(traits: Traits) -> bytes:
+    return with_checksum(msgspec.json.encode(traits, order="sorted"))
+
+
+def _is_generated(body: bytes) -> bool:
+    """Until 0.4.0 a person's own key was given a checksum along with `bare_etags`, which then came last."""
+    return bool(checked_json(body)) and b',"bare_etags"' not in body
+
+
 class TraitSource:
     """Knows a place's traits, or reads them before the first PUT. It never forgets them for want of an answer."""
 
@@ -61,7 +71,8 @@ class TraitSource:
         self.known: Traits | None = None
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
-        self._is_generated = False  # the object that was last read has a checksum, so no person wrote it
+        self.is_uploaded = False  # a person wrote the object that was last read
+        self._etag = CREATE  # of that object
         self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
         self._reading_ahead: asyncio.Task[None] | None = None
@@ -100,7 +111,7 @@ class TraitSource:
         async def read() -> None:
             listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
             try:
-                if not isinstance(found := await self._read(timeout_s, listing), Unknown):
+                if not isinstance(found := await self.stored(timeout_s, listing), Unknown):
                     self.known = found or Traits()
             finally:
                 await stop(listing)
@@ -140,7 +151,7 @@ class TraitSource:
 
     async def refresh(self, timeout_s: float) -> Traits | Unknown:
         """Ask the bucket, since a note may be older than the store's encryption."""
-        found = await self._read(timeout_s)
+        found = await self.stored(timeout_s)
         if found is None and self.known is None and self.origin is not None:
             found = await self.origin.get(timeout_s)
             found = found if isinstance(found, Unknown) else replace(found, bare_etags=False)  # it is another server's
@@ -155,7 +166,7 @@ class TraitSource:
         """Store them, unless they are the usual ones. An encryption that is already stored is never changed."""
         if (wanted := self.known) is None or wanted == Traits():
             return None
-        stored = await self._read(timeout_s)
+        stored = await self.stored(timeout_s)
         if isinstance(stored, Unknown):
             return stored
         if stored is not None:
@@ -165,32 +176,37 @@ class TraitSource:
         if wanted == stored:
             return None
         body, replaces = msgspec.json.encode(wanted), CREATE if stored is None else WHATEVER
-        if stored is None or self._is_generated:
-            body = with_checksum(body)
+        if not self.is_uploaded:
+            body = _generated(wanted)
         return await self._bucket.put(TRAITS, body, replaces=replaces, timeout_s=timeout_s)
 
-    async def inherit(self, timeout_s: float) -> Stored | Unknown | None:
-        """For a backup, after `refresh`: store its origin's encryption in place of what it took earlier."""
-        before, theirs = self.known, self.origin.known if self.origin else None
-        if not (self._is_generated and before and theirs and theirs.sse):
+    async def inherit(self, theirs: Traits | None, timeout_s: float) -> Stored | Unknown | None:
+        """Once they have been read: store that encryption, unless a person has uploaded this place's traits."""
+        if self.is_uploaded or not ((before := self.known) and theirs and theirs.sse):
             return None
-        wanted = replace(theirs, bare_etags=before.bare_etags)
-        # Until 0.4.0 a person's own key was given a checksum along with `bare_etags`.
-        if wanted == before or (before.sse and before.bare_etags):
+        if (wanted := replace(theirs, bare_etags=before.bare_etags)) == before:
+            return None
+        if isinstance(stored := await self.stored(timeout_s), Unknown):
+            return stored
+        if stored and (self.is_uploaded or stored == wanted):  # an earlier try may have landed
+            self.known = stored
             return None
         self.known, self._is_doubted = wanted, False  # so this PUT shows whether the server accepts them
-        body = with_checksum(msgspec.json.encode(wanted))
-        reply = await self._bucket.put(TRAITS, body, replaces=WHATEVER, timeout_s=timeout_s)
+        put = partial(self._bucket.put, TRAITS, _generated(wanted), timeout_s=timeout_s)
+        reply = await put(replaces=WHATEVER)  # no probe may have shown yet how this server wants an ETag
+        if isinstance(reply, Unknown) and reply.hint is Hint.DENIED:  # a policy may demand a condition
+            reply = await put(replaces=self._etag)
         if isinstance(reply, Unknown):
             self.known = before
         return reply
 
-    async def _read(
+    async def stored(
         self, timeout_s: float, listing: Awaitable[Listed | Unknown | None] | None = None
     ) -> Traits | Unknown | None:
         """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-        self._is_generated = isinstance(first, Fetched) and bool(checked_json(first.body))
+        self.is_uploaded = isinstance(first, Fetched) and not _is_generated(first.body)
+        self._etag = first.etag if isinstance(first, Fetched) else CREATE
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first

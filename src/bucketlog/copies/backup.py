@@ -23,9 +23,10 @@ from bucketlog.bucket.client import (
     Retry,
     logger,
 )
+from bucketlog.bucket.inheritance import inherit_encryption
 from bucketlog.bucket.interface import CREATE, Fetched, Listed
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
-from bucketlog.bucket.traits import TRAITS
+from bucketlog.bucket.traits import KMS, TRAITS
 from bucketlog.checkout import Checkout, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.outputs import END
@@ -372,8 +373,10 @@ class Copier:
             await self._require_earlier_copy(found, found.head)
         if not (is_tested or (found.head and found.head.position.commit)):
             await require_no_earlier_try(to, found.forward, await self._checkout.head())
-        if found.is_backup and not is_tested:
-            await self._inherit_encryption(is_required=reopens)
+        if not is_tested:
+            # A key works in one region only, so the store may go back to the one that it had at a former place.
+            had_key = found.forward and (own := to.bucket.traits.known) and own.sse == KMS
+            await inherit_encryption(to, self._source.bucket.traits.known, is_required=reopens and not had_key)
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
         if not is_tested and (reopens or not found.is_backup):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
@@ -389,21 +392,6 @@ class Copier:
         for client, traits in (self._source, self._source.bucket.traits), (self._to, self._to.bucket.traits):
             read = partial(traits.refresh, REQUEST_TIMEOUT_S)
             await client.until_answered(Action.READ, f"read {client.bucket.url}/{TRAITS}", read)
-
-    async def _inherit_encryption(self, is_required: bool) -> None:
-        """The store's key may not exist there, which must not stop its backups."""
-        to = self._to
-        inherit = partial(to.bucket.traits.inherit, REQUEST_TIMEOUT_S)
-        try:
-            await to.until_answered(Action.WRITE, f"upload {to.bucket.url}/{TRAITS}", inherit)
-        except Unavailable as error:
-            refusal = Unavailable(
-                f"{to.bucket.url} did not take the store's new encryption. {error.problem}",
-                advice=f"If it is to have another, upload a `{TRAITS}` object there.",
-            )
-            if is_required:
-                raise refusal from error
-            logger.warning("%s", refusal)
 
     async def _has_left(self, forward: Forward, last: Head | None) -> bool:
         """Whether the target's forwarding address is this store's. A rehearsal's original may still need it."""

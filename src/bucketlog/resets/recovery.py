@@ -25,6 +25,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
+from bucketlog.resets.encryption import keep_encryption
 from bucketlog.resets.head_status import HeadStatus, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
@@ -151,6 +152,9 @@ class _Recovery:
             await self._survey.require_none_reopened()
         self._survey.require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
+        was_here = not self._survey.is_elsewhere or self._survey.predecessors.has_met_target
+        if not was_here or found.forward or found.is_backup or self._survey.original_of(found.home):
+            await keep_encryption(client, self._survey.predecessors.places)
         if (
             self._survey.is_elsewhere and found.replaces == CREATE
         ):  # so that a rerun knows the objects there for its own
@@ -254,7 +258,7 @@ class _Recovery:
                             earlier, held, start.round, self._before_replacing, waited, fences, self._survey.waivers
                         )
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
-                if was_here := not self._survey.is_elsewhere or self._survey.predecessors.has_met_target:
+                if was_here:
                     is_end_free = await self._require_no_late_round(client, found, fork)
                 [frame] = new_head().frames
                 write.note_sent(frame.round)
