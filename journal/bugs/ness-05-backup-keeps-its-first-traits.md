@@ -18,6 +18,9 @@ Cost: One PUT for each change. A change of kind sends all objects again.
 Test: `test_a_copy_takes_a_new_encryption_though_an_earlier_backup_stored_traits`, and the next two, in
 `tests/bucket/test_traits.py`.
 
-Still open: With bare ETags, a backup that is already encrypted follows no change. Earlier releases gave a person's object
-a checksum there, so following could replace a key that was chosen for the backup. They also refuse any new field that
-would tell the two apart. The test is in `tests/known_issues/test_open_encryption.py`.
+Later: With bare ETags, a backup that was already encrypted followed no change. Earlier releases gave a person's object a
+checksum there, and they refuse any new field that would tell the two apart. They always put `bare_etags` last, so this
+release puts it first. The test is `test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption`.
+
+Still open: A place that an earlier release encrypted on such a server follows no change. Its object has the same bytes as
+one with a key that a person chose for that place. The test is in `tests/known_issues/test_open_encryption.py`.

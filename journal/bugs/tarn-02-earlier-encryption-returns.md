@@ -1,19 +1,30 @@
 # tarn-02: a store takes an earlier encryption at a place that it had used before
 
-State: open
+State: partly fixed
 
-Found by: the tester `tarn`, a model. 0.3.0 has it too.
+Found by: the tester `tarn`, a model. 0.3.0 has it too. The tester `fir`, a model, showed it for a recovery in a checkout of
+the backup.
 
 Showed: After a change of encryption, a move back to a former place, or a recovery onto an older backup, silently undid
 that change. With bare ETags the store could end with none.
 
-Cause: The fix of [ness-05](ness-05-backup-keeps-its-first-traits.md) applies only where a backup or a move finds a backup.
+Cause: The fix of [ness-05](ness-05-backup-keeps-its-first-traits.md) applied only where a backup or a move found a backup. A
+recovery asked only its checkout's own place, and only if the target had no `traits`.
 
-Tried: The branch `encryption-at-former-places` has a recovery onto an unencrypted backup take the store's encryption. Onto an
-encrypted one it cannot, since the checkout's note may be the older. It was undone: it lacked the move back, and three of its
-tests failed. The tester `fir`, a model, also showed that a recovery in a checkout of the backup itself ends with none.
+Fix: Every place that was used before takes the store's encryption, unless a person uploaded its `traits`. A recovery reads
+that at the place that lost its `head`. Failing that it takes the stronger of the target's and the checkout's note, since
+either may be the older. The PUT is tried with a condition too, which a bucket's policy may demand.
 
-Left to try: Inherit at a forwarding address and in `recover --to` too. A key that a person gave `init` there may be the
-right one for that region, so a place that has one should get a refusal.
+Tried: A first attempt lacked the move back, and was undone. Stopping every move whose target refuses the store's key would
+stop a return from another region, so a former place with a KMS key keeps it, with a warning.
 
-Test: In `tests/known_issues/test_open_encryption.py`, for the move.
+Cost: `recover --to` reads `traits` at the target and at the store's last place. A move back stops if the place refuses the
+store's encryption and has no KMS key, until `traits` are uploaded there.
+
+Test: `test_a_store_that_goes_back_keeps_its_newer_encryption`, and those after it, in `tests/bucket/test_traits.py`.
+
+Still open: If the store's `traits` are lost too, nothing says whether the note or the target is newer. So a change from one
+key to another, or from KMS to AES256, can be undone. A recovery that sees both warns, since a refusal would hold up a store
+that is down. The test is in `tests/known_issues/test_open_encryption.py`.
+
+Left to try: Note the date of the `traits` object beside the note, and compare it with that of the target's.
