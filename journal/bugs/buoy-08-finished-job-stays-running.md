@@ -28,5 +28,13 @@ Cost: The job runs again elsewhere, as after any runner that is cut off.
 Test: `test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended` and the next, in
 `tests/jobs/test_job_outages.py`. The open part is in `tests/known_issues/test_open_sound_jobs.py`.
 
-Left to try: The holder could ask in its heartbeat for a commit, in a way that 0.3.0 ignores. A newer sweeper would make
-one, which is the evidence that a quiet store lacks.
+Tried for a quiet store, and not kept: After a failed trial, the holder wrote an object under `leases/` that 0.3.0 takes
+for a spent heartbeat. Each sweeper that saw it tried one commit, which is the evidence that a quiet store lacks. The
+open test then passed, but:
+
+- On real processes and MinIO, none of 16 jobs was given up in 300 s. The simulation gave up all 16. The cause was not
+  traced.
+- With 97% of everyone's PUTs of `head` failing, the holder gave its job up in 2 of 24 simulated runs, against none
+  without the change. The sweepers' reprieve prevented a second start, but a sweeper of 0.3.0 does not test commits.
+
+Left to try: The same, with more rises required before giving up, once the first of those is understood.

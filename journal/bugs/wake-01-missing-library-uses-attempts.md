@@ -27,4 +27,6 @@ to `attempts`: that call may be what makes the import work, so a runner must mak
 and it may equally be the job's work. The test of this is in `tests/known_issues/test_open_job_terms.py`.
 
 Left to try: That argument covers only the first runner's attempt. The attempt could name the missing library, so that
-other runners which cannot find it leave the job alone for a while. That would not help with `attempts = 1`.
+other runners which cannot find it leave the job alone for a while. That would not help with `attempts = 1`. It was
+not built, since a runner cannot tell that it lacks a library which the module's own call puts on the path. One sound
+machine would then leave the job alone for another's failure, and under `--until-idle` exit without running it.
