@@ -150,3 +150,69 @@ async def test_an_expiry_that_is_cut_short_goes_on(is_process_killed):
         else:
             await finishing
         assert await keys_of(writer.db) == ["k"]
+
+
+async def store_with_one_large_part(world, expiring, inner_keeps=None):
+    """`tmp/` is in the middle of it, and has so many expired records of 2 kB. Each other prefix has 800 kB."""
+    writer, inner_keeps = await world.start("writer", follow=False), inner_keeps or {}
+    keys = [f"{prefix}{n:04}" for prefix in ("a/", *inner_keeps, "z/") for n in range(400)]
+    keys += [f"tmp/old/{n:04}" for n in range(expiring)]
+    await writer.db.commit(put={key: world.bucket.random.randbytes(2000).hex() for key in keys})
+    await writer.db.snapshot(full=True)
+    await set_keeps(writer, {"tmp/": "60s"} | inner_keeps)
+    await asyncio.sleep(120)
+    return writer
+
+
+async def expired_records_left(writer):
+    return sum(key.startswith("tmp/old/") for key in await keys_of(writer.db))
+
+
+@pytest.mark.parametrize(("expiring", "keeps"), [(3, None), (200, None), (3, {"tmp/kept/": "30d"})])
+@virtual
+async def test_a_command_on_demand_expires_a_small_prefix_in_a_large_part(expiring, keeps):
+    with World() as world:
+        writer = await store_with_one_large_part(world, expiring, keeps)
+        assert await put_as_a_command(world, "command", "k", on_demand=True) is None
+        assert await expired_records_left(writer) == 0
+
+
+@pytest.mark.parametrize("expiring", [300, 3000])
+@virtual
+async def test_a_command_on_demand_reads_only_the_index_of_a_large_prefix_and_only_once(expiring):
+    with World() as world:
+        writer = await store_with_one_large_part(world, expiring)
+        world.bucket.bytes.clear()
+        assert await put_as_a_command(world, "command", "k", on_demand=True) is None
+        assert world.bucket.bytes["GET"] < 100_000
+        world.bucket.requests.clear()
+        assert await put_as_a_command(world, "command", "k", on_demand=True) is None
+        assert not any("/parts/" in it.key for it in world.bucket.requests)
+        assert await expired_records_left(writer) == expiring
+
+
+@virtual
+async def test_a_follower_on_demand_leaves_a_store_idle_once_a_prefix_in_a_large_part_is_empty():
+    with World() as world:
+        await store_with_one_large_part(world, 0)
+        await (node := world.machine("follower").new_node()).run(node.join(on_demand=True))
+        await node.run(node.open())
+        await asyncio.sleep(120)
+        commit = head_of(world).position.commit
+        await asyncio.sleep(300)
+        assert head_of(world).position.commit == commit
+
+
+@virtual
+async def test_a_command_on_demand_expires_a_small_prefix_in_large_layers():
+    with World(tuning=Tuning(layered_least_bytes=1)) as world:
+        writer = await world.start("writer", follow=False)
+        for layer, count in enumerate((4000, 600, 200)):
+            keys = [f"tmp/old/{layer}", *(f"{prefix}/{layer}/{n}" for prefix in "az" for n in range(count))]
+            await writer.db.commit(put={key: world.bucket.random.randbytes(1500).hex() for key in keys})
+            snapshot = await writer.db.snapshot()
+        assert snapshot.layers
+        await set_keeps(writer, {"tmp/": "60s"})
+        await asyncio.sleep(120)
+        await put_as_a_command(world, "command", "k", on_demand=True)
+        assert await expired_records_left(writer) == 0

@@ -27,6 +27,7 @@ from bucketlog.bucket.interface import (
     NotModified,
     Page,
     Stored,
+    Traffic,
     Unknown,
 )
 from bucketlog.bucket.listing import look_up
@@ -36,7 +37,7 @@ from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol.names import HEAD, SPOT_CHECK
-from bucketlog.tasks import stop
+from bucketlog.tasks import start_lazily, stop
 
 T = TypeVar("T")
 
@@ -108,6 +109,16 @@ def _left_s() -> float:
     if (found := _deadline.get()) is None or found[0]() is not asyncio.current_task():
         return math.inf
     return max(_LAST_TIMEOUT_S, found[1].left_s())
+
+
+async def _unless(is_vain: asyncio.Task[bool], work: Awaitable[T]) -> T | None:
+    """None if the work was given up."""
+    task = asyncio.ensure_future(work)
+    try:
+        await asyncio.wait([task, is_vain], return_when=asyncio.FIRST_COMPLETED)
+        return await task if task.done() or not is_vain.result() else None
+    finally:
+        await stop(task)
 
 
 class Retry:
@@ -420,30 +431,60 @@ class BucketClient:
         So the timeout grows to what the slowest link needs, past all patience while the bucket takes small writes.
         """
         timeout_s, has_grown = 0.0, False
-        put = partial(self.bucket.put, key, body, replaces=replaces)
+        put, what = partial(self.bucket.put, key, body, replaces=replaces), f"upload {self.bucket.url}/{key}"
+        is_stalled: asyncio.Task[bool] | None = None  # asked once, beside the tries that follow the first timeout
 
         def longest_s() -> float:
             size = max(len(body), self._uploads.bytes)  # they share the link
             return min(_LONGEST_UPLOAD_SILENCE_S, REQUEST_TIMEOUT_S + size / SLOWEST_LINK_BYTES_PER_S)
 
-        async def attempt() -> T | Unknown:
-            nonlocal timeout_s, has_grown
+        async def send() -> Stored | Unknown:
             sending = self._timed(Action.WRITE, lambda s: put(timeout_s=s), timeout_s)
-            reply = await (self._while_answering(sending) if expected_s > REQUEST_TIMEOUT_S else sending)
+            return await (self._while_answering(sending) if expected_s > REQUEST_TIMEOUT_S else sending)
+
+        async def attempt() -> T | Unknown:
+            nonlocal timeout_s, has_grown, is_stalled
+            if (reply := await (_unless(is_stalled, send()) if is_stalled else send())) is None:
+                has_grown = False
+                raise self.unavailable(what)
             if has_grown := isinstance(reply, Unknown) and reply.is_timeout and timeout_s < longest_s():
+                if not is_stalled and len(body) >= LARGE_UPLOAD_BYTES:
+                    is_stalled = start_lazily(self._answers_only_reads(what, self.patience_s - timeout_s))
                 timeout_s = min(longest_s(), _UPLOAD_TIMEOUT_FACTOR * timeout_s)
                 if self.holds_leases and len(body) >= LARGE_UPLOAD_BYTES:
                     await self._wait_for_free_link(longest_s())
             return await judge(reply)
 
-        async with self._uploads.place_for(len(body)) as expected_s:
-            timeout_s = min(longest_s(), max(self._timeout_s(Action.WRITE), _UPLOAD_TIMEOUT_FACTOR * expected_s))
-            while True:
-                try:
-                    return await self.until_answered(Action.WRITE, f"upload {self.bucket.url}/{key}", attempt)
-                except Unavailable:
-                    if not has_grown or isinstance(await self._try_small_write(), Unknown):
-                        raise
+        try:
+            async with self._uploads.place_for(len(body)) as expected_s:
+                timeout_s = min(longest_s(), max(self._timeout_s(Action.WRITE), _UPLOAD_TIMEOUT_FACTOR * expected_s))
+                while True:
+                    try:
+                        return await self.until_answered(Action.WRITE, what, attempt)
+                    except Unavailable:
+                        if not has_grown or isinstance(await self._try_small_write(), Unknown):
+                            raise
+        finally:
+            if is_stalled:
+                await stop(is_stalled)
+
+    async def _answers_only_reads(self, what: str, for_s: float) -> bool:
+        """Whether small writes keep timing out between prompt reads, as on a stalled disk. A full link delays both."""
+        usual_s = self._whole_timeout_s(Action.WRITE)
+        deadline = Deadline(self.env, max(usual_s, for_s))
+
+        async def attempt(_: float) -> Unknown | None:
+            if (failure := await tries.next()) is None or not failure.is_timeout:
+                return failure
+            read = await self.bucket.get(HEAD, length=1, timeout_s=HEAD_TIMEOUT_S)
+            is_silent = isinstance(read, Unknown) and not read.status
+            return Unknown(Hint.FAILED, "the link may be full") if is_silent else failure
+
+        # With no `Traffic` of ours: the upload's bytes move even if the server will never store them.
+        tries = OverlappingTries(self._try_small_write, Traffic, usual_s, self.patience_s, deadline.left_s)
+        async with aclosing(tries):
+            last = await self.ask(Action.WRITE, attempt, deadline, lambda failure: not failure.is_timeout, what)
+        return last is not None and last.is_timeout
 
     async def _wait_for_free_link(self, longest_s: float) -> None:
         """While small requests are answered late, the last try may be on its way, and another would starve renewals."""
@@ -453,9 +494,10 @@ class BucketClient:
                 return
             prompt_answers = prompt_answers + 1 if self.env.now() - sent_at < prompt_s else 0
 
-    async def _try_small_write(self) -> Unknown | None:
+    async def _try_small_write(self, timeout_s: float | None = None) -> Unknown | None:
         """None if the server answers it, even with a refusal. One whose disk has stalled may still answer reads."""
-        reply = await self.bucket.put(SPOT_CHECK, b"probe", replaces=WHATEVER, timeout_s=self._timeout_s(Action.LIST))
+        timeout_s = timeout_s or self._timeout_s(Action.LIST)
+        reply = await self.bucket.put(SPOT_CHECK, b"probe", replaces=WHATEVER, timeout_s=timeout_s)
         return reply if isinstance(reply, Unknown) and not 400 <= reply.status < 500 else None
 
     async def time_small_write(self) -> float:

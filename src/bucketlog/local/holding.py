@@ -20,7 +20,7 @@ KeyRange = tuple[bytes, bytes]
 
 
 class Need(NamedTuple):
-    """What a read is after: some keys, or the first `size` stored bytes of some ranges."""
+    """What a read is after: some keys, or the first `size` stored bytes of some ranges. With 0, only their index."""
 
     sorted_keys: Sequence[bytes] = ()
     ranges: Sequence[KeyRange] = ()

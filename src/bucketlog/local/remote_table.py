@@ -103,6 +103,9 @@ class RemoteTable(Table):
         need = need._replace(ranges=ranges)
         if not self._held(ref.root):
             return self._first_spans(need)
+        if not need.size:
+            pages = [page for each in ranges for page in self._end_pages(*each)]
+            return [span for page in pages for span in self._unheld(self.root.pointers, page)]
         lacks_filter = self.root.filter and self.filter is PASSES_ALL
         if lacks_filter and self._is_filter_worth(len(keys), need) and (spans := self._unheld(self.root.filter)):
             return spans
@@ -132,6 +135,18 @@ class RemoteTable(Table):
     def _blocks_bytes(self, page: int) -> int:
         pointers = self.root.pointers
         return Piece.at(pointers, page).offset - (Piece.at(pointers, page - 1).end if page else 0)
+
+    def remote_bytes_within(self, start: bytes, end: bytes) -> int:
+        if start <= self.ref.first and self.ref.last < end:
+            return self.ref.size
+        size = sum(map(self._blocks_bytes, self.root.children(start, end)[1:-1]))
+        for page in map(self.page, self._end_pages(start, end)):
+            size += sum(Piece.at(page.pointers, at).size for at in page.children(start, end))
+        return size
+
+    def _end_pages(self, start: bytes, end: bytes) -> list[int]:
+        pages = self.root.children(start, end)
+        return sorted({*pages[:1], *pages[-1:]})
 
     def _lacking_for(self, keys: Sequence[bytes]) -> Iterator[Span]:
         root, likely = self.root, [key for key in keys if passing([self.filter], key)]

@@ -76,6 +76,9 @@ class SplitTables(Tables):
             return self.manifest.tables.most_bytes_within(start, end)
         return self.manifest.snapshot.size
 
+    def remote_bytes_within(self, start: bytes, end: bytes) -> int:
+        return self.manifest.tables.remote_bytes_within(start, end)
+
     def streams(self, start: bytes, end: bytes, reverse: bool = False) -> list[Stream]:
         ranges = list(pairwise([start, *sorted({bound for bound in self._bounds if start < bound < end}), end]))
         return [chain.from_iterable(self._stream_within(keys, reverse) for keys in ranges[:: -1 if reverse else 1])]

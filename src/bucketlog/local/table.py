@@ -111,6 +111,10 @@ class Table:
     def page(self, number: int) -> IndexPage:
         return unpack(self._follow(self.root.pointers, number), IndexPage)
 
+    def remote_bytes_within(self, start: bytes, end: bytes) -> int:
+        """Of the blocks in the bucket that a scan reads."""
+        return 0
+
     def small_block(self, pointers: bytes, number: int) -> bytes | None:
         """Expanded. None for one that a large value has to itself."""
         expanded = expand(self._follow(pointers, number))

@@ -85,6 +85,11 @@ class Tables:
     def most_bytes_within(self, start: bytes, end: bytes) -> int:
         return sum(ref.size for ref in reaching((table.ref for table in (*self.parts, *self.runs)), start, end))
 
+    def remote_bytes_within(self, start: bytes, end: bytes) -> int:
+        """Closer than `most_bytes_within`, but it needs the tables' indexes."""
+        tables = (table for level in (self._base, *self.levels) for table in level.within(start, end))
+        return sum(table.remote_bytes_within(start, end) for table in tables)
+
     def _candidates(self, key: bytes) -> Iterator[Table]:
         """The tables that may hold the key, newest first."""
         if runs := [run for level in self.levels if (run := level.table_for(key))]:
@@ -200,6 +205,16 @@ class LocalView:
         last_blocks: dict[Table, Changes] = {}
         keys = list(sorted_keys)
         return [self.get(key, last_blocks, keys) for key in keys]
+
+    def remote_bytes_within(self, start: bytes, end: bytes) -> int:
+        """What a scan reads of the snapshot's files. To tell, it fetches only pieces of their indexes."""
+        try:
+            return self.tables.remote_bytes_within(start, end)
+        except Miss as miss:
+            miss.piece = None  # this need must not grow, as a scan's does
+            if not self._wait_for(miss, Need(ranges=[(start, end)], size=0), (start, end)):
+                raise
+        return self.remote_bytes_within(start, end)
 
     def _wait_for(self, miss: Miss, need: Need, keys: KeyRange) -> bool:
         """False if the caller must pass the miss on. Raised here, it would be in a cycle, and keep these files."""

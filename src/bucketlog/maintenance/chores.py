@@ -16,6 +16,7 @@ from bucketlog.maintenance.snapshots_due import (
     is_layer_due,
 )
 from bucketlog.maintenance.waiting import must_download
+from bucketlog.protocol.expiry import ranges_of, rules_in
 from bucketlog.protocol.head import Head
 from bucketlog.tuning import Tuning
 
@@ -57,8 +58,11 @@ def is_overdue(checkout: Checkout, *, has_time: bool = False) -> bool:
 
 def prefixes_to_sweep(checkout: Checkout, only_overdue: bool, *, has_time: bool) -> list[str]:
     with suppress(Error):  # the next read or write meets it too
-        due = due_prefixes(checkout.local.view(), checkout.clock.time(), only_overdue)
-        return [prefix for prefix in due if has_time or not must_download(checkout, prefix.encode())]
+        due = due_prefixes(view := checkout.local.view(), checkout.clock.time(), only_overdue)
+        if has_time or not due:
+            return due
+        rules = rules_in(view)
+        return [prefix for prefix in due if not must_download(checkout, ranges_of(rules, prefix), if_unknown=False)]
     return []
 
 

@@ -232,5 +232,5 @@ async def keep_up_once(
     """With expiry, for a caller that has no `Maintainer`, or will not wait for it."""
     chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences, leaves=leaves)
     prefixes = prefixes_to_sweep(checkout, only_overdue, has_time=not only_overdue)
-    swept = [await sweep_if_due(checkout, prefix, fences) for prefix in prefixes]
+    swept = [await sweep_if_due(checkout, prefix, fences, has_time=not only_overdue) for prefix in prefixes]
     return [*map(str, chores), *["expire"] * any(swept)]

@@ -1,13 +1,14 @@
 """How long a process leaves upkeep to others."""
 
 import math
+from collections.abc import Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import Action, Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
-from bucketlog.protocol.records import prefix_end
+from bucketlog.local.holding import KeyRange, Miss
 
 _LONGEST_REST_S = 3600.0
 _LARGEST_CROWD = 10_000
@@ -23,13 +24,31 @@ def far_wait_s(checkout: Checkout) -> float:
     return min(max(0.0, checkout.client.distance_s - tuning.near_s) * tuning.far_wait_factor, _LONGEST_REST_S)
 
 
-def must_download(checkout: Checkout, prefix: bytes) -> bool:
-    """Whether a scan of the prefix would cost a checkout on demand enough to leave it to a full one."""
-    with suppress(Error):  # the scan meets it too
-        if not checkout.is_whole and (holding := (tables := checkout.local.view().tables).holding):
-            size = tables.most_bytes_within(prefix, end := prefix_end(prefix))
-            return size > checkout.env.tuning.layer_log_bytes and not holding.covers(prefix, end)
-    return False
+def must_download(checkout: Checkout, ranges: Sequence[KeyRange], *, if_unknown: bool = True) -> bool:
+    """Whether a scan of them would cost a checkout on demand enough to leave it to a full one. No request."""
+    try:
+        return not checkout.is_whole and _is_costly(checkout, ranges)
+    except Miss:
+        return if_unknown
+    except Error:  # the scan meets it too
+        return False
+
+
+async def proves_costly(checkout: Checkout, ranges: Sequence[KeyRange]) -> bool:
+    """Like `must_download`, but it fetches what it needs to tell."""
+
+    async def measure() -> bool:
+        return _is_costly(checkout, ranges)
+
+    return await checkout.repairing(measure)
+
+
+def _is_costly(checkout: Checkout, ranges: Sequence[KeyRange]) -> bool:
+    view, cheap_bytes = checkout.local.view(), checkout.env.tuning.layer_log_bytes
+    remote = [(start, end) for start, end in ranges if start < end and not view.always_holds(start, end)]
+    if sum(view.tables.most_bytes_within(*keys) for keys in remote) <= cheap_bytes:
+        return False
+    return sum(view.remote_bytes_within(*keys) for keys in remote) > cheap_bytes
 
 
 def on_demand_wait_s(checkout: Checkout) -> float:

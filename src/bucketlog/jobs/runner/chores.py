@@ -36,6 +36,7 @@ from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
+_LEDGER: Final = [(keys.JOB, prefix_end(keys.JOB))]
 _DRAIN_KEPT_S: Final = DEFAULT_KEEP_DAYS * ledger.DAY_S
 _CLOCK_LAG_S: Final = 2.0  # by which a slot's time may have passed before the bucket's dates prove it
 
@@ -102,7 +103,7 @@ class Chores:
         earliest, _ = clock.proven_bounds()
         interval_s = self._checkout.env.tuning.job_prune_interval_s
         prune_at = now + pruned_at + interval_s - earliest
-        if prune_at <= now and must_download(self._checkout, keys.JOB):  # then it is for one that has stayed a while
+        if prune_at <= now and must_download(self._checkout, _LEDGER):  # then it is for one that has stayed a while
             is_neglected = -math.inf < prune_at <= now - 2 * interval_s  # so none stays that long
             prune_at = max(prune_at + interval_s, self._started_at + (0 if is_neglected else interval_s / 60))
         yield JobChore(self.prune, prune_at)
@@ -115,7 +116,7 @@ class Chores:
     def first_mark(self) -> dict[bytes, bytes]:
         """If it leaves the first pruning to others, the next runner must be able to tell that they have not come."""
         checkout = self._checkout
-        if keys.PRUNED in self._board.marks or not must_download(checkout, keys.JOB):
+        if keys.PRUNED in self._board.marks or not must_download(checkout, _LEDGER):
             return {}
         earliest, _ = checkout.clock.proven_bounds()
         return {keys.PRUNED: ledger.encode(int(earliest - 2 * checkout.env.tuning.job_prune_interval_s))}  # still due
