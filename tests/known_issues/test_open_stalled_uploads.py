@@ -1,10 +1,14 @@
-"""Open bugs in which a large upload that will never end is taken for a slow one."""
+"""Open bugs in which a large upload is waited for too long, or not for long enough."""
 
 import pytest
-from bucket.test_stalled_uploads import seconds_to_give_up
-from open_bugs import expect, open_bug
+from bucket.test_stalled_uploads import BODY, seconds_to_give_up
+from bucket.test_upload_window import ProxiedLink
+from open_bugs import expect, expect_no, open_bug
 
+from bucketlog import Unavailable
+from bucketlog.bucket.client import BucketClient
 from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.environment import VirtualEnvironment
 
 
 @open_bug("hazel-03")
@@ -12,3 +16,10 @@ from bucketlog_lab.simulation import virtual
 @virtual
 async def test_a_large_put_keeps_to_its_timeout_whatever_hangs(world, method, prefix):
     expect((took_s := await seconds_to_give_up(world, 30, method, prefix)) < 35, f"it took {took_s:.0f} s")
+
+
+@open_bug("sluice-01")
+@virtual
+async def test_an_upload_gets_through_a_proxy_of_15_kb_a_second():
+    with expect_no(Unavailable):
+        await BucketClient(ProxiedLink(15_000), VirtualEnvironment(), 30).create("large", BODY)
