@@ -999,7 +999,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | fixed |
 | [race-03](race-03-address-of-a-refused-recovery.md) | a refused recovery leaves an address that leads nowhere | fixed |
 | [race-04](race-04-unread-segment-stops-an-upgrade.md) | one unreadable old segment stops `upgrade` | fixed |
-| [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | partly fixed |
+| [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | fixed |
 | [race-06](race-06-move-from-an-emptied-place.md) | upgrade` records no move from a place that was emptied | fixed |
 | [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | open |
 | [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
@@ -1008,7 +1008,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [sound-02](sound-02-open-database-clears-the-doubt.md) | a database that has just seen the bucket's date jump lets a delayed job start early | fixed |
 | [sound-03](sound-03-denial-hides-a-deleted-heartbeat.md) | where a missing key gives 403, a blocked job's write hangs after a takeover | fixed |
 | [sound-04](sound-04-import-forgets-a-leap.md) | an import makes a checkout forget that both dates leapt | fixed |
-| [sound-05](sound-05-unread-spares-keep-ended-jobs.md) | on MinIO, a runner that can neither commit nor read `lineages/` keeps its ended jobs | open |
+| [sound-05](sound-05-unread-spares-keep-ended-jobs.md) | on MinIO, a runner that can neither commit nor read `lineages/` keeps its ended jobs | fixed |
 | [tarn-01](tarn-01-late-output-fails-a-backup.md) | late output that came during a backup failed it | fixed |
 | [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | open |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
@@ -1022,10 +1022,20 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
 | [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
 | [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | open |
-| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
+| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | fixed |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [hazel-02](hazel-02-rewind-restarts-every-keep.md) | a rewind over a new base restarted the `keep` of every record | fixed |
 | [juniper-01](juniper-01-rewind-says-no-changes.md) | a rewind that undoes another said that it would change nothing | fixed |
 | [juniper-02](juniper-02-rewind-to-a-rewind-leaves-a-job.md) | a rewind to an earlier rewind left a job whose records it undid | fixed |
 | [juniper-03](juniper-03-gc-deletes-a-recoverys-remains-unasked.md) | gc --keep-history` deleted a recovery's remains without asking | fixed |
+| [elm-01](elm-01-post-through-a-removed-endpoint.md) | a write lands through an endpoint that has been removed | open |
+| [fir-04](fir-04-advice-to-move-leads-in-a-circle.md) | put` advises a `move` that only says to finish the move | fixed |
+| [hazel-04](hazel-04-later-rules-are-never-swept.md) | brief programs swept the same first prefixes every time | fixed |
+| [ivy-01](ivy-01-broken-download-is-imported.md) | a download that broke off was imported in part | fixed |
+| [ivy-02](ivy-02-piped-key-loses-its-mark.md) | a piped key lost its leading byte-order mark | fixed |
+| [ivy-03](ivy-03-quoted-return-in-an-old-mac-table.md) | a table whose rows end in a carriage return has its quoted ones changed too | open |
+| [ivy-04](ivy-04-dataclass-defaults-are-not-written.md) | a dataclass was written without the fields that held its class's defaults | fixed |
+| [juniper-04](juniper-04-newcomer-leaves-erased-values-in-the-cache.md) | a checkout that joined after an erasure left the value in its machine's cache | fixed |
+| [juniper-05](juniper-05-prompts-say-less-than-they-do.md) | the prompts of `gc` and `rewind` said less than a yes agreed to | fixed |
+| [juniper-06](juniper-06-home-rolled-back-into-its-move.md) | a home that was rolled back to the middle of its move was not closed | fixed |

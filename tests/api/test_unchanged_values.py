@@ -3,7 +3,7 @@
 import io
 import math
 import statistics
-from dataclasses import dataclass, make_dataclass
+from dataclasses import dataclass, field, make_dataclass
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
@@ -295,3 +295,24 @@ async def test_a_number_is_not_rounded_because_a_type_replaced_its_stand_in(worl
     await db.put("a", {"x": ExactFloat("1.00000000000000001")})
     with pytest.raises(InvalidInput, match="would round"):
         await db.get("a", type=Share)
+
+
+@virtual
+async def test_a_dataclass_is_written_with_the_defaults_that_only_its_class_holds(world):
+    @dataclass
+    class Ticket:
+        title: str
+        state: str = "open"
+        kind: str = field(default="bug", init=False)
+        note: str | msgspec.UnsetType = msgspec.UNSET
+
+    class Board(msgspec.Struct, frozen=True, omit_defaults=True):
+        columns: dict[str, list[Ticket]]
+        owners: tuple[str, ...] = ("ann",)
+
+    db, whole = (await world.start("a")).db, {"title": "t", "state": "open", "kind": "bug"}
+    await db.put("old", {"title": "t"})
+    read = (await db.get("old", type=Ticket)).value
+    await db.commit(put={"read": read, "made": Ticket("t"), "nested": [Board({"todo": [read]})]})
+    stored = [(await db.get(key)).value for key in ("read", "made", "nested")]
+    assert stored == [whole, whole, [{"columns": {"todo": [whole]}}]]

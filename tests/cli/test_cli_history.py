@@ -130,3 +130,10 @@ def test_gc_asks_before_it_deletes_what_a_recovery_left_behind(cli, store, url):
     cli("recover", "--yes")
     cli("gc", "--keep-history", "1d")
     assert "what a recovery left behind" in cli("gc", "--keep-history", "0", code=2).err
+
+
+def test_the_prompts_of_gc_and_rewind_say_that_they_reach_later_commits(cli, teammate, mistake):
+    assert "and whatever anyone saves before it lands" in cli("rewind", "--to", "1", code=2).err
+    teammate.snapshot()
+    asked = cli("gc", "--keep-history", "0", code=2).err
+    assert "when it runs, for good. Just now that is the history before commit 2." in asked

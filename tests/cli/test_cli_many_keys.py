@@ -17,3 +17,8 @@ def test_standard_input_takes_keys_as_scan_prints_them(cli, teammate):
     assert cli("get", "--stdin").out == ""
     for words, stdin in (["--stdin", "a"], b""), ([], b""), (["--stdin"], b"\xff"), (["--stdin"], b"a\n\nb"):
         cli("get", *words, stdin=stdin, code=2)
+
+
+def test_a_first_key_that_starts_with_a_byte_order_mark_keeps_it_through_a_pipe(cli, teammate):
+    teammate.commit(put={"ann": 1, "\ufeffann": 2})
+    assert cli.json("get", "--stdin", stdin=cli("scan", "--keys", "--start", "b").out)["value"] == 2

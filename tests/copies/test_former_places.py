@@ -228,3 +228,25 @@ async def test_a_move_that_only_a_recovery_can_finish_says_so(world):
         await b.run(b.db.move(NEW))
     await recover_to(b, NEW)
     assert open_places(world) == [NEW] and (await b.db.get("k")).value == 1
+
+
+@virtual
+async def test_a_recovery_elsewhere_closes_a_home_that_is_rolled_back_to_before_it_opened(world):
+    [mover] = await idle(world, "mover")
+    await mover.db.put("k", 0)
+    await mover.db.snapshot()
+    copying = world.bucket.place(NEW).inject("hold", "PUT", "lineages/", count=1)
+    moving = mover.spawn(mover.db.move(NEW))
+    await copying.reached()
+    image = dict(world.bucket.place(NEW).objects)
+    copying.release()
+    await moving
+    a, b = [await start_at(world, name, NEW, follow=False) for name in "ab"]
+    for node in mover, a, b:
+        await node.db.close()
+    world.bucket.place(NEW).objects = image
+    world.bucket.objects = {}  # or the old place's forwarding address would tell what the new one is
+    await recover_to(a, THIRD)
+    b = await start_at(world, "b", NEW, follow=False)
+    await b.db.put("k", 1)
+    assert open_places(world) == [THIRD] and b.db._checkout.url == THIRD

@@ -48,3 +48,11 @@ async def test_stray_quotes_swallow_no_rows_that_alone_have_spaces(world):
 async def test_a_tsv_cell_with_a_comma_keeps_the_quotes_of_its_text(world):
     table = b'id\tnote\na\t"Yes, please"\n'
     await expect_refusal_or(world, table, lambda rows: rows["a"]["note"] == '"Yes, please"')
+
+
+@open_bug("ivy-03")
+@virtual
+async def test_a_quoted_carriage_return_is_kept_where_rows_end_in_one(world):
+    db = (await world.start("a")).db
+    await db.import_file(io.BytesIO(b'id,v\r1,"a\rb"\r'), format="csv", key="id")
+    expect((stored := (await db.get("1")).value["v"]) == "a\rb", stored)

@@ -12,7 +12,9 @@ from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.timekeeping import PROOF_S
+from bucketlog.maintenance.chores import prefixes_to_sweep
 from bucketlog.maintenance.expiry.expired import Expired
+from bucketlog.maintenance.expiry.expirer import sweep_if_due
 from bucketlog.maintenance.expiry.sweep import count_expired
 from bucketlog.protocol.dates import DATES_KEY, DateTable
 from bucketlog.replica.reader import HeadRequests
@@ -398,3 +400,17 @@ async def test_an_import_makes_no_checkout_forget_that_both_dates_leapt(importer
             await asyncio.sleep(wait_s)
             async with await a.machine.new_node().open(follow=False) as db:
                 assert (await db.gc()).expired == expired
+
+
+@virtual
+async def test_a_brief_program_begins_with_the_prefix_that_has_waited_longest():
+    with World(tuning=ON_REQUEST) as world:
+        node = await world.start("a", follow=False)
+        await set_keeps(node, dict.fromkeys(["a/", "b/", "c/"], "100s"))
+        await node.db.commit(put=dict.fromkeys(["a/1", "b/1", "c/1"], 1))
+        checkout, swept = node.db._checkout, []
+        for _ in range(3):
+            await asyncio.sleep(20)
+            swept.append(first := prefixes_to_sweep(checkout, True, has_time=False)[0])
+            await sweep_if_due(checkout, first)
+        assert sorted(swept) == ["a/", "b/", "c/"]

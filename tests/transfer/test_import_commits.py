@@ -3,12 +3,14 @@
 import asyncio
 import io
 import os
+from http.client import HTTPResponse
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from transfer_helpers import TINY, contents, leftovers, lines_of, numbered
 
-from bucketlog import DiskError, LeaseLost, Unavailable
+from bucketlog import DiskError, InvalidInput, LeaseLost, Unavailable
 from bucketlog.transfer import sorting
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
@@ -222,3 +224,18 @@ async def test_gc_removes_abandoned_work_at_once():
         os.utime(kept, (a.env.wall_time(),) * 2)
         await a.db.gc()
         assert leftovers(a.machine.path) == []
+
+
+@virtual
+async def test_a_download_that_breaks_off_imports_nothing():
+    def download(body):
+        reply = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(table), body)
+        (response := HTTPResponse(SimpleNamespace(makefile=lambda _: io.BufferedReader(io.BytesIO(reply))))).begin()
+        return response
+
+    with World() as world:
+        db, table = (await world.start("a")).db, b"id,n\na,1234567\n"
+        with pytest.raises(InvalidInput, match="broke off 5 bytes early"):
+            await db.import_file(download(table[:-5]), format="csv", key="id")
+        assert await contents(db) == {}
+        assert (await db.import_file(download(table), format="csv", key="id")).records == 1

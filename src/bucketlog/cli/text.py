@@ -2,6 +2,7 @@
 
 import re
 import time
+from codecs import BOM_UTF8
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -52,12 +53,15 @@ def _with_escapes(document: Any) -> Any:
 
 def need_no_escapes(keys: list[bytes]) -> bool:
     joined = b" ".join(keys)
-    return not joined.translate(None, _PLAIN_BYTES) and len(safe_json(joined)) == len(joined)
+    return not joined.translate(None, _PLAIN_BYTES) and BOM_UTF8 not in joined and len(safe_json(joined)) == len(joined)
 
 
 def show_key(key: str) -> str:
-    """The key as it is, or as a JSON string if it has control characters or could be taken for one."""
-    return to_json(key).decode() if key.startswith('"') or safe(key) != key else key
+    """The key as it is, or as a JSON string if it has control characters or could be taken for one.
+
+    So is one that starts with a byte-order mark, which readers drop.
+    """
+    return to_json(key).decode() if key.startswith(('"', "\ufeff")) or safe(key) != key else key
 
 
 def size(count: float) -> str:

@@ -94,7 +94,7 @@ class Compactor:
         can_flush = self._tail_fullness(state) >= 1 and now >= self._ask_at
         can_sweep = self._sweep_at is not None and now >= self._sweep_at
         can_purge = state.purged_round < state.history_round and now >= self._purge_at and not state.rests_on_erased
-        can_purge = can_purge or self._cache.is_due(state.purged_round)
+        can_purge = can_purge or self._cache.is_due(state)
         if self._look_at == math.inf or (now >= self._look_at and not self._shared.has_other_parts(state)):
             self._look_at = now + _LOOK_AGAIN_S
         return can_flush or can_sweep or can_purge or now >= self._look_at or self._files.database.needs_rewriting()
@@ -149,7 +149,7 @@ class Compactor:
         """Leave no byte of what was deleted or replaced before the history. If it cannot yet, a later call does."""
         files, database = self._files, self._files.database
         state = files.state()
-        if self._cache.is_due(state.purged_round):
+        if self._cache.is_due(state):
             self._cache.purge(state.purged_round)
         if state.purged_round >= (history_round := state.history_round) or state.rests_on_erased:
             return

@@ -55,7 +55,7 @@ class Place(Struct, eq=False):
         """A forwarding address that serves is kept: its move may yet finish first, and it holds the last `head`."""
         if forward := self.found.forward:
             return self.awaited_after > forward.round or not self.leads_on
-        return self.awaited_after >= 0 or not (self.copy_of or self.found.is_backup)
+        return self.awaited_after >= 0 or not self.copy_of
 
 
 async def look_at(client: BucketClient, server: BucketClient, folder: Path, remembered: Home | None = None) -> Place:

@@ -11,6 +11,7 @@ from codecs import BOM_UTF8, BOM_UTF16_BE, BOM_UTF16_LE, getincrementaldecoder, 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from http.client import HTTPResponse
 from itertools import chain
 from typing import IO, Any, Final
 
@@ -87,6 +88,8 @@ class Source(io.RawIOBase):
         """A terminal gives its end only once, and then waits for more."""
         data = b"" if self._has_ended else read_until_stopped(self._stream, self._stop, most_bytes)
         self._has_ended = not data
+        if not data and isinstance(self._stream, HTTPResponse) and self._stream.length:  # it raises nothing itself
+            raise InvalidInput(f"The download broke off {self._stream.length:,} bytes early. Nothing was imported.")
         return data
 
     def chunks(self, most_lines: int, most_bytes: int) -> Iterator[Chunk]:

@@ -62,7 +62,9 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
     losses = []
     plan = await db.gc(dry_run=True, keep_history=args.keep_history)
     if plan.oldest_commit > index.snapshots[0].commit:
-        losses.append(f"This drops the history of {checkout.url} before commit {plan.oldest_commit}, for good.")
+        older = f" that is older than {span}" * bool(args.keep_history)
+        losses.append(f"This drops all the history of {checkout.url}{older} when it runs, for good.")
+        losses.append(f"Just now that is the history before commit {plan.oldest_commit}.")
     if ends_sparing(checkout.client, head, args.keep_history):
         losses.append("This deletes what a recovery left behind, which may hold saved writes that it left out.")
     if losses:
@@ -126,7 +128,8 @@ async def rewind(session: Session) -> None:
             explanation = (
                 f"This puts every record of {checkout_of(db).url} back as it was at commit {args.to}, for every "
                 f"checkout, undoing {text.counted(undone.commits, 'commit')} by "
-                f"{text.counted(undone.authors, 'author')}, with {text.counted(undone.changes, 'change')} to records. "
+                f"{text.counted(undone.authors, 'author')}, with {text.counted(undone.changes, 'change')} to records, "
+                "and whatever anyone saves before it lands. "
                 "`bucketlog revert` undoes just one commit."
             )
             if args.dry_run:

@@ -28,8 +28,8 @@ def seconds_until_due(state: State, prefix: str, keep_s: float, now: float) -> f
 
 
 def due_prefixes(state: State, now: float, only_overdue: bool = False) -> list[str]:
-    return [
-        prefix
-        for prefix, keep_s in timed_rules(rules_in(state))
-        if seconds_until_due(state, prefix, keep_s, now) <= -longest_wait_s(keep_s) * only_overdue
-    ]
+    """The longest overdue come first, since a brief program may have no time for all."""
+    rules = dict(timed_rules(rules_in(state)))
+    left_s = {prefix: seconds_until_due(state, prefix, keep_s, now) for prefix, keep_s in rules.items()}
+    due = [prefix for prefix, keep_s in rules.items() if left_s[prefix] <= -longest_wait_s(keep_s) * only_overdue]
+    return sorted(due, key=left_s.__getitem__)
