@@ -35,6 +35,10 @@ _WORTH_A_TICKET_S = 1.0  # a shorter wait would be over before its ticket had la
 _ALERT_PLACES = 3  # at the front of the line, where waiters look quickly again whenever the lease changes hands
 
 
+class _LateGrant(Unavailable):
+    """The bucket works, but it was too slow this time."""
+
+
 async def claim(
     checkout: Checkout,
     name: str,
@@ -48,7 +52,7 @@ async def claim(
     lease = await obtain(checkout, name, ttl_s, extra, fences=fences, revoked=revoked)
     if lease.is_lost or lease.deadline.left_s <= lease.timing.grace_s:
         await lease.abandon()
-        raise Unavailable(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
+        raise _LateGrant(f"The grant of {describe(name)} came too late to use, so nothing was started. Try again.")
     return lease
 
 
@@ -184,7 +188,7 @@ class _Contender:
     async def acquire(self, wait_s: float) -> HeldLease:
         left_s = self._env.wait(wait_s)
         give_up_at = self._env.work_time() + wait_s  # for failing tries
-        unproven_s: Callable[[], float] | None = None  # since tries began to fail. Outside a job it is 0.
+        unproven_s: Callable[[], float] | None = None  # since tries began to fail. Outside a job it is mostly 0.
         while True:
             is_last = not left_s()
             generations = [fence.generation for fence in self._fences]
@@ -204,9 +208,11 @@ class _Contender:
                 if not await may_write_again(self._fences, generations, error):
                     raise
                 continue
-            except (Unavailable, OutcomeUnknown):
+            except (Unavailable, OutcomeUnknown) as error:
                 self._checkout.client.require_keys()
-                unproven_s = unproven_s or self._env.patience(0)
+                # Not for ever, since every grant is late if the link is too slow for the TTL.
+                may_be_chance = isinstance(error, _LateGrant) and wait_s == math.inf
+                unproven_s = unproven_s or self._env.patience(self._checkout.timeout_s if may_be_chance else 0)
                 if not (self._is_worth_retrying(give_up_at) or unproven_s()):
                     raise
                 await self._pause(left_s())
