@@ -45,6 +45,16 @@ async def test_what_fits_takes_one_commit(monkeypatch):
 
 
 @virtual
+async def test_a_prefix_that_has_outgrown_one_commit_since_the_last_read_takes_steps(monkeypatch):
+    with World() as world:
+        stale, steps = await world.start("stale", follow=False), []
+        await filled(world)
+        monkeypatch.setattr(documents, "MAX_COMMIT_RECORDS", KEYS - 1)
+        saved = await stale.run(stale.db.delete_prefix("r/", on_step=steps.append))
+        assert saved.deleted == KEYS and steps and await stale.run(keys_of(stale)) == ["r", "s"]
+
+
+@virtual
 async def test_an_outage_between_steps_says_how_far_it_got(monkeypatch):
     with World() as world:
         node = await filled(world)

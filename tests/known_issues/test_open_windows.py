@@ -38,11 +38,3 @@ async def test_a_small_put_does_not_wait_for_the_whole_of_an_earlier_burst(world
 async def test_a_put_does_not_overtake_a_slow_post_of_another_key(world):
     first, second = await put_behind_a_slow_post(world, "data", "done")
     expect(first.commit < second.commit, "the later put landed first")
-
-
-@open_bug("pond-02")
-@virtual
-async def test_a_put_does_not_overtake_the_upload_of_a_large_value_of_its_key(world):
-    db = (await world.start("laptop")).db
-    first, second = await asyncio.gather(db.put("k", world.bucket.random.randbytes(50_000).hex()), db.put("k", 1))
-    expect(first.commit < second.commit, "the later put landed first")

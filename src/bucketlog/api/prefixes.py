@@ -1,12 +1,13 @@
 """Deleting a prefix that may hold more than one commit can."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
+from bucketlog.errors import Conflict, Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import documents
 from bucketlog.protocol.proposals import Request
@@ -29,6 +30,10 @@ async def delete_in_steps(
     def next_step(view: LocalView) -> list[bytes]:
         return _next_step(start, prefix_end(prefix), start == prefix, view)
 
+    # A read of the bucket would let its caller's later writes pass it, and be deleted.
+    if not _seems_too_large(checkout, next_step):
+        with suppress(InvalidInput):  # it is too large after all
+            return await save(whole)
     try:
         while keys := await checkout.read(next_step, 0):
             saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
@@ -46,6 +51,13 @@ async def delete_in_steps(
         stopped = f"It deleted {count} records, and then stopped ({type(error).__name__})."
         raise Unfinished(f"{stopped} Run it again to finish.") from error
     return replace(saved, deleted=deleted + (saved.deleted or 0))
+
+
+def _seems_too_large(checkout: Checkout, next_step: Callable[[LocalView], list[bytes]]) -> bool:
+    """By the local copy as it is."""
+    with suppress(Error), checkout.noting_damage():
+        return (view := checkout.local.view()).is_whole and bool(next_step(view))
+    return False
 
 
 def _next_step(start: bytes, end: bytes, is_first: bool, view: LocalView) -> list[bytes]:

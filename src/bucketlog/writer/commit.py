@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, nullcontext, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ from bucketlog.tasks import retrieve_failure, stop
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.fencing import Fence, require_fences
+from bucketlog.writer.key_order import KeyOrder, Place, changed_keys
 from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
 from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.packing import Packed, Packer, Route
@@ -62,6 +63,7 @@ class Committer:
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
         self._large_places = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
         self._under_way = 0
+        self._key_order = KeyOrder()
         self._decided, self._decided_at = 0, -math.inf
         self.is_closed = False
 
@@ -223,10 +225,16 @@ class Committer:
     ) -> Decision:
         large = claim.commit.large
         takes_a_round = large is None and self._is_large(request)
-        async with (
-            self._in_line(self._large_places, timeout_s) if takes_a_round else nullcontext(),
-            self._in_line(self._places, timeout_s),
-        ):
+        async with AsyncExitStack() as held:
+            # In this order, no write holds anything that an earlier one of its keys still needs.
+            await held.enter_async_context(self._in_line(self._places, timeout_s))
+            place = held.enter_context(self._key_order.place(request, bool(large or takes_a_round or request.prefixes)))
+            if place.is_wide:
+                timeout_s = await self._in_key_order(place, timeout_s)
+            if takes_a_round:
+                await held.enter_async_context(self._in_line(self._large_places, timeout_s))
+            if self.is_closed:  # while it waited
+                raise Error(CLOSED)
             require_fences(fences)
             began_at = self._env.work_time()
             await self.settle_abandoned_writes(timeout_s)
@@ -236,7 +244,7 @@ class Committer:
             if isinstance(large, LargeWrite):
                 decision = await self._commit_prepared(request, claim, timeout_s, large)
             else:
-                decision = await self._commit(request, claim, timeout_s, large)
+                decision = await self._commit(request, claim, timeout_s, large, place)
         if decision.verdict > Verdict.EDITED:
             raise refusal(decision, request)
         return decision
@@ -249,6 +257,24 @@ class Committer:
             if left_s and not left_s() and self.is_stuck(timeout_s):
                 raise self._client.nothing_written()
             yield
+
+    async def _in_key_order(self, place: Place, timeout_s: float) -> float:
+        """Gives the time that is left. As in `_in_line`, it waits on for as long as writes are being decided."""
+        if self._key_order.take_turn(place):
+            return timeout_s
+        began_at, decided, headway = self._env.work_time(), self._decided, self._client.headway()
+
+        def is_moving() -> bool:
+            nonlocal decided
+            before, decided = decided, self._decided
+            return headway.was_made() or decided != before
+
+        try:
+            async with self._env.timeout(timeout_s, unless=is_moving):
+                await self._key_order.wait_for_turn(place)
+        except TimeoutError:
+            raise self._client.nothing_written("finish an earlier write of the same key") from None
+        return max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))
 
     def _is_large(self, request: Request) -> bool:
         return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
@@ -263,7 +289,9 @@ class Committer:
             if decision.verdict is not Verdict.CANCELLED or not left_s():  # by a write that blocked its loop
                 return decision
 
-    async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
+    async def _commit(
+        self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None, place: Place
+    ) -> Decision:
         tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
         route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
         patched = PatchedAhead(tuning)
@@ -279,11 +307,15 @@ class Committer:
                     await self._sleep_until(packed.fetched_at)
                     if packed.large and not packed.request.forejudged:
                         await packed.large.advance(self._log, await self._synced(timeout_s))
-                elif place := await self._place_in_series(request.writes.size(), timeout_s):
-                    packed = await self._packer.attach(request, request.writes, place)
+                elif in_series := await self._place_in_series(request.writes.size(), timeout_s):
+                    packed = await self._packer.attach(request, request.writes, in_series)
                 else:
                     packed = None
+                if not (place.is_wide or write):
+                    timeout_s = await self._in_key_order(place, timeout_s)  # and nothing waits until it is in line
                 claim.attach(write := self._write(request, packed, fences))
+                if packed and route is Route.PLAIN:
+                    write.changed_keys = changed_keys(request)  # with those of its attachment
                 write.has_prefixes = bool(request.prefixes)  # a packed request has them only in its findings
                 try:
                     decision = await self._decide(write, timeout_s)

@@ -19,6 +19,7 @@ from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
 from bucketlog.writer.fencing import Fence, require_fences
+from bucketlog.writer.key_order import changed_keys
 from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import WaitingWrite
 
@@ -47,8 +48,7 @@ class Write(WriteState, WaitingWrite):
         self.request = request  # None once it is being withdrawn
         self.size = request.size() if request else 0
         if request and not large:
-            keys = [*request.writes.keys, *(key for key, _ in request.adds + request.patches)]
-            self.changed_keys = [key for key in keys if not key.startswith(SYSTEM)]
+            self.changed_keys = changed_keys(request)
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
@@ -62,6 +62,10 @@ class Write(WriteState, WaitingWrite):
     def is_large(self) -> bool:
         """Whether it needs a round of its own. It is never posted, since only this process has it prepared."""
         return self.large is not None and self.request is not None
+
+    @property
+    def is_cancellation(self) -> bool:
+        return self.request is None
 
     @property
     def is_guarded(self) -> bool:

@@ -140,7 +140,7 @@ class Posting:
             send_at = math.inf
             if write in left:
                 left.remove(write)
-                shared = key_times.keys() & write.changed_keys if write.size else ()  # a cancellation waits for none
+                shared = () if write.is_cancellation else key_times.keys() & write.changed_keys
                 send_at = max([self._send_at(write, facts), *(key_times[key] for key in shared)])
                 yield write, send_at
             key_times.update(dict.fromkeys(write.changed_keys, send_at))

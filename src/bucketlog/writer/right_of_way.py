@@ -30,8 +30,12 @@ class Claimed(msgspec.Struct, frozen=True, array_like=True):
 
     def stands_before(self, request: Request, attached: Collection[bytes]) -> bool:
         keys = [*request.writes.keys, *attached, *(key for key, _ in chain(request.adds, request.patches))]
-        is_claimant = any(key.startswith(_CLAIMS) for key in keys)  # or two of them could wait for each other
-        return not is_claimant and any(self.start <= key < self.end for key in keys)
+        # Two claimants could otherwise wait for each other.
+        return not is_claimant(keys) and any(self.start <= key < self.end for key in keys)
+
+
+def is_claimant(written_keys: Collection[bytes]) -> bool:
+    return any(key.startswith(_CLAIMS) for key in written_keys)
 
 
 def _claims_in(state: State) -> Iterator[Claimed]:

@@ -20,6 +20,7 @@ from bucketlog.protocol.proposals import Post, Proposal, Request, Turn
 from bucketlog.protocol.records import Entry, State
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
+from bucketlog.writer.key_order import PutOff
 from bucketlog.writer.large import LargeWrite, absorb_s
 from bucketlog.writer.old_records import OldRecords
 from bucketlog.writer.preparations import Preparations, Prepared
@@ -96,15 +97,22 @@ class RoundBuilder:
             keys = () if not prepared else prepared.large.judgement.open_keys if prepared.large else prepared.keys
             return request is None or self.old_records.are_held(view, request, keys)
 
-        proposals = proposals[:_MOST_PROPOSALS]
-        if not view.is_whole:
-            proposals = list(filter(can_be_judged, proposals))
-        for proposal in self._right_of_way.passing(proposals, view, now, unnamed_keys):
+        proposals, put_off = proposals[:_MOST_PROPOSALS], PutOff()
+        judgeable = proposals if view.is_whole else list(filter(can_be_judged, proposals))
+        passing = set(map(id, self._right_of_way.passing(judgeable, view, now, unnamed_keys)))
+        for proposal in proposals:
+            is_held = id(proposal) not in passing
             if request := proposal.request:
+                prepared = None
                 if (request.attachment or request.forejudged) and needs_preparing(request):
-                    prepared = self.preparations.prepared(proposal.id, request)
-                    if prepared is None or attached_bytes > _MOST_ATTACHED_BYTES:
+                    if (prepared := self.preparations.prepared(proposal.id, request)) is None:
+                        put_off.add(proposal, None)
                         continue
+                    is_held |= attached_bytes > _MOST_ATTACHED_BYTES
+                if is_held or put_off.stands_before(proposal, prepared.keys if prepared else ()):
+                    put_off.add(proposal, prepared.keys if prepared else ())
+                    continue
+                if prepared:
                     if large := prepared.large:
                         keys = agenda.forejudged_keys + len(prepared.keys)  # which every writer must take in
                         if large.at != view.position or (agenda.forejudged and keys > self._budget.round.reads / 2):
@@ -113,6 +121,8 @@ class RoundBuilder:
                     agenda.prepared[request.attachment] = prepared
                     attached_bytes += len(prepared.payload)
                 inline_bytes += request.size()
+            elif is_held:
+                continue
             agenda.proposals.append(proposal)
             if inline_bytes > _MOST_INLINE_BYTES:
                 break

@@ -1,0 +1,137 @@
+"""Keeps a write behind every earlier one of its database that changes any of the same keys.
+
+Writes upload their values side by side, and then join the writer's line in order. `posting.py` and `PutOff` keep that
+order, so they can share rounds. But a *wide* write, which has prefixes or is judged ahead, is never in the line
+together with one that it meets: the later waits for the earlier's end.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from functools import cached_property
+from itertools import chain, takewhile
+
+from bucketlog.protocol.proposals import Proposal, Request
+from bucketlog.protocol.records import SYSTEM
+from bucketlog.tasks import call_on
+from bucketlog.writer.right_of_way import is_claimant
+
+
+def changed_keys(request: Request, attached: Collection[bytes] = ()) -> list[bytes]:
+    """The users' keys that it names."""
+    keys = [*request.writes.keys, *attached, *(key for key, _ in request.adds + request.patches)]
+    return [key for key in keys if not key.startswith(SYSTEM)]
+
+
+def _ordered_keys(request: Request, attached: Collection[bytes] = ()) -> frozenset[bytes]:
+    """Empty for a transaction with right of way, since writes are held back so that it can pass them."""
+    return frozenset(() if is_claimant([*request.writes.keys, *attached]) else changed_keys(request, attached))
+
+
+class Place:
+    """One write's place in the order."""
+
+    def __init__(self, request: Request, is_wide: bool) -> None:
+        self._request, self.is_wide = request, is_wide
+        self._prefixes = tuple(request.prefixes)
+        self.turn: asyncio.Future[None] | None = None  # once it waits
+        self.holds: list[Place] = []
+
+    @property
+    def is_called(self) -> bool:
+        """Whether it will be in line before any task that is woken from now on runs."""
+        return not self.is_wide and self.turn is not None and self.turn.done()
+
+    @cached_property
+    def _keys(self) -> frozenset[bytes]:
+        return _ordered_keys(self._request)
+
+    def meets(self, other: "Place") -> bool:
+        return not self._keys.isdisjoint(other._keys) or self._deletes_from(other) or other._deletes_from(self)
+
+    def _deletes_from(self, other: "Place") -> bool:
+        names = chain(other._keys, other._prefixes)
+        return bool(self._prefixes) and any(name.startswith(self._prefixes) for name in names)
+
+
+class KeyOrder:
+    """The writes that one database has under way."""
+
+    def __init__(self) -> None:
+        self._all: dict[Place, None] = {}  # oldest first
+        self._blocking: dict[Place, None] = {}  # those that are wide, or have yet to join the line
+
+    @contextmanager
+    def place(self, request: Request, is_wide: bool) -> Iterator[Place]:
+        place, loop = Place(request, is_wide), asyncio.get_running_loop()
+        self._all[place] = self._blocking[place] = None
+        try:
+            yield place
+        finally:
+            del self._all[place]
+            self._blocking.pop(place, None)
+            if place.holds:
+                call_on(loop, self._call, place.holds)  # a task that is dropped with its loop may end in any thread
+
+    def take_turn(self, place: Place) -> bool:
+        """False if it must wait. Once it has its turn, one that is not wide must join the line with no other wait."""
+        if any(map(place.meets, self._ahead_of(place))):
+            return False
+        self._pass(place)
+        return True
+
+    async def wait_for_turn(self, place: Place) -> None:
+        place.turn = (loop := asyncio.get_running_loop()).create_future()
+        loop.call_soon(self._call, [place])
+        await place.turn
+        self._pass(place)
+
+    def _pass(self, place: Place) -> None:
+        if not place.is_wide:
+            del self._blocking[place]
+            self._call(_taken(place.holds))
+
+    def _call(self, places: list[Place]) -> None:
+        """A whole run of them is woken at once, or a busy loop could let them in more slowly than new ones come."""
+        for place in places:
+            if place.turn is None or place.turn.done():
+                continue
+            in_the_way = (it for it in self._ahead_of(place) if (place.is_wide or not it.is_called) and place.meets(it))
+            if earlier := next(in_the_way, None):
+                earlier.holds.append(place)
+            else:
+                place.turn.set_result(None)
+                places += _taken(place.holds) if place.is_called else ()
+
+    def _ahead_of(self, place: Place) -> Iterator[Place]:
+        return takewhile(lambda it: it is not place, self._all if place.is_wide else self._blocking)
+
+
+def _taken(places: list[Place]) -> list[Place]:
+    taken, places[:] = places.copy(), ()
+    return taken
+
+
+class PutOff:
+    """What the proposals that a round leaves out would change, by writer."""
+
+    def __init__(self) -> None:
+        self._keys = defaultdict[bytes, set[bytes]](set)
+        self._with_unknown_keys: set[bytes] = set()
+
+    def add(self, proposal: Proposal, attached: Collection[bytes] | None) -> None:
+        """`attached` is None if its attachment has not been read yet."""
+        if not proposal.request or proposal.request.forejudged:  # its writer sends none that meets it
+            return
+        if attached is None:
+            self._with_unknown_keys.add(proposal.writer)
+        else:
+            self._keys[proposal.writer] |= _ordered_keys(proposal.request, attached)
+
+    def stands_before(self, proposal: Proposal, attached: Collection[bytes]) -> bool:
+        if proposal.request and proposal.writer in self._with_unknown_keys:
+            return bool(_ordered_keys(proposal.request, attached))
+        if proposal.request and (held := self._keys.get(proposal.writer)):
+            return not held.isdisjoint(_ordered_keys(proposal.request, attached))
+        return False
