@@ -1010,7 +1010,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [sound-04](sound-04-import-forgets-a-leap.md) | an import makes a checkout forget that both dates leapt | fixed |
 | [sound-05](sound-05-unread-spares-keep-ended-jobs.md) | on MinIO, a runner that can neither commit nor read `lineages/` keeps its ended jobs | fixed |
 | [tarn-01](tarn-01-late-output-fails-a-backup.md) | late output that came during a backup failed it | fixed |
-| [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | open |
+| [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | partly fixed |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
 | [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
 | [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | open |
@@ -1039,3 +1039,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [juniper-04](juniper-04-newcomer-leaves-erased-values-in-the-cache.md) | a checkout that joined after an erasure left the value in its machine's cache | fixed |
 | [juniper-05](juniper-05-prompts-say-less-than-they-do.md) | the prompts of `gc` and `rewind` said less than a yes agreed to | fixed |
 | [juniper-06](juniper-06-home-rolled-back-into-its-move.md) | a home that was rolled back to the middle of its move was not closed | fixed |
+| [hazel-01](hazel-01-small-prefix-in-a-large-part.md) | short commands on demand never expire a small prefix of a large store | fixed |
+| [hazel-03](hazel-03-stalled-upload-outlasts-the-timeout.md) | a large upload that is never answered outlasts the timeout | partly fixed |
+| [hazel-05](hazel-05-expiry-sleeps-after-an-outage.md) | expiry slept on for as long as an outage had lasted | fixed |
+| [hazel-06](hazel-06-one-slow-answer-makes-a-process-far.md) | one slow answer made a background process sleep for up to an hour | fixed |
+| [kauri-01](kauri-01-holder-waits-to-resend.md) | in a slow spell, a lease's holder waits minutes to send a lost upload again | open |
+| [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |

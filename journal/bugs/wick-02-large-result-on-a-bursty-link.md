@@ -14,7 +14,7 @@ Fix: `create` compares the listed ETag of a large object before it downloads it.
 holder of leases sends no second copy while small reads are answered late. The job then ran once at 30, 20 and 15 kB/s,
 in one run each.
 
-Cost: One listing after such a 412, and two or more small reads after such a timeout.
+Cost: One listing after such a 412, and two or more small reads after such a timeout. On a slow server that wait can last minutes: [kauri-01](kauri-01-holder-waits-to-resend.md).
 
 Tried: Waiting longer between downloads did not help. Giving a holder's first try the longest timeout kept the lease down
 to 10 kB/s, in one run each. It was not chosen, since one hung upload on a good link would then take up to ten minutes.

@@ -1,7 +1,11 @@
 """Open bugs on a narrow link whose connections take long turns, behind a proxy that takes in each upload at once."""
 
 from bucket import test_bursty_links
-from open_bugs import expect_no, open_bug
+from bucket.test_bursty_links import records_of
+from lease_stage import take
+from open_bugs import expect, expect_no, open_bug
+
+from bucketlog_lab.simulation import true_time, virtual
 
 
 @open_bug("wick-02")
@@ -9,3 +13,14 @@ def test_reading_back_a_large_write_costs_no_lease_where_etags_are_not_md5s(worl
     world.bucket.has_md5_etags = False
     with expect_no(AssertionError, "downloads of its own write"):
         test_bursty_links.test_reading_back_a_large_write_does_not_cost_its_writer_a_lease(world, monkeypatch)
+
+
+@open_bug("kauri-01")
+@virtual
+async def test_a_holder_soon_sends_a_lost_upload_again_though_answers_have_become_slow(world):
+    await take(holder := await world.start("holder"))
+    world.bucket.inject("hang", "PUT", count=1, when=lambda key: "/attachments/" in key)
+    world.bucket.inject("latency", seconds=1.2)
+    began_at = true_time()
+    await holder.run(holder.db.commit(put=records_of(1)))
+    expect((took_s := true_time() - began_at) < 60, f"it took {took_s:.0f} s")

@@ -414,3 +414,17 @@ async def test_a_brief_program_begins_with_the_prefix_that_has_waited_longest():
             swept.append(first := prefixes_to_sweep(checkout, True, has_time=False)[0])
             await sweep_if_due(checkout, first)
         assert sorted(swept) == ["a/", "b/", "c/"]
+
+
+@pytest.mark.parametrize("outage_s", [240, 1000])
+@virtual
+async def test_expiry_is_on_time_again_once_an_outage_is_over(outage_s):
+    with World() as world:
+        await set_keeps(node := await world.start("a"), {"t/": "30s"})
+        await node.db.put("t/before", 1)
+        world.bucket.inject("internal")
+        await asyncio.sleep(outage_s)
+        world.bucket.heal()
+        await node.db.put("t/after", 1)
+        await asyncio.sleep(36)
+        assert await keys_of(node.db) == []

@@ -216,3 +216,17 @@ async def test_a_command_on_demand_expires_a_small_prefix_in_large_layers():
         await asyncio.sleep(120)
         await put_as_a_command(world, "command", "k", on_demand=True)
         assert await expired_records_left(writer) == 0
+
+
+@pytest.mark.parametrize(("slow_answers", "is_prompt"), [(1, True), (None, False)])
+@virtual
+async def test_only_a_process_whose_answers_stay_slow_waits_for_nearer_ones(slow_answers, is_prompt):
+    with World(tuning=LARGE) as world:
+        assert await put_as_a_command(world, "full", "a") is None
+        before, slow = head_of(world).index.snapshots[-1], slow_parts(world)
+        left, finishing = await put_as_a_command(world, "full", "b")
+        world.bucket.heal(slow)
+        checkout_of(left.db).client._answer_times_s.clear()
+        world.bucket.inject("latency", client=left.name, seconds=0.8, count=slow_answers)
+        await asyncio.wait([finishing], timeout=300)
+        assert (head_of(world).index.snapshots[-1] != before) == is_prompt

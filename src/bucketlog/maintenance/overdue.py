@@ -67,11 +67,22 @@ async def finish_overdue(checkout: Checkout) -> None:
     """With no time limit. Like a maintainer, it first leaves a large store to checkouts that are nearer, or full."""
     tuning = checkout.env.tuning
     if (await checkout.head()).index.takes_layers(tuning):
-        await asyncio.sleep(far_wait_s(checkout) + on_demand_wait_s(checkout))
+        await _wait_if_far(checkout)
+        await asyncio.sleep(on_demand_wait_s(checkout))
     await _do_overdue(checkout, _WRITERS_AHEAD * tuning.parting_upkeep_s)
     if await checkout.read_as_is(lambda view: timed_rules(rules_in(view))):
         await asyncio.sleep(CLAIM_S + _DATES_ERROR_S)  # a sweep that was cut short has left its claim
         await _sweep(checkout, only_overdue=False)
+
+
+async def _wait_if_far(checkout: Checkout) -> None:
+    """A new process has timed few answers, and one slow one would make it seem far. So it times more as it waits."""
+    waited_s = 0.0
+    while (step_s := min(far_wait_s(checkout) - waited_s, 1 + waited_s)) > 0.001:
+        await asyncio.sleep(step_s)
+        waited_s += step_s
+        with suppress(Error):
+            await checkout.head(only_index=True)
 
 
 async def keep_up_in_full(checkout: Checkout, warn: Callable[[str], None]) -> None:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from bucketlog.bucket.client import Action, Retry, logger
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
-from bucketlog.errors import Error
+from bucketlog.errors import Error, Unavailable
 from bucketlog.local.holding import KeyRange, Miss
 
 _LONGEST_REST_S = 3600.0
@@ -56,12 +56,14 @@ def on_demand_wait_s(checkout: Checkout) -> float:
     return 0.0 if checkout.is_whole else 4 * checkout.env.tuning.upkeep_stagger_s
 
 
-async def rest_after(error: BaseException, checkout: Checkout, retry: Retry) -> None:
+async def rest_after(error: BaseException, checkout: Checkout, retry: Retry, late_s: float = math.inf) -> None:
+    """The work must be no more than `late_s` late once an outage is over."""
     is_denied = checkout.client.was_denied
     log = logger.info if isinstance(error, Error) else logger.warning
     (logger.debug if is_denied else log)("upkeep will be tried again later: %s", error)
     first_s = checkout.env.tuning.upkeep_stagger_s * (64 if is_denied and await _only_reads(checkout) else 1)
-    await retry.pause(first_s=first_s, longest_s=_LONGEST_REST_S)
+    is_outage = isinstance(error, Unavailable) and not is_denied
+    await retry.pause(first_s=first_s, longest_s=min(_LONGEST_REST_S, late_s) if is_outage else _LONGEST_REST_S)
 
 
 async def _only_reads(checkout: Checkout) -> bool:

@@ -97,7 +97,7 @@ class Expirer:
                     retry.reset()
                 await asyncio.sleep(max(await left_s(), self._env.tuning.upkeep_check_s / 10))
             except (Error, *SHORTAGES) as error:
-                await rest_after(error, checkout, retry)
+                await rest_after(error, checkout, retry, longest_wait_s(keep_s))
 
     def _wait_s(self, keep_s: float) -> float:
         """A whole fleet sees it fall due at once. Those that must download the records or the log go last."""
