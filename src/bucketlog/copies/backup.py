@@ -29,7 +29,7 @@ from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import KMS, TRAITS
 from bucketlog.checkout import Checkout, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
-from bucketlog.history.outputs import END
+from bucketlog.history.outputs import END, chunk_keys, chunks_counted, read_output, wrap_chunk
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.output.output import Tail, encode_end, of_pruned_jobs, prefix_of, pruned_in
 from bucketlog.jobs.output.verification import sharing_attempts
@@ -119,6 +119,7 @@ class Copier:
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
         self._outputs: dict[str, Listed] = {}  # that the store lists
+        self._chunk_counts: dict[str, int] = {}  # that each sound object of an output gives
         self._unneeded_outputs: list[str] = []  # at the target, of jobs that have left the ledger
         self._sought_outputs: set[str] = set()  # the last object of each
         self._output_races = 0  # passes in which a job was deleted before its output was copied
@@ -191,9 +192,9 @@ class Copier:
         return head
 
     async def _require_outputs(self, shared: Mapping[str, tuple[str, Attempt]]) -> None:
-        attempts = set(map(dirname, shared))
-        needed = {*shared, *(key for key in self._outputs if dirname(key) in attempts)}
-        if lacking := needed.difference(self.outputs_at_target()):
+        """No listing says what is needed: a deletion, or an interrupted backup, may have left only an end."""
+        needed = {key for end in shared for key in (end, *chunk_keys(end, self._chunk_counts.get(end, 0)))}
+        if lacking := needed - self._sound:
             await self._checkout.sync()
             if deleted := await of_pruned_jobs(self._checkout, lacking):
                 self._output_races += 1
@@ -204,13 +205,18 @@ class Copier:
                 await run_each(ends, lambda end: self._note_deleted(end, *shared[end]))
 
     async def _note_deleted(self, end: str, id: str, attempt: Attempt) -> None:
-        """The copy's ledger still has the job, so a notice stands for its output."""
-        notice = encode_end(Tail(id, _DELETED_NOTICE, ""))
-        self._uploads.add(end)
-        if end in self._sound:  # it counts chunks that are gone
-            await self._to.overwrite(end, notice)
-        elif attempt.is_output_shared:
-            await self._to.swap(end, notice, CREATE)  # another backup may have been in time
+        """The copy's ledger still has the job, so a notice stands for each object that its output lacks."""
+
+        async def fill(key: str, notice: bytes) -> None:
+            if key not in self._sound:
+                self._uploads.add(key)
+                await self._to.swap(key, notice, CREATE)  # it replaces nothing: another backup may have been in time
+
+        if attempt.is_output_shared:
+            await fill(end, encode_end(Tail(id, _DELETED_NOTICE, "")))
+        with suppress(Missing, DamagedObject):
+            chunks = chunk_keys(end, chunks_counted(end, await read_output(self._to, end)))
+            await run_each(chunks, lambda key: fill(key, wrap_chunk(_DELETED_NOTICE.encode())))
 
     def as_backup(self, head: Head) -> bytes:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
@@ -321,12 +327,15 @@ class Copier:
         listed = await list_outputs(self._source, prefixes)
         await require_listed(self._source, shared, listed)
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
-        self._sound.update(await sound_outputs(self._to, there, self._may_stay))
+        kept = await sound_outputs(self._to, there, self._may_stay)
+        self._sound.update(kept)
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
         self._uploads.update(entry.key for entry in lacking)
-        for entry in await send_outputs(self._source, self._to, lacking, self._listed, self._unread):
-            self._sound.add(entry.key)
-            self._count(entry.size)
+        sent = await send_outputs(self._source, self._to, lacking, self._listed, self._unread)
+        self._sound.update(sent)
+        for key in sent:
+            self._count(listed[key].size)
+        self._chunk_counts |= kept | sent
         self._outputs.update(listed)
 
     async def prune(self, head: Head) -> int:

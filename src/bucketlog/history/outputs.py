@@ -3,6 +3,7 @@
 from functools import partial
 from typing import Final
 
+import msgspec
 import zstandard
 
 from bucketlog.bucket.checksums import checked_json
@@ -12,6 +13,22 @@ from bucketlog.errors import Corrupt
 CHUNK_BYTES: Final = 1 << 20
 END: Final = "end"  # the last part of the key of an attempt's last object
 _MOST_UNCHECKED_READS: Final = 8
+
+
+class _Extent(msgspec.Struct):
+    chunks: int = 0
+
+
+def chunks_counted(key: str, data: bytes) -> int:
+    """By that object, if it is an end that can be decoded."""
+    try:
+        return msgspec.json.decode(data, type=_Extent).chunks if key.endswith(END) else 0
+    except ValueError:
+        return 0
+
+
+def chunk_keys(end: str, count: int) -> list[str]:
+    return [end.removesuffix(END) + chunk_name(number) for number in range(count)]
 
 
 def chunk_name(number: int) -> str:

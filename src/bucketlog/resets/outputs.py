@@ -8,7 +8,7 @@ from posixpath import dirname
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Missing, logger
 from bucketlog.bucket.interface import CREATE, Fetched, Listed, Unknown
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.history.outputs import END, check_end, chunk_name, read_output, unwrap_chunk
+from bucketlog.history.outputs import END, check_end, chunk_name, chunks_counted, read_output, unwrap_chunk
 from bucketlog.protocol import names
 from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import run_each
@@ -49,16 +49,16 @@ async def require_listed(client: BucketClient, ends: Iterable[str], listed: Coll
 
 async def sound_outputs(
     client: BucketClient, entries: Iterable[Listed], may_stay: Callable[[Fetched], bool]
-) -> list[str]:
-    """The keys of those that this place holds too, as one read and their own checksums show."""
-    sound = []
+) -> dict[str, int]:
+    """Those that this place holds too, as one read and their own checksums show, with the chunks that each counts."""
+    sound = {}
 
     async def read(entry: Listed) -> None:
         found = await client.get(entry.key)
         if isinstance(found, Fetched) and len(found.body) == entry.size and may_stay(found):
             with suppress(Corrupt):
                 if check_end(found.body) if entry.key.endswith(END) else unwrap_chunk(found.body):
-                    sound.append(entry.key)
+                    sound[entry.key] = chunks_counted(entry.key, found.body)
 
     await run_each(entries, read, _AT_ONCE)
     return sound
@@ -70,12 +70,13 @@ async def send_outputs(
     entries: Iterable[Listed],
     there: Mapping[str, Listed],
     unread: dict[str, Unavailable] | None = None,
-) -> list[Listed]:
-    """Gives those that it sent and read back. The others were deleted meanwhile with their jobs, or are damaged.
+) -> dict[str, int]:
+    """Gives those that it sent and read back, with the chunks that each counts.
 
+    The others were deleted meanwhile with their jobs, or are damaged.
     A server may never give one that has rotted. Given `unread`, it notes such keys there and goes on.
     """
-    sent = []
+    sent = {}
 
     async def send(entry: Listed) -> None:
         try:
@@ -102,7 +103,7 @@ async def send_outputs(
 
         await to.overwrite(entry.key, data, there[entry.key].etag if entry.key in there else CREATE)
         await to.read(entry.key, compare)
-        sent.append(entry)
+        sent[entry.key] = chunks_counted(entry.key, data)
 
     await run_each(entries, send, _AT_ONCE)
     return sent

@@ -84,7 +84,7 @@ class RecoveredOutputs:
                     named = await client.env.offload(partial(self._named, [entry.key for entry in lacking]))
                     lacking = [entry for entry in lacking if entry.key in named]
                 unread: dict[str, Unavailable] = {}
-                there.update(entry.key for entry in await send_outputs(old, client, lacking, {}, unread))
+                there.update(await send_outputs(old, client, lacking, {}, unread))
                 survey.waivers.do_without_all(old, unread)
                 try:
                     await require_listed(old, shared, there | {entry.key for entry in lacking})
