@@ -1,14 +1,18 @@
 # cedar-01: `recover` advises `--discard` in a checkout that missed a recovery
 
-State: fixed
+State: open
 
 Found by: the tester `cedar`, a model. 0.3.0 has it too.
 
 Showed: After `head` was put back, it exited 10, though every round was in the bucket. `sync` and then `recover` kept them all.
 
-Cause: The survey crossed a gap in the log only at a place that is not live, and a `head` that was put back is live. A checkout
-that had slept through a collection was refused too.
+Cause: The survey crosses a gap in the log only at a place that is not live, and a `head` that was put back is live. A checkout
+that has slept through a collection is refused too.
 
-Fix: It also crosses one if that `head` is ahead of the checkout, and is proven to go on from it. `sync` would cross it too.
+Tried: Crossing gaps if that `head` is ahead of the checkout, and is proven to go on from it. The proof covers only the way to
+`head`, but gaps beyond it were crossed too, by guesses, which lost saved writes (larch-01). So it was undone.
 
-Test: `test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write`, in `tests/copies/test_left_out.py`.
+The tester `larch`, a model, then tried going only as far as `head`. That mended larch-01's case. But if `head` follows a recovery,
+a rival history's restored spares were passed over, where a refusal had protected them. Going to `head` first left them unread.
+
+Test: `test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write`, in `tests/known_issues/test_open_rollbacks.py`.

@@ -574,28 +574,37 @@ async def test_a_backup_of_another_history_is_not_known_by_its_records():
         assert contents(world.bucket.place(BACKUP)) == before
 
 
-@pytest.mark.parametrize("missed", ["recovery", "collection"])
+async def rewound_rival(world, writer, base):
+    """After a rollback to `base`, a new checkout writes, collects, and then rewinds."""
+    await writer.db.close()
+    await lose_spares(world)
+    world.bucket.objects = dict(base)
+    [b] = await idle(world, "b")
+    for n in range(8):
+        await b.db.put("theirs", n)
+    await b.db.snapshot()
+    await asyncio.sleep(3)
+    await b.db.gc(keep_history=1)
+    kept = await b.db.put("theirs", "kept")
+    await b.db.put("theirs", "undone")
+    await b.db.rewind(kept.commit)
+    await b.db.put("theirs", "last")
+    await b.db.close()
+
+
 @pytest.mark.parametrize("target", [None, NEW])
 @virtual
-async def test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write(missed, target):
+async def test_a_checkout_behind_a_head_that_was_put_back_leaps_to_no_rival_history(target):
     with World(tuning=ON_REQUEST) as world:
         [a] = await idle(world, "a")
-        await a.db.put("k", 1)
+        await a.db.put("shared", 1)
         [sleeper] = await idle(world, "sleeper")
         await sleeper.db.close()
-        await a.db.put("k", 2)
-        if missed == "recovery":
-            world.bucket.delete("head")
-            await recover_to(a, None)
-        else:
-            await fill(a.db, 300)
-            await a.db.snapshot()
-            await a.db.gc(keep_history=0)
-        await a.db.put("k", 3)
-        earlier = world.bucket.read("head")
-        await a.db.put("k", 4)
-        saved = await records(a.db)
-        await a.db.close()
-        world.bucket.write("head", earlier)
-        assert (await recover_to(sleeper, target)).abandoned_commit is None
-        assert await records((await start_at(world, "joiner", target or HOME)).db) == saved
+        await a.db.put("shared", 2)
+        base = dict(world.bucket.objects)
+        await a.db.put("order", 1)
+        head = world.bucket.read("head")
+        await rewound_rival(world, a, base)
+        world.bucket.write("head", head)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(sleeper, target)

@@ -2,14 +2,16 @@
 
 from contextlib import suppress
 
+import pytest
+from copies.places import HOME, NEW, recover_to, start_at
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_left_out import idle
 from copies.test_recovery_numbers import recover_and_write
 from copies.test_rival_rounds import in_step
-from open_bugs import expect, open_bug
-from upkeep_helpers import ON_REQUEST
+from open_bugs import expect, expect_no, open_bug
+from upkeep_helpers import ON_REQUEST, fill, records
 
-from bucketlog import HistoryGone, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog.resets import recovery
@@ -42,3 +44,32 @@ async def test_a_wait_for_a_bare_number_fails_if_that_commit_was_lost_with_two_r
     assert await recover_and_write(world, b) == lost.commit
     with suppress(HistoryGone):
         expect(not await b.db.sync(lost.commit), "the wait for a lost write succeeded")
+
+
+@open_bug("cedar-01")
+@pytest.mark.parametrize("missed", ["recovery", "collection"])
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write(world, missed, target):
+    world.tuning = ON_REQUEST
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    [sleeper] = await idle(world, "sleeper")
+    await sleeper.db.close()
+    await a.db.put("k", 2)
+    if missed == "recovery":
+        world.bucket.delete("head")
+        await recover_to(a, None)
+    else:
+        await fill(a.db, 300)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+    await a.db.put("k", 3)
+    earlier = world.bucket.read("head")
+    await a.db.put("k", 4)
+    saved = await records(a.db)
+    await a.db.close()
+    world.bucket.write("head", earlier)
+    with expect_no(Diverged, "--discard"):
+        assert (await recover_to(sleeper, target)).abandoned_commit is None
+    assert await records((await start_at(world, "joiner", target or HOME)).db) == saved

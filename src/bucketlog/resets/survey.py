@@ -78,7 +78,6 @@ class RecoverySurvey:
         self._began_at = checkout.position
         self.left_out = LeftOut(checkout, self.salvage.ancestry)
         self.held = checkout.position  # from before the next look at a place: other processes may advance the copy
-        self._ahead: set[Position] = set()  # of each live `head` that is proven to go on from the local copy
         self._findings: list[str] = []
         self._was_old_format = not ((status := checkout.local.status()) and status.origins)
         self.history_round = status.history_round if status else 0
@@ -340,8 +339,7 @@ class RecoverySurvey:
             for place in places:
                 await self._go_to(place)
                 bodies = [place.found.body, replaced.get(place, b"")]
-                may_skip = not place.is_live or heads[place].position in self._ahead
-                await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=may_skip)
+                await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
                 snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
             may_lead_on = len(places) > 1 and checkout.position != before
             if self.writer_after_copy().may_wait and not is_settled:
@@ -441,8 +439,7 @@ class RecoverySurvey:
             return
         try:
             divergence.require_not_ahead(held, head.position)
-            if await self._checkout.is_proven_prefix(held, head) and head.position.round > held.round:
-                self._ahead.add(head.position)
+            await self._checkout.is_proven_prefix(held, head)
         except Diverged as error:
             if any(lineage.cause == "recover" and lineage.commit > held.commit for lineage in head.index.lineages):
                 raise Conflict(f"The store has already been recovered from another checkout. {error}") from error
