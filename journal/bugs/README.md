@@ -1022,12 +1022,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
 | [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
 | [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | open |
-| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | fixed |
+| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [hazel-02](hazel-02-rewind-restarts-every-keep.md) | a rewind over a new base restarted the `keep` of every record | fixed |
 | [juniper-01](juniper-01-rewind-says-no-changes.md) | a rewind that undoes another said that it would change nothing | fixed |
-| [juniper-02](juniper-02-rewind-to-a-rewind-leaves-a-job.md) | a rewind to an earlier rewind left a job whose records it undid | fixed |
+| [juniper-02](juniper-02-rewind-to-a-rewind-leaves-a-job.md) | a rewind to an earlier rewind left a job whose records it undid | partly fixed |
 | [juniper-03](juniper-03-gc-deletes-a-recoverys-remains-unasked.md) | gc --keep-history` deleted a recovery's remains without asking | fixed |
 | [elm-01](elm-01-post-through-a-removed-endpoint.md) | a write lands through an endpoint that has been removed | open |
 | [fir-04](fir-04-advice-to-move-leads-in-a-circle.md) | put` advises a `move` that only says to finish the move | fixed |
@@ -1045,3 +1045,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hazel-06](hazel-06-one-slow-answer-makes-a-process-far.md) | one slow answer made a background process sleep for up to an hour | fixed |
 | [kauri-01](kauri-01-holder-waits-to-resend.md) | in a slow spell, a lease's holder waits minutes to send a lost upload again | open |
 | [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |
+| [kauri-02](kauri-02-notice-replaces-copied-output.md) | a backup's notice replaces output that another backup has copied | fixed |
+| [kauri-03](kauri-03-end-without-its-chunks.md) | a backup takes an output's end for the whole output | fixed |
+| [larch-01](larch-01-leap-past-a-head-that-was-put-back.md) | recover` leapt past a `head` that was put back, to a rival history | fixed |
+| [larch-02](larch-02-resubmission-starves-a-transaction.md) | a slow transaction that submitted pending ids again failed beside a runner | fixed |
+| [order-01](order-01-late-grant-ends-an-endless-wait.md) | one late grant ends a wait that has no limit | fixed |

@@ -15,7 +15,7 @@ Fix: It also expects the records of pending and running jobs, if there are at mo
 Failed attempts: Expecting every one. Each job that ends refuses the commit once. In the simulation, beside three busy
 runners and with replies 0.3 s late, a `commit` that submitted 1,000 again took 83 s instead of 1.1 s.
 
-Cost: Such a commit is planned again, and a transaction rerun, whenever one of those jobs ends first. With 20, in the
+Cost: Such a commit is planned again whenever one of those jobs ends first. With 20, in the
 same setting, it took 5 s instead of 0.8 s.
 
 Test: `tests/jobs/test_job_resubmission.py`.

@@ -74,3 +74,21 @@ async def test_busy_runners_do_not_starve_a_commit_that_submits_their_backlog_ag
     await save(db, backlog(count))
     assert true_time() - began_at < 20
     assert len(set(starts.ids)) == len(starts)
+
+
+@pytest.mark.parametrize("follow", [True, False])
+@virtual
+async def test_a_slow_transaction_does_not_run_again_because_a_job_that_it_submits_has_ended(world, starts, follow):
+    db, runs = (await world.start("director", follow=follow)).db, []
+    jobs = [{"name": "job", "id": str(number), "args": {"seconds": 5}} for number in range(20)]
+    await db.commit(submit=jobs)
+    await start_runner(world, "runner", starts.definition(), concurrency=1)
+
+    async def submit(tx):
+        runs.append(await asyncio.sleep(11))
+        tx.put("input", 2)
+        for job in jobs:
+            tx.submit(**job)
+
+    await db.transact(submit)
+    assert len(runs) == 1 and len(starts) > 1

@@ -27,3 +27,20 @@ async def test_a_transaction_submits_one_of_many_pending_jobs_anew_if_it_is_dele
     held.release()
     await saving
     expect(await db.jobs.show("reindex"), "the record was saved without its job")
+
+
+@open_bug("juniper-02")
+@virtual
+async def test_a_rewind_to_an_earlier_rewind_cancels_a_job_whose_submission_is_collected(world):
+    db = (await world.start("a")).db
+    before = await db.put("k", 1)
+    ordered = await db.commit(put={"order": 1}, submit=[{"name": "ship", "id": "ship"}])
+    await db.rewind(before.commit)
+    target = await db.put("k", 2)
+    await db.snapshot(full=True)
+    await asyncio.sleep(1000)
+    await db.rewind(ordered.commit)
+    await db.jobs.retry("ship")
+    assert ordered.commit < (await db.gc(keep_history=500)).oldest_commit <= target.commit
+    await db.rewind(target.commit)
+    expect((await db.jobs.show("ship")).state == "cancelled", "it is pending, with no order")

@@ -59,7 +59,8 @@ class TransactionRuns:
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
         request, place = await self._checkout.fetching.run(partial(transaction._request, self._message)), self._place
-        if not request.writes.keys:
+        addition = await self._checkout.fetching.run(transaction._addition) if transaction._jobs else Request()
+        if not (request.writes.keys or addition.writes.keys):
             await self._leave_queue()
             return Transacted(None, transaction.lineage, value, transaction.commit)
         if place is None:
@@ -68,7 +69,7 @@ class TransactionRuns:
                 await self._queue_for(key)
                 return None
         try:
-            saved = await self._save(place.ended_by(request) if place else request)
+            saved = await self._save_with_jobs(request, transaction, addition)
             return Transacted(saved.commit, saved.lineage, value, transaction.commit)
         except Conflict as conflict:
             self._conflicts += 1
@@ -85,6 +86,18 @@ class TransactionRuns:
                 with self._queueing():
                     await place.claim_right_of_way(request, seconds)
         return None
+
+    async def _save_with_jobs(self, request: Request, transaction: Transaction, addition: Request) -> Saved:
+        """The function cannot read jobs, so a change to one needs only a new `addition`."""
+
+        def save(whole: Request) -> Awaitable[Saved]:
+            return self._save(self._place.ended_by(whole) if self._place else whole)
+
+        if not transaction._jobs:
+            return await save(request)
+        from bucketlog.jobs.ledger.submit import save_with
+
+        return await save_with(self._checkout, request, transaction._jobs, save, addition)
 
     async def _run_fetching(self, function: Callable[[Transaction], Any], view: LocalView) -> tuple[Transaction, Any]:
         """On the loop of a checkout on demand, the function runs again after each read that misses."""

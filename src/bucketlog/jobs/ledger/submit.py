@@ -189,9 +189,15 @@ async def learn_time(checkout: Checkout) -> None:
         await asyncio.sleep(_CLOCK_CHECK_S)
 
 
-async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: Callable[[Request], Awaitable[T]]) -> T:
+async def save_with(
+    checkout: Checkout,
+    request: Request,
+    jobs: NewJobs,
+    save: Callable[[Request], Awaitable[T]],
+    planned: Request | None = None,
+) -> T:
     """Commit the request and the jobs, trying again if someone else submits one of them first."""
-    addition = await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
+    addition = planned or await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
     while True:
         try:
             return await save(ledger.joined(request, addition))
