@@ -8,8 +8,10 @@ from copies.test_left_out import die_before_opening, idle
 from upkeep_helpers import ON_REQUEST, head_of, joined_records
 
 from bucketlog import Conflict, Error, NotLive
+from bucketlog.maintenance.collection import collect
+from bucketlog.maintenance.snapshots import take_snapshot
 from bucketlog.protocol import names
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.records import END, Writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
@@ -58,12 +60,59 @@ async def test_an_upgrade_warns_of_history_that_the_server_cannot_read(world, ca
 async def test_an_upgrade_records_an_older_move_from_a_place_that_was_emptied(world, monkeypatch):
     [a] = await idle(world, "a")
     earlier = dict(world.bucket.objects)
-    with monkeypatch.context() as older_release:
-        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
-        await a.run(a.db.move(NEW))
+    await move_as_an_older_release(a, monkeypatch, NEW)
     world.bucket.objects.clear()
     await (await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
     await require_refusal_after_a_rollback(world, earlier, NEW)
+
+
+async def move_as_an_older_release(node, monkeypatch, *urls, **options):
+    with monkeypatch.context() as older_release:
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+        for url in urls:
+            await node.run(node.db.move(url, **options))
+
+
+@pytest.mark.parametrize("is_history_dropped", [False, True])
+@pytest.mark.parametrize("route", [[NEW], [THIRD, HOME, NEW]])
+@virtual
+async def test_an_upgrade_finds_where_an_emptied_place_led(world, monkeypatch, route, is_history_dropped):
+    [a] = await idle(world, "a")
+    earlier = dict(world.bucket.objects)
+    await move_as_an_older_release(a, monkeypatch, *route, message="a secret")
+    world.bucket.objects.clear()
+    if is_history_dropped:
+        await a.db.gc(keep_history=0)
+    await (upgrader := await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
+    assert not any(b"secret" in value for _, value, _ in upgrader.db._checkout.local.view().scan(b"", END))
+    await require_refusal_after_a_rollback(world, earlier, NEW)
+
+
+@pytest.mark.parametrize("collector", ["an erasure", "upkeep"])
+@virtual
+async def test_a_collection_keeps_an_older_move_for_the_upgrade_and_asks_no_former_place(world, monkeypatch, collector):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    earlier, asked = dict(world.bucket.objects), []
+    await move_as_an_older_release(a, monkeypatch, NEW)
+    await a.db.close()
+    b = await start_at(world, "b", NEW, follow=False)
+    await b.db.put("k", 2)
+    await take_snapshot(b.db._checkout, as_base=True)
+    with monkeypatch.context() as watched:
+        watched.setattr(world.bucket, "fault_for", lambda *request: asked.append(request))
+        await collect(b.db._checkout, history_s=0, is_asked_for=collector == "an erasure")
+    assert not asked and not [commit async for commit in b.db.log() if commit.message.startswith("move")]
+    await (await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
+    await require_refusal_after_a_rollback(world, earlier, NEW)
+
+
+@virtual
+async def test_a_collection_keeps_no_message_of_a_write_that_reads_like_a_move(world):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1, message="move from s3://a/secret to s3://b/secret")
+    await a.db.gc(keep_history=0)
+    assert not any(b"secret" in value for _, value, _ in a.db._checkout.local.view().scan(b"", END))
 
 
 @virtual

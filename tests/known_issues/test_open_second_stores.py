@@ -49,21 +49,15 @@ async def test_a_server_that_ignores_the_conditions_of_a_swap_and_its_spare_give
 
 
 @open_bug("loss-82")
-@pytest.mark.parametrize("is_history_dropped", [False, True])
 @virtual
-async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, is_history_dropped, monkeypatch):
+async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeypatch):
     [a] = await idle(world, "a")
     await a.db.put("k", 1)
     earlier = dict(world.bucket.objects)
     with monkeypatch.context() as older_release:
         older_release.setattr("bucketlog.copies.move.recording", lambda _: recording([]))
         await a.run(a.db.move(NEW))
-    if is_history_dropped:
-        await a.db.snapshot()
-        await a.db.gc(keep_history=0)
     joiner = await start_at(world, "joiner", NEW, follow=False)
-    if is_history_dropped:
-        await joiner.db.upgrade()
     await asyncio.sleep(1)
     world.bucket.objects = earlier
     world.bucket.place(NEW).objects.clear()

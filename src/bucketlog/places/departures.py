@@ -20,6 +20,7 @@ from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
 DEPARTURES: Final = SYSTEM + b"left/"
+OLDER_MOVES: Final = SYSTEM + b"older-moves/"  # what dropped commits said, which only `upgrade` checks
 _NOTE = "departures"
 
 
