@@ -82,6 +82,8 @@ async def test_an_upgrade_finds_where_an_emptied_place_led(world, monkeypatch, r
     await move_as_an_older_release(a, monkeypatch, *route, message="a secret")
     world.bucket.objects.clear()
     if is_history_dropped:
+        await a.db.put("k", 1)
+        await a.db.snapshot()
         await a.db.gc(keep_history=0)
     await (upgrader := await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
     assert not any(b"secret" in value for _, value, _ in upgrader.db._checkout.local.view().scan(b"", END))
@@ -111,6 +113,7 @@ async def test_a_collection_keeps_an_older_move_for_the_upgrade_and_asks_no_form
 async def test_a_collection_keeps_no_message_of_a_write_that_reads_like_a_move(world):
     [a] = await idle(world, "a")
     await a.db.put("k", 1, message="move from s3://a/secret to s3://b/secret")
+    await a.db.snapshot()
     await a.db.gc(keep_history=0)
     assert not any(b"secret" in value for _, value, _ in a.db._checkout.local.view().scan(b"", END))
 
