@@ -68,6 +68,15 @@ def test_a_quoted_cell_keeps_its_line_breaks(ending, tuning):
     assert names_in(imported(data.encode(), tuning, key="id")) == names
 
 
+@pytest.mark.parametrize("block_bytes", [8, 9, 10, 11, 12, 13, 1 << 20])
+def test_a_quoted_crlf_is_kept_where_rows_end_in_a_carriage_return(block_bytes, tuning, monkeypatch):
+    monkeypatch.setattr("bucketlog.transfer.source._BLOCK_BYTES", block_bytes)
+    data = b'id,name\r0,"a\r\nb"\r1,"a\nb"\r\n2,c\n3,"\r\n\r\n"\r\r4,d\r'
+    assert names_in(imported(data, tuning, key="id")) == ["a\r\nb", "a\nb", "c", "\r\n\r\n", "d"]
+    with pytest.raises(InvalidInput, match="Line 12:"):
+        imported(data + b"5\r", tuning, key="id")
+
+
 @pytest.mark.parametrize("keys", [[n % 7 for n in range(50)], [*range(49), 0], [1, 1, 2], [1, 2, 2, 3]])
 def test_repeated_keys_are_refused_or_counted(keys, tuning):
     data = b"id,name\n" + b"".join(b"%02d,%d\n" % (key, n) for n, key in enumerate(keys))

@@ -176,7 +176,10 @@ def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:
 
 
 def _with_line_feeds(blocks: Iterator[bytes]) -> Iterator[bytes]:
-    """A carriage return may be part of a cell, so it ends lines only in a file whose first row ends so."""
+    """A carriage return may be part of a cell, so it ends lines only in a file whose first row ends so.
+
+    CRLF is left for the parser, which knows whether it is in a cell.
+    """
     for block in blocks:
         if block.endswith(b"\r"):
             block += next(blocks, b"")
@@ -186,11 +189,11 @@ def _with_line_feeds(blocks: Iterator[bytes]) -> Iterator[bytes]:
         yield block
     else:
         return
-    after_return = False
+    held = b""  # a carriage return that a line feed may yet follow
     for part in chain([block], blocks):
         if ending[1] == b"\r":
-            yield (part.removeprefix(b"\n") if after_return else part).replace(b"\r\n", b"\n").replace(b"\r", b"\n")
-            after_return = part.endswith(b"\r")
+            held = b"\r" * (data := held + part).endswith(b"\r")
+            yield re.sub(rb"\r(?!\n)", b"\n", data.removesuffix(held))
         else:
             yield part
 
