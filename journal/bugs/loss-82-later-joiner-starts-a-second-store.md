@@ -23,9 +23,18 @@ A commit of its own for that made a distant upgrade from format 1
 time out, so it goes in the upgrade's. For this, `upgrade` reads the kept log up to an hour after the home was made. The
 tests are in `tests/copies/test_recovery_evidence.py`.
 
-Still open: A later joiner can start a second store until `upgrade` has run, and for good if this release drops the move's
-commit first. Both have an untried mend: upkeep could read the history once for each store, and `gc` and upkeep could record
-moves before they drop them. The test of both is in `tests/known_issues/test_open_second_stores.py`.
+Later still: `gc` and upkeep dropped the move's commit, and then `upgrade` could not find it. A collection already reads the
+rounds that it drops, so it now keeps the two URLs of each such move under `older-moves/`, and `upgrade` checks those too.
+It asks no former place. That costs one record for each move, and one commit if the collection had none to make.
+Rounds that a damaged segment hides from it are still missed. `upgrade` also took a move's `-m` message for part of the new
+URL, and an emptied place's first move for its last. The tests are in `tests/copies/test_former_places.py`.
+
+Still open: A later joiner can start a second store until `upgrade` has run. The test is in
+`tests/known_issues/test_open_second_stores.py`. Two mends were weighed, and not built:
+
+- Upkeep could read the history once for each store. Every store that never moved would pay for that.
+- A collection could write `left/` itself. A message names no server, so it would have to wait for the old place, or record
+  another server's URL, at which every recovery could then stop.
 
 No fix exists only if an older release has dropped that commit, and no checkout that followed the move is left. Older
 releases name the old place only in that commit and in those checkouts, and it may be any prefix of any bucket. The tester
