@@ -1,6 +1,6 @@
 # stalls-11: `verify` on demand fails on a full disk
 
-State: fixed
+State: partly fixed
 
 Found by: a tester, a model.
 
@@ -16,3 +16,8 @@ commit, only if it is proven to be a prefix.
 Cost: One more read of `head` on a full disk.
 
 Test: `tests/on_demand/test_verify_on_a_full_disk.py`.
+
+Still open: The tester `kauri`, a model, found (as kauri-04) that it still fails in a checkout with `--keep` that has followed
+the log past a snapshot. `verify` then downloads the kept records to the disk, to compare them. That comparison is the check,
+so its error cannot be ignored. Making it in memory was not tried. The test of this is in
+`tests/known_issues/test_open_needless_refusals.py`.

@@ -9,6 +9,7 @@ from copies.places import BACKUP
 from lease_stage import take
 from writer.test_starved_transactions import repeat
 
+from bucketlog import Unavailable
 from bucketlog.bucket.client import BucketClient as PatientClient
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Unknown
 from bucketlog_lab.simulation import true_time, virtual
@@ -120,6 +121,22 @@ async def test_a_swap_finds_its_own_upload_though_the_first_read_of_it_times_out
             return Unknown(Hint.FAILED, "timed out", is_timeout=True)
 
     assert await PatientClient(StillFull(90e3), VirtualEnvironment(), 30).swap("part", PART, CREATE) is None
+
+
+@virtual
+async def test_a_swap_gives_that_read_a_whole_timeout_though_the_upload_has_spent_its_own():
+    link = BurstyLink(90e3)
+    assert await PatientClient(link, VirtualEnvironment(), 30).swap("part", PART, CREATE) is None
+    assert link.downloads == 1
+
+
+@virtual
+async def test_another_large_object_of_that_name_and_size_is_not_taken_for_the_upload(world):
+    client = PatientClient(world.bucket.client(), VirtualEnvironment(), 5)
+    assert client.bucket.capabilities.md5_etags
+    world.bucket.write("part", b"x" * len(PART))
+    with pytest.raises(Unavailable, match="412"):
+        await client.create("part", PART)
 
 
 @virtual

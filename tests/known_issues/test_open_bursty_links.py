@@ -1,10 +1,16 @@
 """Open bugs on a narrow link whose connections take long turns, behind a proxy that takes in each upload at once."""
 
+from random import Random
+
 from bucket import test_bursty_links
-from bucket.test_bursty_links import records_of
+from bucket.test_bursty_links import put_behind_the_link, records_of
+from copies.places import BACKUP
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
 
+from bucketlog import Unavailable
+from bucketlog.history.outputs import wrap_chunk
+from bucketlog.jobs.output.output import chunk_key
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -24,3 +30,24 @@ async def test_a_holder_soon_sends_a_lost_upload_again_though_answers_have_becom
     began_at = true_time()
     await holder.run(holder.db.commit(put=records_of(1)))
     expect((took_s := true_time() - began_at) < 60, f"it took {took_s:.0f} s")
+
+
+@open_bug("kauri-05")
+@virtual
+async def test_a_backup_of_one_large_object_gets_through(world, monkeypatch):
+    a = await world.start("a", follow=False)
+    await a.db.commit(put=records_of(3))
+    put_behind_the_link(monkeypatch, lambda client: client.url == BACKUP)
+    with expect_no(Unavailable, "Could not upload"):
+        await a.run(a.db.backup(BACKUP))
+
+
+@open_bug("kauri-05")
+@virtual
+async def test_so_does_one_of_many_small_outputs(world, monkeypatch):
+    a = await world.start("a", follow=False)
+    for number in range(80):
+        world.bucket.write(chunk_key("job", 10**14, number), wrap_chunk(Random(number).randbytes(10_000)))
+    put_behind_the_link(monkeypatch, lambda client: client.url == BACKUP)
+    with expect_no(Unavailable, "Could not upload"):
+        await a.run(a.db.backup(BACKUP))

@@ -8,6 +8,7 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
+from http import HTTPStatus
 from posixpath import dirname
 from typing import TypeVar
 
@@ -24,7 +25,7 @@ from bucketlog.bucket.client import (
     logger,
 )
 from bucketlog.bucket.inheritance import inherit_encryption
-from bucketlog.bucket.interface import CREATE, Fetched, Listed
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Listed, Unknown
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import KMS, TRAITS
 from bucketlog.checkout import Checkout, Collected
@@ -331,7 +332,7 @@ class Copier:
         self._sound.update(kept)
         lacking = [entry for key, entry in listed.items() if key not in self._sound]
         self._uploads.update(entry.key for entry in lacking)
-        sent = await send_outputs(self._source, self._to, lacking, self._listed, self._unread)
+        sent = await send_outputs(self._source, self._to, lacking, self._listed, self._unread, self._mend)
         self._sound.update(sent)
         for key in sent:
             self._count(listed[key].size)
@@ -524,11 +525,28 @@ class Copier:
         _, data = await self._source.read(key, lambda data: (check(data), data))
         self._uploads.add(key)
         etag = self._listed[key].etag if key in self._listed else CREATE
-        while other := await self._to.swap(key, data, etag):
-            if await self._live_head():  # that version may be the live store's
-                return
-            etag = other
+        try:
+            while other := await self._to.swap(key, data, etag):
+                if await self._live_head():  # that version may be the live store's
+                    return
+                etag = other
+        except Unavailable:
+            if not await self._mend(key, data):
+                raise
         self._count(len(data))
+
+    async def _mend(self, key: str, data: bytes) -> bool:
+        """MinIO tests no condition on an object whose metadata has rotted, so only a plain upload replaces that.
+
+        A move sends none, since it might land after the place has opened.
+        """
+        to = self._to
+        if self._unread is None or not (_is_server_error(to.last_failure) and _is_server_error(await to.get(key))):
+            return False
+        if not isinstance(await to.get_start(names.HEAD, 1), Fetched) or await self._live_head():
+            return False
+        await to.swap(key, data, WHATEVER)
+        return True
 
     def _count(self, size: int) -> None:
         self.sent = self.sent[0] + 1, self.sent[1] + size
@@ -537,6 +555,10 @@ class Copier:
         self._sound.add(ref.key)
         self._done_bytes += ref.size
         self._progress(self._done_bytes, self._total_bytes)
+
+
+def _is_server_error(reply: Fetched | Unknown | None) -> bool:
+    return isinstance(reply, Unknown) and reply.status == HTTPStatus.INTERNAL_SERVER_ERROR
 
 
 def _was_recovered(head: Head, since_round: int) -> bool:

@@ -1,6 +1,6 @@
 """Carries jobs' shared output to another place. `head` does not refer to it, so it is found by listing."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from itertools import count
 from posixpath import dirname
@@ -70,11 +70,13 @@ async def send_outputs(
     entries: Iterable[Listed],
     there: Mapping[str, Listed],
     unread: dict[str, Unavailable] | None = None,
+    mend: Callable[[str, bytes], Awaitable[bool]] | None = None,
 ) -> dict[str, int]:
     """Gives those that it sent and read back, with the chunks that each counts.
 
     The others were deleted meanwhile with their jobs, or are damaged.
     A server may never give one that has rotted. Given `unread`, it notes such keys there and goes on.
+    After an upload has failed, `mend` says whether it has stored that object in another way.
     """
     sent = {}
 
@@ -101,7 +103,11 @@ async def send_outputs(
             if stored != data:
                 raise Corrupt("it is not what was sent")
 
-        await to.overwrite(entry.key, data, there[entry.key].etag if entry.key in there else CREATE)
+        try:
+            await to.overwrite(entry.key, data, there[entry.key].etag if entry.key in there else CREATE)
+        except Unavailable:
+            if not (mend and await mend(entry.key, data)):
+                raise
         await to.read(entry.key, compare)
         sent[entry.key] = chunks_counted(entry.key, data)
 
