@@ -807,7 +807,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [stalls-08](stalls-08-ci-recipe-with-a-folder-outside.md) | the recipe for CI fails with `BUCKETLOG_DIR` outside the clone | fixed |
 | [stalls-09](stalls-09-show-names-another-commit.md) | `show 9999` says that there is no commit 9998 | fixed |
 | [stalls-10](stalls-10-empty-scan-has-text-columns.md) | an empty scan's Arrow columns are text | fixed |
-| [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | fixed |
+| [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | partly fixed |
 | [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | fixed |
 | [stalls-13](stalls-13-swap-expects-a-404.md) | an object that has gone is never overwritten on a server that answers 412 | fixed |
 | [stalls-14](stalls-14-join-on-a-thin-link.md) | a join gives up on a link of 30 kB/s | open |
@@ -1034,7 +1034,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hazel-04](hazel-04-later-rules-are-never-swept.md) | brief programs swept the same first prefixes every time | fixed |
 | [ivy-01](ivy-01-broken-download-is-imported.md) | a download that broke off was imported in part | fixed |
 | [ivy-02](ivy-02-piped-key-loses-its-mark.md) | a piped key lost its leading byte-order mark | fixed |
-| [ivy-03](ivy-03-quoted-return-in-an-old-mac-table.md) | a table whose rows end in a carriage return has its quoted ones changed too | open |
+| [ivy-03](ivy-03-quoted-return-in-an-old-mac-table.md) | a table whose rows end in a carriage return has its quoted ones changed too | partly fixed |
 | [ivy-04](ivy-04-dataclass-defaults-are-not-written.md) | a dataclass was written without the fields that held its class's defaults | fixed |
 | [juniper-04](juniper-04-newcomer-leaves-erased-values-in-the-cache.md) | a checkout that joined after an erasure left the value in its machine's cache | fixed |
 | [juniper-05](juniper-05-prompts-say-less-than-they-do.md) | the prompts of `gc` and `rewind` said less than a yes agreed to | fixed |
@@ -1050,3 +1050,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [larch-01](larch-01-leap-past-a-head-that-was-put-back.md) | recover` leapt past a `head` that was put back, to a rival history | fixed |
 | [larch-02](larch-02-resubmission-starves-a-transaction.md) | a slow transaction that submitted pending ids again failed beside a runner | fixed |
 | [order-01](order-01-late-grant-ends-an-endless-wait.md) | one late grant ends a wait that has no limit | fixed |
+| [juniper-07](juniper-07-rot-stops-every-later-backup.md) | one rotted object in a backup stops every later `backup` to it | partly fixed |
+| [kauri-05](kauri-05-backup-times-out-on-a-slow-link.md) | on a slow link, `backup` fails with a timeout | open |
+| [maple-01](maple-01-key-order-is-quadratic.md) | many large commits at once blocked the loop for a minute | fixed |

@@ -1,6 +1,8 @@
 """A write does not overtake an earlier one of the same database that changes one of its keys."""
 
 import asyncio
+import time
+from contextlib import ExitStack
 from random import Random
 
 import msgspec
@@ -10,6 +12,7 @@ from writer.test_windows import beside_two_writers
 from bucketlog import Conflict, Error, Unavailable
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes
+from bucketlog.writer.key_order import KeyOrder
 from bucketlog.writer.right_of_way import Claimed
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -141,3 +144,15 @@ async def test_closing_ends_the_writes_that_wait(world):
     await db.close()
     ended, _ = await asyncio.wait(writes, timeout=1)
     assert [isinstance(write.exception(), Error) for write in ended] == [True] * 4
+
+
+@pytest.mark.parametrize("prefixes", [0, 1])
+async def test_a_crowd_of_unrelated_wide_writes_is_not_compared_key_by_key(prefixes):
+    """That took a minute of the loop's time."""
+    order, began_at = KeyOrder(), time.thread_time()
+    with ExitStack() as held:
+        for n in range(1000):
+            keys = [b"%d/%d" % (key, n) for key in range(2100)]
+            request = Request(Writes(keys, [b"1"] * len(keys)), prefixes=[b"p/%d/" % n] * prefixes)
+            assert order.take_turn(held.enter_context(order.place(request, is_wide=True)))
+            assert time.thread_time() - began_at < 30

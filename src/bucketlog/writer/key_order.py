@@ -6,7 +6,8 @@ together with one that it meets: the later waits for the earlier's end.
 """
 
 import asyncio
-from collections import defaultdict
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from functools import cached_property
@@ -32,9 +33,11 @@ def _ordered_keys(request: Request, attached: Collection[bytes] = ()) -> frozens
 class Place:
     """One write's place in the order."""
 
-    def __init__(self, request: Request, is_wide: bool) -> None:
-        self._request, self.is_wide = request, is_wide
-        self._prefixes = tuple(request.prefixes)
+    def __init__(self, request: Request, is_wide: bool, busy_keys: Collection[bytes]) -> None:
+        """`busy_keys` are those of all the earlier writes, so that no two are compared key by key."""
+        self.keys, self.is_wide = _ordered_keys(request), is_wide
+        self._shared_keys = {key for key in self.keys if key in busy_keys}
+        self._prefixes = request.prefixes
         self.turn: asyncio.Future[None] | None = None  # once it waits
         self.holds: list[Place] = []
 
@@ -44,15 +47,16 @@ class Place:
         return not self.is_wide and self.turn is not None and self.turn.done()
 
     @cached_property
-    def _keys(self) -> frozenset[bytes]:
-        return _ordered_keys(self._request)
+    def _sorted_names(self) -> list[bytes]:
+        return sorted(chain(self.keys, self._prefixes))
 
-    def meets(self, other: "Place") -> bool:
-        return not self._keys.isdisjoint(other._keys) or self._deletes_from(other) or other._deletes_from(self)
+    def meets(self, earlier: "Place") -> bool:
+        shares_a_key = not self._shared_keys.isdisjoint(earlier.keys)
+        return shares_a_key or any(map(earlier._reaches, self._prefixes)) or any(map(self._reaches, earlier._prefixes))
 
-    def _deletes_from(self, other: "Place") -> bool:
-        names = chain(other._keys, other._prefixes)
-        return bool(self._prefixes) and any(name.startswith(self._prefixes) for name in names)
+    def _reaches(self, prefix: bytes) -> bool:
+        at = bisect_left(names := self._sorted_names, prefix)
+        return at < len(names) and names[at].startswith(prefix)
 
 
 class KeyOrder:
@@ -61,15 +65,20 @@ class KeyOrder:
     def __init__(self) -> None:
         self._all: dict[Place, None] = {}  # oldest first
         self._blocking: dict[Place, None] = {}  # those that are wide, or have yet to join the line
+        self._busy_keys = Counter[bytes]()
 
     @contextmanager
     def place(self, request: Request, is_wide: bool) -> Iterator[Place]:
-        place, loop = Place(request, is_wide), asyncio.get_running_loop()
+        place, loop = Place(request, is_wide, self._busy_keys), asyncio.get_running_loop()
+        self._busy_keys.update(place.keys)
         self._all[place] = self._blocking[place] = None
         try:
             yield place
         finally:
             del self._all[place]
+            for key in place.keys:
+                if uses := self._busy_keys.pop(key, 1) - 1:
+                    self._busy_keys[key] = uses
             self._blocking.pop(place, None)
             if place.holds:
                 call_on(loop, self._call, place.holds)  # a task that is dropped with its loop may end in any thread
