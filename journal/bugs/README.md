@@ -1053,3 +1053,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [juniper-07](juniper-07-rot-stops-every-later-backup.md) | one rotted object in a backup stops every later `backup` to it | partly fixed |
 | [kauri-05](kauri-05-backup-times-out-on-a-slow-link.md) | on a slow link, `backup` fails with a timeout | open |
 | [maple-01](maple-01-key-order-is-quadratic.md) | many large commits at once blocked the loop for a minute | fixed |
+| [nutmeg-01](nutmeg-01-omitted-defaults-are-written.md) | a struct wrote the defaults that it should omit | fixed |
+| [nutmeg-02](nutmeg-02-helper-fields-are-written.md) | a dataclass's helper fields were written, or got it refused | fixed |
+| [nutmeg-03](nutmeg-03-put-changes-the-callers-struct.md) | put` changed a struct whose `__copy__` gives itself | fixed |
+| [nutmeg-04](nutmeg-04-rehearsal-stands-for-the-stores-purge.md) | a rehearsal's purge of the cache stood for the store's | fixed |

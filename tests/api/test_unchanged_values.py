@@ -316,3 +316,44 @@ async def test_a_dataclass_is_written_with_the_defaults_that_only_its_class_hold
     await db.commit(put={"read": read, "made": Ticket("t"), "nested": [Board({"todo": [read]})]})
     stored = [(await db.get(key)).value for key in ("read", "made", "nested")]
     assert stored == [whole, whole, [{"columns": {"todo": [whole]}}]]
+
+
+@virtual
+async def test_a_patch_leaves_out_the_defaults_that_its_struct_omits(world):
+    @dataclass(frozen=True)
+    class Limits:
+        cpu: int = 1
+        unit: str = field(default="core", init=False)
+
+    class Disk(msgspec.Struct, frozen=True):
+        gb: int = 2
+
+    class Change(msgspec.Struct, omit_defaults=True):
+        owner: str = ""
+        limits: Limits = Limits()
+        disks: tuple[Disk, ...] = (Disk(),)
+
+    db, stored = (await world.start("a")).db, {"owner": "ann", "limits": {"cpu": 64}, "disks": []}
+    await db.put("k", stored)
+    await db.patch("k", Change(owner="bob"))
+    assert (await db.get("k")).value == stored | {"owner": "bob"}
+
+
+@virtual
+async def test_writing_a_dataclass_leaves_out_its_helpers_and_changes_nothing_of_the_callers(world):
+    @dataclass
+    class Build:
+        ok: bool = field(default=True, init=False)
+        log: str = field(default=None, init=False)
+        lock: object = field(default=object(), init=False)
+
+    class Shared(msgspec.Struct, frozen=True):
+        build: Build
+
+        def __copy__(self):
+            return self
+
+    db = (await world.start("a")).db
+    await db.put("k", shared := Shared(build := Build()))
+    assert (await db.get("k")).value == {"build": {"ok": True}} and shared.build is build
+    assert (await db.get("k", type=Shared)).value == shared

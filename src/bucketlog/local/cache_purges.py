@@ -51,8 +51,9 @@ class CachePurges:
             _replace_flags(folder, str(round), round)
 
     def _flags_in_cache(self, state: CopyState) -> Path | None:
+        """By lineage, since a rehearsal has the store's id, and later rounds."""
         folder = private_folder(self._files.env, "bucketlog-purged")
-        return folder and folder / state.position.store_id.hex()
+        return folder and folder / f"{state.position.store_id.hex()}-{state.position.lineage.hex()}"
 
     def _flag(self, round: int) -> str:
         cache = os.fsencode(f"{os.geteuid()}:{self._files.env.cache_folder()}")

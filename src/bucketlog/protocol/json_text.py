@@ -8,14 +8,12 @@ import re
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
-from copy import copy
 from decimal import Decimal
-from enum import Enum
-from operator import is_
 from typing import Any
 
 import msgspec
 
+from bucketlog.protocol.class_defaults import with_every_field
 from bucketlog.protocol.encoding import encoding_with
 from bucketlog.protocol.numbers import ExactFloat, decode_exactly, decode_stored, read_fraction
 
@@ -76,31 +74,11 @@ def encode_input(value: object) -> bytes:
 def as_builtins(value: object) -> object:
     """Only a dataclass or struct changes. A date or a set in one has msgspec's form, which its field's type undoes."""
     if isinstance(value, msgspec.Struct) or hasattr(value, "__dataclass_fields__"):
-        plain = msgspec.to_builtins(value := _with_every_field(value), builtin_types=[Decimal], enc_hook=_as_decimal)
+        plain = msgspec.to_builtins(value := with_every_field(value), builtin_types=[Decimal], enc_hook=_as_decimal)
         with suppress(TypeError):  # from a key that only `_written_out` can spell
             if len(text := encode_decoded(value)) != len(encode_decoded(plain)):  # two keys may have become one
                 _require_distinct_fields(text)
         return plain
-    return value
-
-
-def _with_every_field(value: Any) -> object:
-    """msgspec would leave out a dataclass's field whose value is only a default on its class."""
-    if isinstance(value, msgspec.Struct):
-        whole = copy(value)
-        for name in value.__struct_fields__:
-            msgspec.structs.force_setattr(whole, name, _with_every_field(getattr(value, name)))
-        return whole
-    if isinstance(value, dict):
-        return {name: _with_every_field(item) for name, item in value.items()}
-    if isinstance(value, list | tuple | set | frozenset):
-        items = list(map(_with_every_field, value))
-        return value if all(map(is_, items, value)) else items  # `omit_defaults` knows a default by its identity
-    if hasattr(type(value), "__dataclass_fields__") and not isinstance(value, Enum):
-        from dataclasses import fields  # slow to import, but whoever made the value has
-
-        held = ((field.name, getattr(value, field.name, msgspec.UNSET)) for field in fields(value))
-        return {name: _with_every_field(item) for name, item in held if item is not msgspec.UNSET}
     return value
 
 
