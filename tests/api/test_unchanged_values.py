@@ -346,6 +346,7 @@ async def test_writing_a_dataclass_leaves_out_its_helpers_and_changes_nothing_of
         ok: bool = field(default=True, init=False)
         log: str = field(default=None, init=False)
         lock: object = field(default=object(), init=False)
+        best_s: float = field(default=math.inf, init=False)
 
     class Shared(msgspec.Struct, frozen=True):
         build: Build

@@ -136,4 +136,4 @@ def test_the_prompts_of_gc_and_rewind_say_that_they_reach_later_commits(cli, tea
     assert "and whatever anyone saves before it lands" in cli("rewind", "--to", "1", code=2).err
     teammate.snapshot()
     asked = cli("gc", "--keep-history", "0", code=2).err
-    assert "when it runs, for good. Just now that is the history before commit 2." in asked
+    assert "before commit 2, for good. It also drops any more that there is by the time it runs." in asked

@@ -5,7 +5,10 @@ from typing import Any
 
 import msgspec
 
+from bucketlog.protocol.encoding import encoding_with
+
 _SCALARS = frozenset({str, int, float, bool, type(None)})
+_encode = encoding_with(msgspec.json.Encoder())
 
 
 def with_every_field(value: Any) -> object:
@@ -54,6 +57,6 @@ def _of_dataclass(value: Any) -> object:
 def _is_data(default: object) -> bool:
     """A field with `init=False` may instead be for a helper, such as a logger, or a cache that is not filled yet."""
     try:
-        return msgspec.to_builtins(default) is not None
+        return _encode(default) != b"null"  # as is infinity
     except TypeError:
         return False

@@ -62,9 +62,9 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
     losses = []
     plan = await db.gc(dry_run=True, keep_history=args.keep_history)
     if plan.oldest_commit > index.snapshots[0].commit:
-        older = f" that is older than {span}" * bool(args.keep_history)
-        losses.append(f"This drops all the history of {checkout.url}{older} when it runs, for good.")
-        losses.append(f"Just now that is the history before commit {plan.oldest_commit}.")
+        later = f"that is over {span} old" if args.keep_history else "that there is"
+        losses.append(f"This drops the history of {checkout.url} before commit {plan.oldest_commit}, for good.")
+        losses.append(f"It also drops any more {later} by the time it runs.")
     if ends_sparing(checkout.client, head, args.keep_history):
         losses.append("This deletes what a recovery left behind, which may hold saved writes that it left out.")
     if losses:
