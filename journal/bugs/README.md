@@ -1057,3 +1057,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [nutmeg-02](nutmeg-02-helper-fields-are-written.md) | a dataclass's helper fields were written, or got it refused | fixed |
 | [nutmeg-03](nutmeg-03-put-changes-the-callers-struct.md) | put` changed a struct whose `__copy__` gives itself | fixed |
 | [nutmeg-04](nutmeg-04-rehearsal-stands-for-the-stores-purge.md) | a rehearsal's purge of the cache stood for the store's | fixed |
+| [olive-01](olive-01-command-measures-every-prefix.md) | a put on demand measured every overdue prefix | fixed |
+| [olive-02](olive-02-measuring-downloads-commits.md) | measuring a prefix downloaded its recent large commits | fixed |
+| [olive-03](olive-03-inner-rules-multiply-a-prefix.md) | many inner rules made a tiny prefix seem large | fixed |
+| [olive-04](olive-04-serial-server-is-taken-for-stalled.md) | a server that stores one PUT at a time, slowly, is taken for stalled | open |

@@ -230,3 +230,39 @@ async def test_only_a_process_whose_answers_stay_slow_waits_for_nearer_ones(slow
         world.bucket.inject("latency", client=left.name, seconds=0.8, count=slow_answers)
         await asyncio.wait([finishing], timeout=300)
         assert (head_of(world).index.snapshots[-1] != before) == is_prompt
+
+
+@virtual
+async def test_a_command_on_demand_measures_only_one_of_many_overdue_prefixes():
+    with World() as world:
+        writer = await store_with_one_large_part(world, 6000)
+        await set_keeps(writer, {f"tmp/old/{n:04}/empty/": "60s" for n in range(0, 6000, 300)}, prune=True)
+        await asyncio.sleep(120)
+        before = head_of(world).position.commit
+        assert await put_as_a_command(world, "command", "k", on_demand=True) is None
+        assert head_of(world).position.commit - before <= 2
+
+
+@virtual
+async def test_measuring_a_prefix_does_not_download_its_later_commits():
+    with World() as world:
+        writer = await store_with_one_large_part(world, 3000)
+        await writer.db.commit(put={f"tmp/new/{n}": world.bucket.random.randbytes(1000).hex() for n in range(200)})
+        world.bucket.bytes.clear()
+        assert await put_as_a_command(world, "command", "k", on_demand=True) is None
+        assert world.bucket.bytes["GET"] < 100_000
+
+
+@virtual
+async def test_a_command_on_demand_expires_a_prefix_of_a_small_store_whatever_rules_lie_under_it():
+    with World() as world:
+        writer = await world.start("writer", follow=False)
+        inner = {f"tmp/kept{n}/": "30d" for n in range(60)}
+        keys = ["tmp/old/1", *(f"{prefix}1" for prefix in inner)]
+        await writer.db.commit(put={key: world.bucket.random.randbytes(5000).hex() for key in keys})
+        await writer.db.snapshot(full=True)
+        await set_keeps(writer, {"tmp/": "60s"} | inner)
+        await writer.db.gc()
+        await asyncio.sleep(120)
+        await put_as_a_command(world, "command", "k", on_demand=True)
+        assert await expired_records_left(writer) == 0

@@ -223,7 +223,7 @@ class LocalView:
         if holding.covers(*keys):
             raise lost_piece(miss.source.key) from miss
         need = need._replace(sorted_keys=[key for key in need.sorted_keys if not holding.covers(key, key + b"\0")])
-        attachments = [each for layer in self.layers for each in getattr(layer, "attachments", ())]
+        attachments = [each for layer in self.layers if need.size for each in getattr(layer, "attachments", ())]
         miss.sources = list(
             dict.fromkeys([miss.source, *cast(list[Remote], self.tables.needed_for(need)), *attachments])
         )

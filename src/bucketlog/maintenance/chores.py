@@ -62,7 +62,10 @@ def prefixes_to_sweep(checkout: Checkout, only_overdue: bool, *, has_time: bool)
         if has_time or not due:
             return due
         rules = rules_in(view)
-        return [prefix for prefix in due if not must_download(checkout, ranges_of(rules, prefix), if_unknown=False)]
+        due = [prefix for prefix in due if not must_download(checkout, ranges_of(rules, prefix), if_unknown=False)]
+        unmeasured = [prefix for prefix in due if must_download(checkout, ranges_of(rules, prefix))]
+        chosen = checkout.env.random.sample(unmeasured, min(1, len(unmeasured)))  # each costs several requests
+        return [prefix for prefix in due if prefix not in unmeasured] + chosen
     return []
 
 

@@ -46,7 +46,7 @@ async def proves_costly(checkout: Checkout, ranges: Sequence[KeyRange]) -> bool:
 def _is_costly(checkout: Checkout, ranges: Sequence[KeyRange]) -> bool:
     view, cheap_bytes = checkout.local.view(), checkout.env.tuning.layer_log_bytes
     remote = [(start, end) for start, end in ranges if start < end and not view.always_holds(start, end)]
-    if sum(view.tables.most_bytes_within(*keys) for keys in remote) <= cheap_bytes:
+    if not remote or view.tables.most_bytes_within(remote[0][0], remote[-1][1]) <= cheap_bytes:
         return False
     return sum(view.remote_bytes_within(*keys) for keys in remote) > cheap_bytes
 
