@@ -1061,3 +1061,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [olive-02](olive-02-measuring-downloads-commits.md) | measuring a prefix downloaded its recent large commits | fixed |
 | [olive-03](olive-03-inner-rules-multiply-a-prefix.md) | many inner rules made a tiny prefix seem large | fixed |
 | [olive-04](olive-04-serial-server-is-taken-for-stalled.md) | a server that stores one PUT at a time, slowly, is taken for stalled | open |
+| [nutmeg-05](nutmeg-05-garbled-traits-pass-for-uploaded.md) | one garbled read kept a move's target at its old encryption | fixed |
+| [nutmeg-06](nutmeg-06-former-place-brings-back-its-key.md) | a former place that had lost its `head` too brought back its key | fixed |
+| [nutmeg-07](nutmeg-07-refused-key-gets-wrong-advice.md) | an unencrypted backup whose server lacks the store's key fails with the wrong advice | open |

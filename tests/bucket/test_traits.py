@@ -512,3 +512,26 @@ def test_a_recovery_keeps_the_traits_that_were_uploaded_for_it(store, url, folde
     store.delete(f"{url}/first/head")
     bucketlog.recover(path, to=f"{url}/copy")
     assert encryption_after_a_write(store, f"{url}/copy", folders) == "AES256"
+
+
+@pytest.mark.parametrize("sound_reads", range(3))
+def test_a_garbled_read_of_a_targets_traits_does_not_keep_its_old_encryption(store, url, folders, sound_reads):
+    path = first_used(store, url, folders, "AES256", "backup")
+    change_encryption(store, f"{url}/first", KEY)
+    store.set_faults([Fault("corrupt_body", method="GET", prefix=f"{url}/copy/traits", skip=sound_reads, count=1)])
+    with bucketlog.open(path, follow=False) as db:
+        db.move(f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
+
+
+def test_a_former_place_that_lost_its_head_too_does_not_bring_back_its_key(store, url, folders):
+    bucketlog.init(f"{url}/first", path := folders(), sse="aws:kms", sse_kms_key_id=OLD_KEY)
+    bucketlog.join(f"{url}/first", idle := folders())
+    with bucketlog.open(path, follow=False) as db:
+        db.move(f"{url}/second")
+        change_encryption(store, f"{url}/second", KEY)
+        db.backup(f"{url}/copy")
+    for place in "first", "second":
+        store.delete(f"{url}/{place}/head")
+    bucketlog.recover(idle, to=f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.checksums import checked_json, with_checksum
-from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Listed, Stored, Unknown
+from bucketlog.bucket.interface import CREATE, WHATEVER, Bucket, Fetched, Hint, Listed, NotModified, Stored, Unknown
 from bucketlog.bucket.listing import look_up
 from bucketlog.errors import InvalidInput, JoinRefused
 from bucketlog.tasks import stop
@@ -203,10 +203,19 @@ class TraitSource:
     async def stored(
         self, timeout_s: float, listing: Awaitable[Listed | Unknown | None] | None = None
     ) -> Traits | Unknown | None:
-        """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-        self.is_uploaded = isinstance(first, Fetched) and not _is_generated(first.body)
-        self._etag = first.etag if isinstance(first, Fetched) else CREATE
+        if not isinstance(found := await self._confirmed(first, timeout_s, listing), Unknown):
+            self.is_uploaded = isinstance(first, Fetched) and not _is_generated(first.body)
+            self._etag = first.etag if isinstance(first, Fetched) else CREATE
+        return found
+
+    async def _confirmed(
+        self,
+        first: Fetched | NotModified | Unknown,
+        timeout_s: float,
+        listing: Awaitable[Listed | Unknown | None] | None,
+    ) -> Traits | Unknown | None:
+        """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first

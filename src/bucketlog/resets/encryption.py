@@ -20,9 +20,10 @@ async def keep_encryption(to: BucketClient, places: list[Place]) -> None:
     if source.is_uploaded:
         return
     homes = [place for place in places if not place.copy_of]
-    if last := await _encryptions_at([place for place in homes if place.found.store_id is None]):
-        return await inherit_encryption(to, max(last, key=_strength), is_required=False)
-    others = await _encryptions_at([place for place in homes if place.is_live])
+    lost = await _encryptions_at([place for place in homes if place.found.store_id is None])
+    if len(set(map(_name, lost))) == 1:  # a former place may have lost its `head` too
+        return await inherit_encryption(to, lost[0], is_required=False)
+    others = lost + await _encryptions_at([place for place in homes if place.is_live])
     if source.origin and (noted := source.origin.known) and noted.sse:
         others.append(noted)
     if (other := max(others, key=_strength, default=None)) is None or _name(other) == _name(own):
