@@ -1064,3 +1064,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [nutmeg-05](nutmeg-05-garbled-traits-pass-for-uploaded.md) | one garbled read kept a move's target at its old encryption | fixed |
 | [nutmeg-06](nutmeg-06-former-place-brings-back-its-key.md) | a former place that had lost its `head` too brought back its key | fixed |
 | [nutmeg-07](nutmeg-07-refused-key-gets-wrong-advice.md) | an unencrypted backup whose server lacks the store's key fails with the wrong advice | open |
+| [pine-01](pine-01-numbered-jobs-starve-a-transaction.md) | transactions that numbered their jobs from a counter did not take turns | fixed |

@@ -528,6 +528,7 @@ def test_a_former_place_that_lost_its_head_too_does_not_bring_back_its_key(store
     bucketlog.init(f"{url}/first", path := folders(), sse="aws:kms", sse_kms_key_id=OLD_KEY)
     bucketlog.join(f"{url}/first", idle := folders())
     with bucketlog.open(path, follow=False) as db:
+        db.put("k", 1)
         db.move(f"{url}/second")
         change_encryption(store, f"{url}/second", KEY)
         db.backup(f"{url}/copy")

@@ -92,3 +92,27 @@ async def test_a_slow_transaction_does_not_run_again_because_a_job_that_it_submi
 
     await db.transact(submit)
     assert len(runs) == 1 and len(starts) > 1
+
+
+@virtual
+async def test_transactions_that_number_their_jobs_from_a_counter_take_turns(world):
+    async def order(db, seconds):
+        async def submit(tx):
+            number = tx.add("counter", 1)
+            await asyncio.sleep(seconds)
+            tx.submit("ship", f"order-{number}", {"seconds": seconds})
+
+        await db.transact(submit)
+
+    async def keep_ordering(db):
+        while True:
+            await order(db, 0)
+            await asyncio.sleep(0.1)
+
+    slow = await world.start("slow")
+    for rival in [await world.start(name) for name in "ab"]:
+        rival.spawn(keep_ordering(rival.db))
+    began_at = true_time()
+    for _ in range(3):
+        await order(slow.db, 0.5)
+    assert true_time() - began_at < 20

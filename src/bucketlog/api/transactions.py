@@ -208,9 +208,10 @@ class Transaction:
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
         return Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
 
-    async def _addition(self) -> Request:
-        """What submits its jobs."""
+    async def _with_jobs(self, records: Request) -> Request:
+        from bucketlog.jobs.ledger import ledger
         from bucketlog.jobs.ledger import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
-        return submissions.adding(self._view._view, self._jobs, self._checkout.clock.latest())
+        latest = self._checkout.clock.latest()
+        return ledger.joined(records, submissions.adding(self._view._view, self._jobs, latest))

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from graphlib import CycleError, TopologicalSorter
 from itertools import islice
 from typing import Any, Final, TypeVar, get_args
@@ -30,6 +31,7 @@ from bucketlog.local.view import LocalView
 from bucketlog.maintenance.retention import dated_rounds
 from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import show_key
 
 T = TypeVar("T")
 
@@ -189,15 +191,9 @@ async def learn_time(checkout: Checkout) -> None:
         await asyncio.sleep(_CLOCK_CHECK_S)
 
 
-async def save_with(
-    checkout: Checkout,
-    request: Request,
-    jobs: NewJobs,
-    save: Callable[[Request], Awaitable[T]],
-    planned: Request | None = None,
-) -> T:
+async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: Callable[[Request], Awaitable[T]]) -> T:
     """Commit the request and the jobs, trying again if someone else submits one of them first."""
-    addition = planned or await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
+    addition = await dated_addition(checkout, jobs, checkout.timeout_s if jobs else None)
     while True:
         try:
             return await save(ledger.joined(request, addition))
@@ -205,6 +201,14 @@ async def save_with(
             tried, addition = addition, await _read_addition(checkout, jobs)
             if conflict.ends_call or (addition.expect == tried.expect and not is_contention(conflict, request)):
                 raise
+
+
+async def replanned(checkout: Checkout, request: Request, jobs: NewJobs, conflict: Conflict) -> Request | None:
+    """The request and the jobs, if the conflict was over one of those, and they can still be submitted."""
+    if not conflict.ends_call and conflict.key in {show_key(keys.job_key(id)) for id in jobs}:
+        with suppress(Conflict, InvalidInput):
+            return ledger.joined(request, await _read_addition(checkout, jobs))
+    return None
 
 
 def encode_args(args: object) -> msgspec.Raw:
