@@ -970,7 +970,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loch-02](loch-02-since-misses-a-cancel.md) | since` missed a job that was cancelled between its attempts | fixed |
 | [loch-03](loch-03-saved-cancel-is-unavailable.md) | a saved `cancel` or `retry` raised `Unavailable` | fixed |
 | [loch-04](loch-04-jobs-are-dated-early.md) | jobs are dated up to 2 s early, so `--since` misses them | fixed |
-| [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | partly fixed |
+| [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | open |
 | [loch-06](loch-06-reading-back-fills-the-link.md) | a runner filled its own link with copies of its result, so a finished job ran again | fixed |
 | [mend-01](mend-01-late-swap-of-a-killed-recovery.md) | the late swap of a killed recovery hides the writes of the one that won | partly fixed |
 | [mere-01](mere-01-typed-read-undoes-rounding.md) | a typed read undoes the type's own rounding, and passes its bounds | fixed |

@@ -8,6 +8,6 @@ Showed: A function of 11 s that submitted 20 pending ids ran three times, and fa
 
 Cause: Its jobs were planned on the view from the function's start, so each job that ended meanwhile ran the function again.
 
-Fix: The function cannot read jobs. So a conflict over one plans only the submission again.
+Fix: The fix of loch-05 was undone, along with two mends that planned only the jobs again.
 
 Test: `test_a_slow_transaction_does_not_run_again_because_a_job_that_it_submits_has_ended`, in `tests/jobs/test_job_resubmission.py`.

@@ -9,6 +9,6 @@ Showed: One of 0.5 s ran 50 times beside two quick ones, and failed with "Use a 
 Cause: After any conflict it planned its jobs again, as `commit` does. The winner had taken that id, and that error hid the
 conflict over the counter, so it never queued.
 
-Fix: It plans them again only if the conflict is over one of them. If that fails, the first conflict stands.
+Fix: The fix of loch-05 was undone, along with two mends that planned only the jobs again.
 
 Test: `test_transactions_that_number_their_jobs_from_a_counter_take_turns`, in `tests/jobs/test_job_resubmission.py`.

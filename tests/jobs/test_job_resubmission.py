@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import outcomes, start_runner, until
+from job_world import start_runner, until
 
 from bucketlog_lab.simulation import true_time, virtual
 
@@ -23,41 +23,6 @@ async def transact(db, jobs):
 
 async def commit(db, jobs):
     await db.commit(put={"input": 2}, submit=jobs)
-
-
-@pytest.mark.parametrize("save", [transact, commit])
-@pytest.mark.parametrize("count", [1, 20])
-@virtual
-async def test_a_pending_job_is_submitted_anew_if_it_is_deleted_first(world, save, count):
-    db, other = (await world.start("a")).db, (await world.start("b")).db
-    await db.commit(submit=backlog(count))
-    held = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
-    saving = asyncio.create_task(save(db, backlog(count)))
-    await held.reached()
-    await other.jobs.cancel("0")
-    await other.jobs.delete("0")
-    held.release()
-    await saving
-    assert ((await db.get("input")).value, (await db.jobs.show("0")).state) == (2, "pending")
-
-
-@virtual
-async def test_a_result_submits_a_pending_job_anew_if_it_is_deleted_first(world):
-    db, holds = (await world.start("director")).db, []
-
-    async def plan(_):
-        holds.append(world.bucket.inject("hold", "PUT", "head", client="runner", count=1))
-        return {"submit": backlog(1)}
-
-    await db.commit(submit=[*backlog(1), {"name": "plan", "id": "plan"}])
-    await start_runner(world, "runner", {"plan": plan})
-    await until(lambda: holds)
-    await holds[0].reached()
-    await db.jobs.cancel("0")
-    await db.jobs.delete("0")
-    holds[0].release()
-    assert outcomes(await db.jobs.wait("plan")) == ["done"]
-    assert (await db.jobs.show("0")).state == "pending"
 
 
 @pytest.mark.parametrize("save", [transact, commit])

@@ -58,10 +58,7 @@ class TransactionRuns:
             transaction, value = await self._run_fetching(function, view)
         if inspect.isgenerator(value) or inspect.isasyncgen(value):
             raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        fetching, place = self._checkout.fetching, self._place
-        request = records = await fetching.run(partial(transaction._request, self._message))
-        if transaction._jobs:
-            request = await fetching.run(partial(transaction._with_jobs, records))
+        request, place = await self._checkout.fetching.run(partial(transaction._request, self._message)), self._place
         if not request.writes.keys:
             await self._leave_queue()
             return Transacted(None, transaction.lineage, value, transaction.commit)
@@ -71,7 +68,7 @@ class TransactionRuns:
                 await self._queue_for(key)
                 return None
         try:
-            saved = await self._save_replanning_jobs(request, records, transaction)
+            saved = await self._save(place.ended_by(request) if place else request)
             return Transacted(saved.commit, saved.lineage, value, transaction.commit)
         except Conflict as conflict:
             self._conflicts += 1
@@ -88,22 +85,6 @@ class TransactionRuns:
                 with self._queueing():
                     await place.claim_right_of_way(request, seconds)
         return None
-
-    async def _save_replanning_jobs(self, request: Request, records: Request, transaction: Transaction) -> Saved:
-        """The function cannot read jobs, so it need not run again because one that it submits has changed."""
-        has_replanned = False
-        while True:
-            try:
-                return await self._save(self._place.ended_by(request) if self._place else request)
-            except Conflict as conflict:
-                if not transaction._jobs or (has_replanned and not self._left_s()):
-                    raise
-                from bucketlog.jobs.ledger.submit import replanned
-
-                newer = await replanned(self._checkout, records, transaction._jobs, conflict)
-                if newer is None or newer.expect == request.expect:
-                    raise
-                request, has_replanned = newer, True
 
     async def _run_fetching(self, function: Callable[[Transaction], Any], view: LocalView) -> tuple[Transaction, Any]:
         """On the loop of a checkout on demand, the function runs again after each read that misses."""

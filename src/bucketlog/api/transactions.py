@@ -206,12 +206,12 @@ class Transaction:
             [total] = await stored._group_by_aside((), ())
             self._depend_on(RangeCheck(low, high, total.count, self.commit), reverse)
         expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
-        return Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
-
-    async def _with_jobs(self, records: Request) -> Request:
+        request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
+        if not self._jobs:
+            return request
         from bucketlog.jobs.ledger import ledger
         from bucketlog.jobs.ledger import submit as submissions
 
         await submissions.redate(self._checkout, self._jobs)
         latest = self._checkout.clock.latest()
-        return ledger.joined(records, submissions.adding(self._view._view, self._jobs, latest))
+        return ledger.joined(request, submissions.adding(self._view._view, self._jobs, latest))

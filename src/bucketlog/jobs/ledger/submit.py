@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
-from contextlib import suppress
 from graphlib import CycleError, TopologicalSorter
 from itertools import islice
 from typing import Any, Final, TypeVar, get_args
@@ -31,14 +30,12 @@ from bucketlog.local.view import LocalView
 from bucketlog.maintenance.retention import dated_rounds
 from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import show_key
 
 T = TypeVar("T")
 
 MAX_JOBS_IN_COMMIT: Final = 50_000
 _FIELDS: Final = tuple(Submission.__annotations__)
 _MAX_AFTER_BYTES: Final = 500_000
-_MOST_EXPECTED_PENDING: Final = 20  # each that ends costs a try, so busy runners would starve a commit with many
 _CLOCK_CHECK_S: Final = 1.0
 _CLOCK_LAG_S: Final = 2.0  # how far the bucket's clock may be past the time that a delay counts from
 
@@ -82,7 +79,6 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
     """A dependency is in the ledger already or is one of `jobs`, so only those can form a cycle."""
     ledger.fetch_together(view, _with_dependencies(jobs))
     sequences: dict[str, int] = {}
-    pending, ended = list[str](), list[str]()
     for sequence, (id, job) in enumerate(jobs.items()):
         if (existing := ledger.load(view, id)) is None:
             sequences[id] = sequence
@@ -91,10 +87,8 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 f"The job {id!r} exists with another name, other arguments or other dependencies, "
                 "so nothing was written. Use a new id."
             )
-        else:
-            (pending if existing.stored.state == "pending" else ended).append(id)
-    for id in ended + pending if len(pending) <= _MOST_EXPECTED_PENDING else ended:
-        edit.find(id)  # so that the commit is planned again if it is pruned or deleted first
+        elif existing.stored.state != "pending":
+            edit.find(id)  # so that the commit is planned again if it is pruned first
     needs = {id: jobs[id].after for id in sequences if jobs[id].after}
     try:
         in_order = list(TopologicalSorter(needs).static_order())
@@ -201,14 +195,6 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
             tried, addition = addition, await _read_addition(checkout, jobs)
             if conflict.ends_call or (addition.expect == tried.expect and not is_contention(conflict, request)):
                 raise
-
-
-async def replanned(checkout: Checkout, request: Request, jobs: NewJobs, conflict: Conflict) -> Request | None:
-    """The request and the jobs, if the conflict was over one of those, and they can still be submitted."""
-    if not conflict.ends_call and conflict.key in {show_key(keys.job_key(id)) for id in jobs}:
-        with suppress(Conflict, InvalidInput):
-            return ledger.joined(request, await _read_addition(checkout, jobs))
-    return None
 
 
 def encode_args(args: object) -> msgspec.Raw:
