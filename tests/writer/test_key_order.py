@@ -7,13 +7,16 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
+from writer.test_starved_transactions import repeat
 from writer.test_windows import beside_two_writers
 
 from bucketlog import Conflict, Error, Unavailable
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Post, Proposal, Request
 from bucketlog.protocol.records import Writes
 from bucketlog.writer.key_order import KeyOrder
 from bucketlog.writer.right_of_way import Claimed
+from bucketlog.writer.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -26,6 +29,10 @@ WRITES = {
     "prefix in a commit": lambda db: db.commit(delete_prefix=["a/"], put={"other": 1}),
     "prefix": lambda db: db.delete_prefix("a"),
 }
+
+
+def attachments_of(node):
+    return f"lineages/{node.db._checkout.local.view().position.lineage.hex()}/attachments/"
 
 
 @pytest.fixture
@@ -156,3 +163,51 @@ async def test_a_crowd_of_unrelated_wide_writes_is_not_compared_key_by_key(prefi
             request = Request(Writes(keys, [b"1"] * len(keys)), prefixes=[b"p/%d/" % n] * prefixes)
             assert order.take_turn(held.enter_context(order.place(request, is_wide=True)))
             assert time.thread_time() - began_at < 30
+
+
+@virtual
+async def test_commits_of_different_prefixes_that_add_to_one_counter_share_rounds(world):
+    db, began_at = (await world.start("laptop")).db, true_time()
+    commits = [db.commit(delete_prefix=[f"p/{n}/"], put={f"p/{n}/x": 1}, add={"n": 1}) for n in range(200)]
+    await asyncio.gather(*commits, db.add("n"))
+    assert true_time() - began_at < 3
+    assert (await db.get("n")).value == 201
+
+
+@pytest.mark.parametrize("is_wide_first", [True, False])
+@pytest.mark.parametrize(
+    "other",
+    [
+        Request(Writes([b"n"], [b"1"])),
+        Request(patches=[(b"n", b"1")]),
+        Request(prefixes=[b"n"]),
+        Request(adds=[(b"n", b"1")], at_least=[(b"n", b"0")]),
+        Request(adds=[(b"n", b"1")], at_most=[(b"n", b"9")]),
+        Request(adds=[(b"n", b"1")], expect=[(b"n", 1)]),
+    ],
+)
+async def test_only_plain_additions_pass_each_other(other, is_wide_first):
+    order, addition = KeyOrder(), Request(adds=[(b"n", b"1")])
+    both = [(addition, True), (other, bool(other.prefixes))]
+    earlier, later = both if is_wide_first else reversed(both)
+    with order.place(*earlier), order.place(*later) as place:
+        assert not order.take_turn(place)
+
+
+@virtual
+async def test_unrelated_writes_do_not_keep_a_failing_line_waiting(world):
+    laptop = await world.start("laptop", timeout=5)
+    world.bucket.inject("unsent", "PUT", attachments_of(laptop))
+    repeat(laptop, lambda db, n: db.put("tick", n), 1)
+    began_at, commits = true_time(), [laptop.db.commit(delete_prefix=["k"], put={"k": LARGE}) for _ in range(10)]
+    ends = await asyncio.gather(*map(laptop.spawn, commits), return_exceptions=True)
+    assert all(isinstance(end, Unavailable) for end in ends)
+    assert true_time() - began_at < 16
+
+
+def test_a_cancellation_that_comes_first_gives_its_write_no_earlier_place():
+    first, second = (Proposal(id * 16, 1, bytes(16), b"writer", Request(Writes([b"k"], [id]))) for id in (b"1", b"2"))
+    cancellation, room = replace(second, request=None), WaitingRoom()
+    for entries in [cancellation], [first, second]:
+        room.admit(Post(b"writer", 60, entries), now=0)
+    assert room.proposals() == [cancellation, first]

@@ -259,7 +259,7 @@ class Committer:
             yield
 
     async def _in_key_order(self, place: Place, timeout_s: float) -> float:
-        """Gives the time that is left. As in `_in_line`, it waits on for as long as writes are being decided."""
+        """Gives the time that is left. It waits on while writes are being decided, unless those ahead are failing."""
         if self._key_order.take_turn(place):
             return timeout_s
         began_at, decided, headway = self._env.work_time(), self._decided, self._client.headway()
@@ -267,7 +267,7 @@ class Committer:
         def is_moving() -> bool:
             nonlocal decided
             before, decided = decided, self._decided
-            return headway.was_made() or decided != before
+            return headway.was_made() or (decided != before and not place.follows_a_failure)
 
         try:
             async with self._env.timeout(timeout_s, unless=is_moving):

@@ -2,7 +2,8 @@
 
 Writes upload their values side by side, and then join the writer's line in order. `posting.py` and `PutOff` keep that
 order, so they can share rounds. But a *wide* write, which has prefixes or is judged ahead, is never in the line
-together with one that it meets: the later waits for the earlier's end.
+together with one that it meets: the later waits for the earlier's end. It does not meet one on a counter that both
+only add to, since the sum is the same in either order.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from contextlib import contextmanager
 from functools import cached_property
 from itertools import chain, takewhile
 
+from bucketlog.errors import OutcomeUnknown, Unavailable
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.tasks import call_on
@@ -30,14 +32,27 @@ def _ordered_keys(request: Request, attached: Collection[bytes] = ()) -> frozens
     return frozenset(() if is_claimant([*request.writes.keys, *attached]) else changed_keys(request, attached))
 
 
+def _counters(request: Request) -> set[bytes]:
+    """The keys that it adds to whatever their values are."""
+    guarded = (key for key, _ in chain(request.expect, request.at_least, request.at_most))
+    return {key for key, _ in request.adds}.difference(guarded) if request.adds and not request.ranges else set()
+
+
 class Place:
     """One write's place in the order."""
 
-    def __init__(self, request: Request, is_wide: bool, busy_keys: Collection[bytes]) -> None:
-        """`busy_keys` are those of all the earlier writes, so that no two are compared key by key."""
+    def __init__(
+        self, request: Request, is_wide: bool, busy_keys: Counter[bytes], busy_counters: Counter[bytes]
+    ) -> None:
+        """The busy ones are those of all the earlier writes, so that no two are compared key by key."""
         self.keys, self.is_wide = _ordered_keys(request), is_wide
         self._shared_keys = {key for key in self.keys if key in busy_keys}
+        self.counters = self.keys & _counters(request)
+        self._other_keys = self.keys - self.counters if self.counters else self.keys
+        self._shared_other_keys = self._shared_keys - self.counters
+        self._contested_counters = {key for key in self.counters if busy_keys[key] > busy_counters[key]}
         self._prefixes = request.prefixes
+        self.follows_a_failure = False  # the last that it waited for did not get through
         self.turn: asyncio.Future[None] | None = None  # once it waits
         self.holds: list[Place] = []
 
@@ -51,7 +66,12 @@ class Place:
         return sorted(chain(self.keys, self._prefixes))
 
     def meets(self, earlier: "Place") -> bool:
-        shares_a_key = not self._shared_keys.isdisjoint(earlier.keys)
+        if not (self.is_wide or earlier.is_wide):
+            return not self._shared_keys.isdisjoint(earlier.keys)
+        shares_a_key = not (
+            self._shared_other_keys.isdisjoint(earlier.keys)
+            and self._contested_counters.isdisjoint(earlier._other_keys)
+        )
         return shares_a_key or any(map(earlier._reaches, self._prefixes)) or any(map(self._reaches, earlier._prefixes))
 
     def _reaches(self, prefix: bytes) -> bool:
@@ -65,21 +85,27 @@ class KeyOrder:
     def __init__(self) -> None:
         self._all: dict[Place, None] = {}  # oldest first
         self._blocking: dict[Place, None] = {}  # those that are wide, or have yet to join the line
-        self._busy_keys = Counter[bytes]()
+        self._busy_keys, self._busy_counters = Counter[bytes](), Counter[bytes]()
 
     @contextmanager
     def place(self, request: Request, is_wide: bool) -> Iterator[Place]:
-        place, loop = Place(request, is_wide, self._busy_keys), asyncio.get_running_loop()
+        place, loop = Place(request, is_wide, self._busy_keys, self._busy_counters), asyncio.get_running_loop()
         self._busy_keys.update(place.keys)
+        self._busy_counters.update(place.counters)
         self._all[place] = self._blocking[place] = None
+        has_failed = False
         try:
             yield place
+        except (Unavailable, OutcomeUnknown):
+            has_failed = True
+            raise
         finally:
             del self._all[place]
-            for key in place.keys:
-                if uses := self._busy_keys.pop(key, 1) - 1:
-                    self._busy_keys[key] = uses
+            _count_off(self._busy_keys, place.keys)
+            _count_off(self._busy_counters, place.counters)
             self._blocking.pop(place, None)
+            for held in place.holds:
+                held.follows_a_failure = has_failed
             if place.holds:
                 call_on(loop, self._call, place.holds)  # a task that is dropped with its loop may end in any thread
 
@@ -115,6 +141,12 @@ class KeyOrder:
 
     def _ahead_of(self, place: Place) -> Iterator[Place]:
         return takewhile(lambda it: it is not place, self._all if place.is_wide else self._blocking)
+
+
+def _count_off(busy: Counter[bytes], keys: Collection[bytes]) -> None:
+    for key in keys:
+        if uses := busy.pop(key, 1) - 1:
+            busy[key] = uses
 
 
 def _taken(places: list[Place]) -> list[Place]:

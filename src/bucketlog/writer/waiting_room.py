@@ -35,7 +35,8 @@ class WaitingRoom:
         for entry in post.entries:
             if isinstance(entry, Turn):
                 self._turns[post.writer] = entry, post.expires
-            else:
+            # A write that replaced its own cancellation would take that place, ahead of its writer's earlier ones.
+            elif not (entry.request and (held := self._proposals.get(entry.id)) and held[0].request is None):
                 self._proposals[entry.id] = entry, post.expires
         self._heard_at.pop(post.writer, None)
         self._heard_at[post.writer] = self.last_post_at = now

@@ -1,0 +1,28 @@
+# maple-02: commits with different prefixes that share a key take a round each
+
+State: partly fixed
+
+Found by: the tester `maple`, a model. It came with the fix of pond-02.
+
+Showed: 200 gathered commits, each replacing its own prefix and adding to one counter, took 47 s in place of 1 s. With 2,300, a put of another key waited 73 s.
+
+Cause: A write with prefixes, or of over 2,000 keys, waited for the end of each earlier one that shared any key.
+
+Fix: It does not wait, and is not waited for, on a key that both only add to, with no bound or condition.
+
+Seconds on real processes, with 30 ms added to each request, beside two writers. One run each on a busy machine; the middle column is the tester's.
+
+| | Before pond-02's fix | With it | Now |
+|---|---|---|---|
+| 200 such commits | 0.8 | 46.8 | 0.8 |
+| 200 jobs with such a result | 5.8 | 49.1 | 5.9 |
+| 2,300 such commits | 2.7 | over 110 | 6.3 |
+
+Under a heavier load, the last column was 2.3, 10.7 and 13.2.
+
+Cost: Such additions can land in either order. The sum is the same, but the totals that they return can be out of order.
+
+Test: `test_commits_of_different_prefixes_that_add_to_one_counter_share_rounds` and `test_only_plain_additions_pass_each_other`, in `tests/writer/test_key_order.py`.
+
+Still open: Those that put or patch one key, or add to it within bounds, still take a round each, as `tests/known_issues/test_open_key_order.py` shows. Their order
+decides the value, and one that proves too costly for its round is sent anew, behind later ones. Once 2,000 are waiting, writes of other keys and leases wait too.
