@@ -22,8 +22,13 @@ In 300 simulated runs of 60 overlapping writes of all these kinds, most with slo
 Without the last four parts, each of the six that were tried had 12 or more inversions.
 
 Cost: Overlapping writes of one key wait for a verdict. In one simulated run with 50 a second, beside two other writers,
-the median went from 0.03 s to 0.16 s, and p99 from 0.11 s to 0.22 s. Commits with the same prefix, and those of over 2,000 keys
-that share one, now take a round each. A small write can wait while the combiner reads its process's earlier attachment.
+the median went from 0.03 s to 0.16 s, and p99 from 0.11 s to 0.22 s. Also:
+
+- Commits with prefixes or over 2,000 keys take a round each if they share a prefix or a key, other than a counter that they only add to. Once 2,000 wait, all writes do
+  ([maple-02](maple-02-commits-that-share-a-counter-take-a-round-each.md)). 2,300 with their own prefixes and one counter went from 2.7 s to 6.3 s.
+- Those behind a failing write can take two timeouts to raise ([maple-03](maple-03-timeouts-of-a-line-add-up.md)).
+- Writes of any key wait while the combiner reads their process's earlier attachment, and one can time out behind a long upload of its key
+  ([maple-04](maple-04-small-writes-wait-for-an-unread-attachment.md)).
 
 Seconds for gathered writes of one key, on real processes, with 30 ms added to each request. Each is one run alone, and one beside two writers.
 
@@ -44,6 +49,7 @@ Still open: A post overtakes one of other keys, as `tests/known_issues/test_open
 - a call that reads before it commits, such as a transaction, or a `delete_prefix` in steps;
 - one that must be sent anew, because its attachment was collected or it proved too costly to share a round;
 - one that is interrupted, or ends in doubt, after the later one began;
+- a plain addition, if it is one too, and either commit has prefixes or is judged ahead;
 - one whose attachment a combiner of 0.3.0 has yet to read.
 
 And the local copy can refuse a write on a condition that an earlier, undecided one would have met.
