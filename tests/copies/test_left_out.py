@@ -5,7 +5,17 @@ import random
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, kept_records, lose_spares, records
+from upkeep_helpers import (
+    ON_REQUEST,
+    bulk_import,
+    fill,
+    head_of,
+    joined_records,
+    kept_records,
+    lose_spares,
+    records,
+    spares_in,
+)
 
 from bucketlog import Conflict, Diverged, Error, Unavailable, Unfinished
 from bucketlog.protocol import names
@@ -608,3 +618,28 @@ async def test_a_checkout_behind_a_head_that_was_put_back_leaps_to_no_rival_hist
         world.bucket.write("head", head)
         with pytest.raises(Diverged, match="--discard"):
             await recover_to(sleeper, target)
+
+
+async def head_lost_after_a_rewound_rival(world):
+    """Gives a checkout that holds a write which the rollback took."""
+    [a] = await idle(world, "a")
+    await a.db.put("shared", 1)
+    base = dict(world.bucket.objects)
+    await a.db.put("order", 1)
+    await rewound_rival(world, a, base)
+    world.bucket.delete("head")
+    return a
+
+
+@pytest.mark.parametrize("loses_spares", [False, True])
+@pytest.mark.parametrize("target", [None, NEW])
+@virtual
+async def test_a_recovery_guesses_no_way_over_a_gap_where_the_trail_shows_a_rival_history(target, loses_spares):
+    with World(tuning=ON_REQUEST) as world:
+        a = await head_lost_after_a_rewound_rival(world)
+        for key in sorted(spares_in(world.bucket), key=names.round_of)[:-3] if loses_spares else ():
+            world.bucket.delete(key)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, target)
+        await recover_to(a, target, discard=True)
+        assert set(await records((await start_at(world, "joiner", target or HOME)).db)) == {"shared", "order"}

@@ -5,11 +5,11 @@ from contextlib import suppress
 import pytest
 from copies.places import HOME, NEW, recover_to, start_at
 from copies.test_head_from_before_a_collection import go_on
-from copies.test_left_out import idle
+from copies.test_left_out import head_lost_after_a_rewound_rival, idle
 from copies.test_recovery_numbers import recover_and_write
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
 from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
@@ -73,3 +73,14 @@ async def test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps
     with expect_no(Diverged, "--discard"):
         assert (await recover_to(sleeper, target)).abandoned_commit is None
     assert await records((await start_at(world, "joiner", target or HOME)).db) == saved
+
+
+@open_bug("larch-05")
+@virtual
+async def test_a_recovery_keeps_its_checkouts_write_though_the_trail_of_a_rival_history_is_lost(world):
+    world.tuning = ON_REQUEST
+    a = await head_lost_after_a_rewound_rival(world)
+    world.bucket.delete(names.TRAIL)
+    with suppress(Diverged):
+        await recover_to(a, None)
+        expect("order" in await joined_records(world), "it leapt to the rival's rewind")

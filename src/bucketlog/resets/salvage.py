@@ -13,6 +13,7 @@ from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
+from bucketlog.protocol.divergence import after_last_commit
 from bucketlog.protocol.encoding import FORMATS, Kind, envelope_start, unpack, unwrap, unwrap_first
 from bucketlog.protocol.format_1 import old_index
 from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
@@ -328,6 +329,8 @@ class Salvage:
         if self.ancestry.is_contradicted or self.ancestry.is_later(held, at):
             return False
         is_past_a_recovery = at.round >= held.round + RECOVERY_GAP
+        if not is_past_a_recovery and await self._has_rival_on_trail(held):  # only a recovery chooses between the two
+            return False
         may_be_a_rewind = at.lineage != held.lineage and not is_past_a_recovery  # after which the records show nothing
         if may_be_a_rewind and at.round < RECOVERY_GAP:
             return True
@@ -336,6 +339,14 @@ class Salvage:
             return noted_in(theirs) == noted_in(ours)
         verdict = await in_thread(checkout, partial(descends, theirs, ours, held.commit))
         return not is_past_a_recovery if verdict is None else verdict
+
+    async def _has_rival_on_trail(self, held: Position) -> bool:
+        """Whether another history had a round in place of the one with the local copy's last commit."""
+        last = after_last_commit(held, self._checkout.local.recent_frames())
+        return any(
+            each.first_round <= last.round <= each.last_round and not each.has(last.round, last.chain)
+            for each in await read_stretches(self._client, held.store_id)
+        )
 
     def _head_at_reset(self, frame: Frame) -> Head:
         """Of the position before it, a restore needs only the round and the chain."""
