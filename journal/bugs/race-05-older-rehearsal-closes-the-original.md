@@ -34,3 +34,5 @@ they no longer show where it came from. A place that only a former place's forwa
 Its cost: In such a store, a rolled-back place that an older release had left gets the refusal too.
 
 Its test: `test_a_rehearsal_at_a_former_place_spares_the_original_though_its_checkout_followed_the_moves`, in the same file.
+
+What is left of this bug is larch-03.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import die_before_opening, idle
-from upkeep_helpers import ON_REQUEST, head_of, joined_records
+from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records
 
 from bucketlog import Conflict, Error, NotLive
 from bucketlog.maintenance.collection import collect
@@ -268,6 +268,59 @@ async def test_a_rehearsal_at_a_former_place_spares_the_original_though_its_chec
             await recover_to(node, to)
     await recover_to(node, NEW, force=True)
     assert set(open_places(world)) == {original, NEW}
+
+
+async def sleeper_at_an_emptied_place(world):
+    """Gives a checkout of the store, which has moved back, and one that slept through that."""
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)  # or the move would have no round
+    await a.run(a.db.move(NEW))
+    await (sleeper := await start_at(world, "sleeper", NEW, follow=False)).db.close()
+    await a.run(a.db.move(HOME))
+    await a.db.put("real", 1)
+    world.bucket.place(NEW).objects.clear()
+    return a, sleeper
+
+
+@pytest.mark.parametrize("then", ["nothing", "collection", "recovery", "move"])
+@virtual
+async def test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_that_moved_back(world, then):
+    a, sleeper = await sleeper_at_an_emptied_place(world)
+    if then == "recovery":
+        world.bucket.delete("head")
+        await recover_to(a, None)
+    await recover_to(sleeper, NEW, force=True)
+    if then == "collection":
+        await fill(a.db, 300)
+        await a.db.snapshot()
+        await a.db.gc(keep_history=0)
+    elif then == "move":
+        await a.run(a.db.move(THIRD))
+    world.bucket.place(NEW).delete("head")
+    for to in None, NEW:
+        with pytest.raises(NotLive, match="healthy original"):
+            await recover_to(sleeper, to, discard=True)
+    await recover_to(sleeper, NEW, force=True)
+    assert set(open_places(world)) == {THIRD if then == "move" else HOME, NEW}
+
+
+@pytest.mark.parametrize("writes", [0, 20])
+@virtual
+async def test_a_place_that_was_rolled_back_is_still_closed_after_a_forced_recovery_at_the_stores_own(world, writes):
+    a, b = await idle(world, "a", "b")
+    await a.db.put("k", 1)
+    earlier = dict(world.bucket.objects)
+    await a.run(a.db.move(NEW))
+    await a.db.close()
+    await (a := await start_at(world, "a", NEW, follow=False)).db.close()
+    world.bucket.place(NEW).objects.clear()
+    await recover_to(a, NEW, force=True)
+    world.bucket.objects = earlier
+    for n in range(writes):
+        await b.db.put("k", n)
+    world.bucket.place(NEW).delete("head")
+    await recover_to(a, NEW, discard=True)
+    assert open_places(world) == [NEW]
 
 
 @virtual

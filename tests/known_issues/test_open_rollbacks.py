@@ -3,7 +3,8 @@
 from contextlib import suppress
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
+from copies.places import HOME, NEW, open_places, recover_to, start_at
+from copies.test_former_places import sleeper_at_an_emptied_place
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_left_out import head_lost_after_a_rewound_rival, idle
 from copies.test_recovery_numbers import recover_and_write
@@ -11,7 +12,7 @@ from copies.test_rival_rounds import in_step
 from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
-from bucketlog import Diverged, HistoryGone, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, HistoryGone, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog.resets import recovery
@@ -84,3 +85,19 @@ async def test_a_recovery_keeps_its_checkouts_write_though_the_trail_of_a_rival_
     with suppress(Diverged):
         await recover_to(a, None)
         expect("order" in await joined_records(world), "it leapt to the rival's rewind")
+
+
+@open_bug("larch-03")
+@virtual
+async def test_a_sleepers_rehearsal_spares_an_original_that_has_collected_and_lost_its_trail(world):
+    world.tuning = ON_REQUEST
+    a, sleeper = await sleeper_at_an_emptied_place(world)
+    await recover_to(sleeper, NEW, force=True)
+    await fill(a.db, 300)
+    await a.db.snapshot()
+    await a.db.gc(keep_history=0)
+    world.bucket.delete(names.TRAIL)
+    world.bucket.place(NEW).delete("head")
+    with suppress(NotLive):
+        await recover_to(sleeper, NEW, discard=True)
+    expect(HOME in open_places(world), "it closed the healthy original")

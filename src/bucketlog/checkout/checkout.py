@@ -317,9 +317,12 @@ class Checkout:
         """The records after a past round, built beside the local copy."""
         return await view_at(self.client, self._local, head, snapshot, round)
 
-    async def is_proven_prefix(self, held: Position, head: Head) -> bool:
-        """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
-        return await self._replica.catch_up.is_proven_prefix(held, head)
+    async def is_proven_prefix(self, held: Position, head: Head, at: BucketClient | None = None) -> bool:
+        """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite.
+
+        `at` is a client of the place with that `head`, if it is not the checkout's.
+        """
+        return await self._replica.catch_up.is_proven_prefix(held, head, at)
 
     async def while_progressing(self, reading: Awaitable[T], what: str = "catch up with") -> T:
         """Raises `Unavailable` once a whole timeout passes in which no object arrives, and no slow one moves."""

@@ -84,6 +84,11 @@ def recorded_places(state: State) -> set[str]:
     return {each.url for each in _recorded(state)}
 
 
+def last_round_at(state: State, url: str) -> int:
+    """That of the forwarding address with which the store last left that place, or 0 if none is recorded."""
+    return max((each.round for each in _recorded(state) if each.url == url), default=0)
+
+
 def places_before(state: State, folder: Path, urls: Collection[str], endpoints: set[str]) -> list[str]:
     """The URLs that the store has left on the server with those names, where it has also been at `urls`.
 

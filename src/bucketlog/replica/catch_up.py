@@ -172,10 +172,10 @@ class CatchUp:
             await self._require_prefix(settled, head, is_damaged)
 
     async def _require_prefix(self, held: Position, head: Head, is_damaged: bool) -> None:
-        if await self._is_in_history(held, head):
+        if await self._is_in_history(self._client, held, head):
             return self._note_leap(held, head, is_by_records=divergence.require_ancestor(held, head))
         damage = None if is_damaged else await self._find_damage()
-        if is_remembered := await self._is_remembered(held, head):
+        if is_remembered := await self._is_remembered(self._client, held, head):
             self._note_leap(held, head, is_by_records=divergence.has_same_records(held, head))
         if damage and not is_remembered:
             finding = f"it is too old to compare with the log, and its records do not match its own digest ({damage})"
@@ -198,25 +198,26 @@ class CatchUp:
                     return settled if await self.is_proven_prefix(settled, head) else None
         return None
 
-    async def is_proven_prefix(self, held: Position, head: Head) -> bool:
+    async def is_proven_prefix(self, held: Position, head: Head, at: BucketClient | None = None) -> bool:
         """False if the bucket no longer has the evidence. Raises `Diverged` if it shows the opposite."""
-        return await self._is_in_history(held, head) or await self._is_remembered(held, head)
+        client = at or self._client
+        return await self._is_in_history(client, held, head) or await self._is_remembered(client, held, head)
 
-    async def _is_in_history(self, held: Position, head: Head) -> bool:
+    async def _is_in_history(self, client: BucketClient, held: Position, head: Head) -> bool:
         if divergence.require_ancestor(held, head):
             return True
         try:
-            async with aclosing(read_rounds(self._client, head, held.round, held.round + 1)) as batches:
+            async with aclosing(read_rounds(client, head, held.round, held.round + 1)) as batches:
                 async for frames in batches:
                     divergence.require_follows(held, frames[0])
         except HistoryGone:
             return False
         return True
 
-    async def _is_remembered(self, held: Position, head: Head) -> bool:
+    async def _is_remembered(self, client: BucketClient, held: Position, head: Head) -> bool:
         from bucketlog.stored_log.trail import is_on_trail
 
-        is_prefix = divergence.has_same_records(held, head) or await is_on_trail(self._client, head, held)
+        is_prefix = divergence.has_same_records(held, head) or await is_on_trail(client, head, held)
         if is_prefix is False:
             raise divergence.other_history(held)
         if is_prefix is None:

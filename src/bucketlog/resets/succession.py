@@ -8,14 +8,16 @@ from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Conflict, Unavailable
-from bucketlog.places.departures import Departure, came_from, places_before
+from bucketlog.errors import Conflict, Corrupt, Diverged, Unavailable
+from bucketlog.places.departures import Departure, came_from, last_round_at, places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
+from bucketlog.protocol.divergence import require_not_ahead
 from bucketlog.protocol.places import Forward, Handover, Home, closed_head, forward_in
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.resets.noted_home import remembered_home
+from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import mark_end, read_end_mark
 
@@ -130,6 +132,7 @@ class Predecessors:
                     if place.is_live and is_ours:
                         view = self._checkout.local.view()
                         is_left = came_from(view, self._checkout.folder, first, known, view.position.round)
+                        is_left = is_left and not await self._has_gone_on(place, last_round_at(view, first))
                         (found if is_left else self.maybe_originals).append(url)
                     # A checkout that followed several moves at once noted only the first place.
                     leads_here = is_ours and first in leading_here
@@ -139,6 +142,19 @@ class Predecessors:
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
+
+    async def _has_gone_on(self, place: Place, left_after: int) -> bool:
+        """Whether its log is proven to hold a round that the store made after it had left. No rollback gives it that.
+
+        Then the store has moved back, and this checkout's history parted from it at a recovery.
+        """
+        forks = (each.fork for each in noted_in(self._checkout.local.view()) if each.fork)
+        if (head := place.found.head) and (fork := next((at for at in forks if at.round > left_after), None)):
+            async with aclosing(place.client()) as client:
+                with suppress(Diverged, Corrupt):
+                    require_not_ahead(fork, head.position)
+                    return await self._checkout.is_proven_prefix(fork, head, client)
+        return False
 
     async def _look_at(self, url: str, server: BucketClient, remembered: Home | None = None) -> Place:
         """It is no copy if it takes writes under any name of its server, though not under the one in use."""
