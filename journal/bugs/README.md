@@ -1065,3 +1065,13 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [nutmeg-06](nutmeg-06-former-place-brings-back-its-key.md) | a former place that had lost its `head` too brought back its key | fixed |
 | [nutmeg-07](nutmeg-07-refused-key-gets-wrong-advice.md) | an unencrypted backup whose server lacks the store's key fails with the wrong advice | open |
 | [pine-01](pine-01-numbered-jobs-starve-a-transaction.md) | transactions that numbered their jobs from a counter did not take turns | fixed |
+| [larch-03](larch-03-sleepers-rehearsal-closes-the-original.md) | a rehearsal at a sleeper's own emptied place closes the original | partly fixed |
+| [larch-05](larch-05-leap-to-a-rivals-rewind.md) | recover` leaps to a rival history's rewind, and drops its checkout's writes | partly fixed |
+| [maple-02](maple-02-commits-that-share-a-counter-take-a-round-each.md) | commits with different prefixes that share a key take a round each | partly fixed |
+| [maple-03](maple-03-timeouts-of-a-line-add-up.md) | the timeouts of a line of wide writes added up | fixed |
+| [maple-04](maple-04-small-writes-wait-for-an-unread-attachment.md) | small writes wait while the combiner reads their process's large value | open |
+| [maple-05](maple-05-cancelled-write-lands-before-earlier-ones.md) | a cancelled write landed before earlier ones of its key | fixed |
+| [pine-02](pine-02-resubmission-ignores-its-timeout.md) | a far writer that submitted failing jobs again ignored its timeout | fixed |
+| [pine-03](pine-03-late-upload-replaces-a-live-trail.md) | a backup's plain upload replaced the trail of a place that had gone live | fixed |
+| [pine-04](pine-04-lost-submission-makes-an-empty-commit.md) | a transaction that lost the race for its job's id made an empty commit | fixed |
+| [pine-05](pine-05-loose-default-is-written-as-null.md) | a record that was put back gained a null that its type could not read | fixed |

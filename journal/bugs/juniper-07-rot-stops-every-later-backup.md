@@ -19,4 +19,4 @@ Test: `tests/copies/test_rotted_backups.py`.
 
 Still open: `backup` refuses a place whose `head` is damaged, deleted or unreadable. Only that `head` shows that the place
 is an earlier copy of this store, and not a live store or the last copy of other commits, so replacing it was not tried.
-By reading, `traits` that cannot be read stop it too. The test of this is in `tests/known_issues/test_open_needless_refusals.py`.
+So does a rotted trail, for [pine-03](pine-03-late-upload-replaces-a-live-trail.md). By reading, `traits` that cannot be read stop it too. The test of this is in `tests/known_issues/test_open_needless_refusals.py`.

@@ -8,6 +8,6 @@ Showed: `log: str = field(default=None, init=False)` was stored as null, which t
 
 Cause: Every field that only the class held was added.
 
-Fix: One with `init=False` is added only if its default is data other than `None`.
+Fix: Such a field is added only if its default is data other than `None`.
 
 Test: `test_writing_a_dataclass_leaves_out_its_helpers_and_changes_nothing_of_the_callers`, in `tests/api/test_unchanged_values.py`.

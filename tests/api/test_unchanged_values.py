@@ -358,3 +358,17 @@ async def test_writing_a_dataclass_leaves_out_its_helpers_and_changes_nothing_of
     await db.put("k", shared := Shared(build := Build()))
     assert (await db.get("k")).value == {"build": {"ok": True}} and shared.build is build
     assert (await db.get("k", type=Shared)).value == shared
+
+
+@virtual
+async def test_a_record_that_is_put_back_can_still_be_read_by_a_type_with_loose_defaults(world):
+    @dataclass
+    class Order:
+        n: int
+        note: str = None
+        cap: float = math.inf
+
+    db = (await world.start("a")).db
+    await db.put("k", {"n": 1})
+    await db.put("k", (await db.get("k", type=Order)).value)
+    assert (await db.get("k", type=Order)).value == Order(1)

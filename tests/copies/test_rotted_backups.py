@@ -45,7 +45,7 @@ def rot(world, monkeypatch, kind):
     return rotted
 
 
-@pytest.mark.parametrize("kind", ["/parts/", "/segments/", names.TRAIL, names.OUTPUTS])
+@pytest.mark.parametrize("kind", ["/parts/", "/segments/", names.OUTPUTS])
 @virtual
 async def test_a_backup_replaces_an_object_whose_metadata_has_rotted(monkeypatch, kind):
     with World(tuning=ON_REQUEST) as world:
@@ -84,4 +84,14 @@ async def test_none_goes_to_a_server_that_fails_every_read(monkeypatch):
         reading.release()
         with pytest.raises(Unavailable, match="Could not upload"):
             await backup
+        assert rotted
+
+
+@virtual
+async def test_none_replaces_the_trail_which_a_store_that_moves_there_would_extend(monkeypatch):
+    with World(tuning=ON_REQUEST) as world:
+        a = await backed_up(world)
+        rotted = rot(world, monkeypatch, names.TRAIL)
+        with pytest.raises(Unavailable, match="500"):
+            await a.run(a.db.backup(BACKUP))
         assert rotted

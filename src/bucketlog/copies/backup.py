@@ -538,9 +538,11 @@ class Copier:
     async def _mend(self, key: str, data: bytes) -> bool:
         """MinIO tests no condition on an object whose metadata has rotted, so only a plain upload replaces that.
 
-        A move sends none, since it might land after the place has opened.
+        A move sends none, since it might land after the place has opened. So might a backup's, and the trail changes.
         """
         to = self._to
+        if key == names.TRAIL:
+            return False
         if self._unread is None or not (_is_server_error(to.last_failure) and _is_server_error(await to.get(key))):
             return False
         if not isinstance(await to.get_start(names.HEAD, 1), Fetched) or await self._live_head():

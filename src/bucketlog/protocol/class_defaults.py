@@ -49,13 +49,13 @@ def _of_dataclass(value: Any) -> object:
     items, own, lacks_one = {}, getattr(value, "__dict__", None), False
     for field in fields(value):
         item, is_own = getattr(value, field.name, msgspec.UNSET), own is None or field.name in own
-        if item is not msgspec.UNSET and (is_own or field.init or _is_data(item)):
+        if item is not msgspec.UNSET and (is_own or _is_data(item)):
             items[field.name], lacks_one = item, lacks_one or not is_own
     return items | changed if (changed := _changed(items)) or lacks_one else value
 
 
 def _is_data(default: object) -> bool:
-    """A field with `init=False` may instead be for a helper, such as a logger, or a cache that is not filled yet."""
+    """It may instead be a helper, such as a logger, or a `None` that the field's own type would refuse to read."""
     try:
         return _encode(default) != b"null"  # as is infinity
     except TypeError:
