@@ -15,6 +15,10 @@ Three more (`alder`, `birch` and `cedar`) tried 66d667d, with much less than an 
 steps from 4384079 on the test store and MinIO, and opened the stores, backups and checkouts of d2eef10 and c3467f6. All of that worked.
 `fir` tried the last fixes of recovery and erasure. These testers still found new bugs, so the list is unlikely to be whole.
 
+Three more (`hazel`, `ivy` and `juniper`) tried 1fc4424 for about an hour, and made 17 finds. Eight tried the fixes that followed (`kauri`, `larch`, `maple`,
+`nutmeg`, `olive`, `pine`, `quince` and `rowan`), and made 39 more, most of them regressions. The fixes of voe-02, cedar-01 and loch-05 were undone for that.
+That of pond-02 took two rounds of mends, and the last has had no tester.
+
 No tester has yet tried to break these fixes, or one has only read them:
 
 - reef-02, reef-07, dusk-03, fetch-21, tide-07, wrong-60, ci-10, ci-12, sweep-03, sweep-04, sweep-05, stalls-05, stalls-06, other-29, other-45 and core-01.
@@ -26,13 +30,13 @@ No tester has yet tried to break these fixes, or one has only read them:
 
 The [main job](../docs/performance.md) ran in turn with 4384079, three times each.
 
-| Figure | 4384079 | e2868d4 |
+| Figure | 4384079 | 831ff46 |
 |---|---|---|
-| Visible p50, s | 0.277, 0.272, 0.278 | 0.301, 0.305, 0.311 |
-| Visible p99, s | 0.578, 0.557, 0.566 | 0.589, 0.617, 0.639 |
-| Saved p50, s | 0.190, 0.179, 0.185 | 0.317, 0.324, 0.317 |
-| Saved p99, s | 0.489, 0.424, 0.503 | 0.789, 0.753, 0.821 |
-| A month's bill, $ | 1,067, 1,071, 1,061 | 1,225, 1,229, 1,216 |
+| Visible p50, s | 0.271, 0.265, 0.287 | 0.304, 0.312, 0.298 |
+| Visible p99, s | 0.566, 0.555, 0.574 | 0.603, 0.606, 0.621 |
+| Saved p50, s | 0.188, 0.174, 0.193 | 0.330, 0.337, 0.320 |
+| Saved p99, s | 0.433, 0.437, 0.516 | 0.828, 0.894, 0.898 |
+| A month's bill, $ | 1,095, 1,092, 1,078 | 1,261, 1,204, 1,222 |
 
 At 975fe93, visible p99 had risen by 8%, the wait for a save by 60 to 70%, and the bill by 12%. At 516b7fd those were 9%, about 90% and 19%.
 The fixes were timed only together, and bursts and the full fleet not at all. Each bug's entry gives what else is known of its cost.
@@ -58,6 +62,13 @@ The fixes were timed only together, and bursts and the full fleet not at all. Ea
 | The 356 scripts at 66d667d | 342 passed. Nine need the wait off, three need another user, other-41 needs `--without`, and other-49 is open. |
 | The promise check at 66d667d, with the fresh seed 4101 | 150 passed. The 14 that overload the machine were skipped. |
 | CI at 7352791 | Five failures: three of the unfinished fix of tarn-02, which was undone, and two for documents that were not yet written. |
+| A recorded check at 7352791, by `elm` | 7 runs and 30,793 calls, with no loss or wrong answer. It found elm-01. |
+| CI at 1fc4424 | It passed once, and then failed on [ci-15](bugs/ci-15-test-damages-an-unused-table.md). Three runs of the 8,000 quicker tests, with folders listed in a random order, showed no other such test. |
+| CI at 909cd1b | Two failures, from a reworded prompt. Its old words were restored. |
+| Fresh seeds at 831ff46: 500 from 920000, and new examples for the 25 property tests | None failed. The storms had no fresh seed. |
+| The 356 scripts at 831ff46 | 345 passed. These failed or were undecided: loss-53, loss-54, loss-55, loss-61, loss-68, loss-69, loss-81, other-41, other-49, wrong-01, wrong-16. |
+| A recorded check at 831ff46, by `sallow` | 20 runs on the test store and MinIO, the main nine with 48,056 calls. No loss or wrong answer, and one overrun: sallow-01. Its rules name 147 of the 385 promises. Only the patch for quince-01, -02 and -05 came later. |
+| Upgrades at 831ff46, by `rowan` | The changelog's steps passed from all three releases, on both servers. |
 
 ## What is open
 
@@ -65,10 +76,10 @@ The README lists every open bug, and each entry says what was tried. These are t
 
 | State | Ids |
 |---|---|
-| Narrowed, or tried and failed | loss-79, loss-82, loss-72, loss-73, loss-59, race-05, mend-01, sieve-01, extra-01, labels-01, isle-05, apis-10, ness-06, dune-07, pond-02, reef-05, oxbow-01 |
-| No fix tried | oxbow-06, birch-01 |
+| Narrowed, or tried and failed | loss-79, loss-82, loss-72, loss-73, loss-59, larch-03, larch-05, rowan-03, birch-01, ivy-03, mend-01, sieve-01, extra-01, labels-01, isle-05, apis-10, ness-06, dune-07, pond-02, reef-05, oxbow-01 |
+| No fix tried | oxbow-06, rowan-01 |
 
-Some of the first have a fix left to try, as loss-82, race-05, mend-01, sieve-01 and pond-02 do.
+Some of the first have a fix left to try, as loss-82, rowan-03, mend-01, sieve-01 and pond-02 do.
 
 ## Tests that are less strict, or unsteady
 
@@ -134,3 +145,6 @@ These have since been made strict again.
 - By reading, a change from one KMS key to another leaves a backup's older objects under the first. `tx.patch` respells 10.50 as 10.5.
 - The mixed storm passed 16 runs before it joined CI, and not 20.
 - By reading, a transaction with the right of way could wait behind its own process's puts that are held back for it.
+- `BufferedReader(urlopen(...))` still imports a cut download. `get --json` piped to `import` turns absent keys into null records.
+- A checkout that slept through a move away and back can be told that a rolled-back former place is healthy. A former place that is rolled back to no `head` is not closed.
+- A dataclass's time with a historical zone offset is rounded to whole minutes. MinIO stops listing a backup's rotted object, so an erasure misses it.

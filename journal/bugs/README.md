@@ -1075,3 +1075,12 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [pine-03](pine-03-late-upload-replaces-a-live-trail.md) | a backup's plain upload replaced the trail of a place that had gone live | fixed |
 | [pine-04](pine-04-lost-submission-makes-an-empty-commit.md) | a transaction that lost the race for its job's id made an empty commit | fixed |
 | [pine-05](pine-05-loose-default-is-written-as-null.md) | a record that was put back gained a null that its type could not read | fixed |
+| [quince-01](quince-01-waiters-are-rescanned.md) | 2,000 commits in ten lines took 208 s of CPU | fixed |
+| [quince-02](quince-02-short-outage-fails-a-line.md) | one outage of 18 s failed 300 writes of a healthy line | fixed |
+| [quince-03](quince-03-ill-typed-default-is-written.md) | a default that does not fit its own field is written | open |
+| [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | open |
+| [quince-05](quince-05-prefixes-are-compared-in-pairs.md) | 2,000 commits of 50 prefixes each blocked the loop for 50 s | fixed |
+| [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | open |
+| [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | open |
+| [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | open |
+| [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | open |

@@ -267,7 +267,7 @@ class Committer:
         def is_moving() -> bool:
             nonlocal decided
             before, decided = decided, self._decided
-            return headway.was_made() or (decided != before and not place.follows_a_failure)
+            return headway.was_made() or (decided != before and place.failures_ahead < 2)
 
         try:
             async with self._env.timeout(timeout_s, unless=is_moving):

@@ -52,9 +52,11 @@ class Place:
         self._shared_other_keys = self._shared_keys - self.counters
         self._contested_counters = {key for key in self.counters if busy_keys[key] > busy_counters[key]}
         self._prefixes = request.prefixes
-        self.follows_a_failure = False  # the last that it waited for did not get through
+        self.may_overlap = True  # False if no prefix is at stake between it and any earlier write
+        self.failures_ahead = 0  # in a row, ending with the last that it waited for
         self.turn: asyncio.Future[None] | None = None  # once it waits
         self.holds: list[Place] = []
+        self.unchecked: list[Place] = []  # ahead of it when it began to wait, oldest last
 
     @property
     def is_called(self) -> bool:
@@ -72,11 +74,40 @@ class Place:
             self._shared_other_keys.isdisjoint(earlier.keys)
             and self._contested_counters.isdisjoint(earlier._other_keys)
         )
-        return shares_a_key or any(map(earlier._reaches, self._prefixes)) or any(map(self._reaches, earlier._prefixes))
+        if shares_a_key or not self.may_overlap:
+            return shares_a_key
+        return any(map(earlier._reaches, self._prefixes)) or any(map(self._reaches, earlier._prefixes))
 
     def _reaches(self, prefix: bytes) -> bool:
         at = bisect_left(names := self._sorted_names, prefix)
         return at < len(names) and names[at].startswith(prefix)
+
+
+class _BusyPrefixes:
+    """Tells once whether a new write needs its prefixes compared with each earlier one's."""
+
+    def __init__(self, keys: Counter[bytes]) -> None:
+        self._keys, self._prefixes = keys, Counter[bytes]()
+        self._starts: dict[int, Counter[bytes]] = {}  # of the busy keys and prefixes, for each length of a prefix
+
+    def add(self, place: Place) -> None:
+        """Before its keys are busy."""
+        for size in set(map(len, place._prefixes)) - self._starts.keys():
+            self._starts[size] = Counter(it[:size] for it in chain(self._keys.elements(), self._prefixes.elements()))
+        cut = {size: [it[:size] for it in chain(place.keys, place._prefixes)] for size in self._starts}
+        place.may_overlap = any(it in self._starts[len(it)] for it in place._prefixes) or any(
+            not self._prefixes.keys().isdisjoint(starts) for starts in cut.values()
+        )
+        for size, starts in cut.items():
+            self._starts[size].update(starts)
+        self._prefixes.update(place._prefixes)
+
+    def remove(self, place: Place) -> None:
+        _count_off(self._prefixes, place._prefixes)
+        if not self._prefixes:
+            self._starts.clear()
+        for size, starts in self._starts.items():
+            _count_off(starts, [it[:size] for it in chain(place.keys, place._prefixes)])
 
 
 class KeyOrder:
@@ -86,10 +117,12 @@ class KeyOrder:
         self._all: dict[Place, None] = {}  # oldest first
         self._blocking: dict[Place, None] = {}  # those that are wide, or have yet to join the line
         self._busy_keys, self._busy_counters = Counter[bytes](), Counter[bytes]()
+        self._busy_prefixes = _BusyPrefixes(self._busy_keys)
 
     @contextmanager
     def place(self, request: Request, is_wide: bool) -> Iterator[Place]:
         place, loop = Place(request, is_wide, self._busy_keys, self._busy_counters), asyncio.get_running_loop()
+        self._busy_prefixes.add(place)
         self._busy_keys.update(place.keys)
         self._busy_counters.update(place.counters)
         self._all[place] = self._blocking[place] = None
@@ -101,11 +134,12 @@ class KeyOrder:
             raise
         finally:
             del self._all[place]
+            self._busy_prefixes.remove(place)
             _count_off(self._busy_keys, place.keys)
             _count_off(self._busy_counters, place.counters)
             self._blocking.pop(place, None)
             for held in place.holds:
-                held.follows_a_failure = has_failed
+                held.failures_ahead = place.failures_ahead + 1 if has_failed else 0
             if place.holds:
                 call_on(loop, self._call, place.holds)  # a task that is dropped with its loop may end in any thread
 
@@ -118,6 +152,7 @@ class KeyOrder:
 
     async def wait_for_turn(self, place: Place) -> None:
         place.turn = (loop := asyncio.get_running_loop()).create_future()
+        place.unchecked = [*self._ahead_of(place)][::-1]
         loop.call_soon(self._call, [place])
         await place.turn
         self._pass(place)
@@ -132,12 +167,16 @@ class KeyOrder:
         for place in places:
             if place.turn is None or place.turn.done():
                 continue
-            in_the_way = (it for it in self._ahead_of(place) if (place.is_wide or not it.is_called) and place.meets(it))
-            if earlier := next(in_the_way, None):
-                earlier.holds.append(place)
+            while place.unchecked and not self._is_in_the_way(place.unchecked[-1], place):
+                place.unchecked.pop()
+            if place.unchecked:
+                place.unchecked[-1].holds.append(place)
             else:
                 place.turn.set_result(None)
                 places += _taken(place.holds) if place.is_called else ()
+
+    def _is_in_the_way(self, it: Place, place: Place) -> bool:
+        return (it in self._all if place.is_wide else it in self._blocking and not it.is_called) and place.meets(it)
 
     def _ahead_of(self, place: Place) -> Iterator[Place]:
         return takewhile(lambda it: it is not place, self._all if place.is_wide else self._blocking)
