@@ -1,7 +1,7 @@
 # Bugs
 
-Each has an entry: who found it, how it showed, its cause, any fix, and its test. The open ones are the README's
-[known issues](../../README.md#known-issues).
+Each has an entry: who found it, how it showed, its cause, any fix, and its test. The open ones are the
+[known issues](../../docs/known-issues.md).
 
 | Id | Bug | State |
 |---|---|---|

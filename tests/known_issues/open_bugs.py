@@ -1,4 +1,4 @@
-"""Marks the tests of the bugs in the README's known issues. Each test asks for the right behaviour.
+"""Marks the tests of the bugs in the known issues. Each test asks for the right behaviour.
 
 Only a `Symptom` is the expected failure. A plain `assert` checks the set-up, and fails the test as usual.
 """

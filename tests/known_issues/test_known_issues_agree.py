@@ -1,4 +1,4 @@
-"""The README's known issues, the journal's open bugs and the tests in this folder name the same bugs."""
+"""The known issues, the journal's open bugs and the tests in this folder name the same bugs."""
 
 import re
 from collections import Counter
@@ -22,8 +22,8 @@ def test_each_bug_has_one_entry_in_the_journal():
     assert [id for id, count in Counter(map(id_of, ENTRIES)).items() if count > 1] == []
 
 
-def test_the_readme_lists_the_open_bugs():
-    rows = re.findall(rf"^\| ({ID}(?:, {ID})*) \|", text_of("README.md"), re.MULTILINE)
+def test_the_manual_lists_the_open_bugs():
+    rows = re.findall(rf"^\| ({ID}(?:, {ID})*) \|", text_of("docs/known-issues.md"), re.MULTILINE)
     listed = [id for row in rows for id in row.split(", ")]
     assert sorted(listed) == sorted(map(id_of, open_entries()))
 
