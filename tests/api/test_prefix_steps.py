@@ -3,8 +3,9 @@
 import asyncio
 
 import pytest
+from noted import noted_on
 
-from bucketlog import Unfinished, write_ids
+from bucketlog import Unfinished
 from bucketlog.protocol import documents
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -105,7 +106,7 @@ async def test_a_delete_that_is_cancelled_between_steps_names_those_that_are_sav
         async def delete():
             with pytest.raises(asyncio.CancelledError) as cancelled:
                 await node.db.delete_prefix("r/", on_step=lambda _: asyncio.current_task().cancel())
-            return write_ids(cancelled.value)
+            return noted_on(cancelled.value)
 
         [id] = await node.run(delete())
         assert (await node.run(node.db.outcome(id))).commit == before + 1

@@ -103,7 +103,7 @@ with bucketlog.open() as db:
         db.put("a", "old")
     except KeyboardInterrupt as interrupt:
         db.put("a", "new")
-        print(*(db.outcome(id).saved for id in bucketlog.write_ids(interrupt)))
+        print(*(db.outcome(id).saved for id in bucketlog.checkout.noted_ids(interrupt)))
 """
 
 

@@ -4,9 +4,10 @@ import asyncio
 from random import Random
 
 import pytest
+from noted import noted_on
 from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, joined_records, records
 
-from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished, write_ids
+from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import differences, revert
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -272,7 +273,7 @@ async def test_an_unknown_step_is_not_taken_for_the_whole_revert(monkeypatch, ke
         mistake = await bulk_import(db, {f"k/{n:03d}": n for n in range(keys)})
         with cut_off_after_a_swap(world, skip=step - 1), pytest.raises(raised) as stopped:
             await db.revert(mistake)
-        assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
+        assert [(await db.outcome(id)).saved for id in noted_on(stopped.value)] == [True] * step
         assert "bucketlog outcome" not in str(getattr(stopped.value, "__notes__", ""))
         await db.revert(mistake, skip_changed=True)
         assert await values(db) == {}

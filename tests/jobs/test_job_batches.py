@@ -1,9 +1,10 @@
 """A change to more jobs than one commit can hold."""
 
 import pytest
+from noted import noted_on
 from upkeep_helpers import cut_off_after_a_swap
 
-from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished, write_ids
+from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.ledger import manage
 from bucketlog.leases.acquire import acquire
@@ -19,7 +20,7 @@ async def test_an_unknown_batch_is_not_taken_for_the_whole_change(world, monkeyp
     await db.commit(submit=[{"name": "job", "id": str(n)} for n in range(jobs)])
     with cut_off_after_a_swap(world, skip=step - 1), pytest.raises(raised) as stopped:
         await db.jobs.cancel_many(name="job")
-    assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True] * step
+    assert [(await db.outcome(id)).saved for id in noted_on(stopped.value)] == [True] * step
     await db.jobs.cancel_many(name="job")
     assert {(await db.jobs.show(str(n))).state for n in range(jobs)} == {"cancelled"}
 
@@ -59,4 +60,4 @@ async def test_a_saved_change_that_cannot_be_read_back_is_unfinished(world, monk
     with monkeypatch.context() as patch, pytest.raises(Unfinished) as stopped:
         patch.setattr(checkout_of(db), "read", read_until_it_is_saved)
         await getattr(db.jobs, call, db.break_lease)(call)
-    assert [(await db.outcome(id)).saved for id in write_ids(stopped.value)] == [True]
+    assert [(await db.outcome(id)).saved for id in noted_on(stopped.value)] == [True]

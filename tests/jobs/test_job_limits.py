@@ -7,9 +7,10 @@ from itertools import pairwise
 
 import pytest
 from job_world import apply_and_start, end_as_old_runner, holds_left, start_runner, until
+from noted import noted_on
 from upkeep_helpers import cut_off_after_a_swap
 
-from bucketlog import InvalidInput, write_ids
+from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, limits
@@ -220,7 +221,7 @@ def test_an_apply_that_is_interrupted_after_its_commit_names_it_and_runners_keep
             stall.setattr(limits, "enforce", lambda *_: asyncio.Event().wait())
             with pytest.raises(TimeoutError) as interrupted:
                 await asyncio.wait_for(db.apply(deploys.definition(limit=2)), 5)
-        assert [(await db.outcome(id)).commit for id in write_ids(interrupted.value)] == [submitted.commit + 1]
+        assert [(await db.outcome(id)).commit for id in noted_on(interrupted.value)] == [submitted.commit + 1]
         await db.work(deploys.definition(), concurrency=6, until_idle=True)
 
     run(scenario())

@@ -5,10 +5,11 @@ from contextlib import suppress
 from itertools import count
 
 import pytest
+from noted import noted_on
 from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of, recover
 
-from bucketlog import Error, LeaseLost, Unavailable, Unfinished, write_ids
+from bucketlog import Error, LeaseLost, Unavailable, Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -141,7 +142,7 @@ async def test_no_unknown_step_is_taken_for_the_whole_collection(keep_s):
                     await a.db.gc(keep_history=keep_s, remember=True)
                 break
             except Unfinished as error:
-                assert "may or may not be saved" in str(error) and len(write_ids(error)) == step + 1
+                assert "may or may not be saved" in str(error) and len(noted_on(error)) == step + 1
             assert (await a.db.gc(keep_history=keep_s, remember=True)).oldest_commit == (0 if keep_s else 30)
             assert head_of(world).index.history_s == keep_s
             await a.db.close()

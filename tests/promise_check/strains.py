@@ -15,6 +15,7 @@ from promise_check.storm import Storm
 from promise_check.world import send
 
 import bucketlog
+from bucketlog.checkout import noted_ids
 from bucketlog_lab.store import Fault
 
 MODULE = "promise_check.strains"
@@ -128,7 +129,7 @@ class Strained(Writer):
                 async with asyncio.timeout(self.random.choice([0.05, 0.5, 2, None, None, None])):
                     answer.update(effects(await db.commit(**txn)))
             except TimeoutError as error:
-                if ids := bucketlog.write_ids(error):
+                if ids := noted_ids(error.__cause__):
                     raise bucketlog.OutcomeUnknown("interrupted", *ids) from None
                 raise bucketlog.Unavailable("interrupted") from None
 

@@ -9,8 +9,9 @@ import os
 from random import Random
 
 import pytest
+from noted import noted_on
 
-from bucketlog import OutcomeUnknown, Unavailable, write_ids
+from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.loop import running_loop
@@ -63,7 +64,7 @@ async def ids_that_may_be_saved(writing):
     try:
         await writing
     except asyncio.CancelledError as error:
-        return write_ids(error)
+        return noted_on(error)
     except OutcomeUnknown as error:
         return [error.id]
     except Unavailable:

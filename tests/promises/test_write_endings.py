@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from noted import noted_on
 
 import bucketlog
 from bucketlog import HistoryGone, InvalidInput, OutcomeUnknown, Unavailable, aio
@@ -102,7 +103,7 @@ async def test_a_timeout_names_the_write_that_it_cut_short(write, fault, is_save
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1):
                 await (a.db.put("k", 2) if write == "put" else a.db.rewind(0))
-        [id] = aio.write_ids(timed_out.value)
+        [id] = noted_on(timed_out.value)
         await asyncio.sleep(5)  # it is withdrawn unasked, once its own request has timed out
         held.release()
         await asyncio.sleep(1)
@@ -118,7 +119,7 @@ async def test_a_write_that_was_cancelled_before_it_was_sent_names_nothing():
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1):
                 await a.db.put("k", 1)
-        assert aio.write_ids(timed_out.value) == []
+        assert noted_on(timed_out.value) == []
         await asyncio.sleep(10)
         assert (await a.db.sync()).commit == 0
 
@@ -143,7 +144,7 @@ async def test_a_cancelled_transaction_does_not_name_its_queue_ticket():
         [[removal], [ticket]] = [it.system_changes async for it in a.db.log(system=True) if it.system_changes]
         assert ticket.key == removal.key and ticket.key.startswith("turns/")
         assert removal.deleted and not ticket.deleted
-        assert aio.write_ids(timed_out.value) == []
+        assert noted_on(timed_out.value) == []
 
 
 @virtual

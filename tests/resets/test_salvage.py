@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
+from noted import noted_on
 from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, lose_spares, records, recover
 
@@ -80,6 +81,6 @@ async def test_an_interrupted_recovery_names_its_id(waits):
         with pytest.raises(TimeoutError) as interrupted:
             async with asyncio.timeout(5):
                 await bucketlog.aio.recover(a.machine.path, environment=a.env, bucket=a.bucket)
-        [id] = bucketlog.write_ids(interrupted.value)
+        [id] = noted_on(interrupted.value)
         outcome = await a.db.outcome(id)
         assert outcome.saved and outcome.commit == head_of(world).position.commit

@@ -5,23 +5,22 @@ import errno
 import os
 import signal
 import threading
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from random import Random
 
 import pytest
+from noted import noted_on
 from waiting import until_async
 from writer.held_swap import PLACES, value_after_ctrl_c
 
 import bucketlog
-from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio, write_ids
+from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.interface import Hint, Unknown
-from bucketlog.maintenance.maintainer import Maintainer
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.index import Configure
-from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.proposals import window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import naming, unsettled
@@ -103,7 +102,7 @@ async def test_a_write_that_begins_straight_after_a_cancel_stays_behind_the_canc
             try:
                 await a.db.put("k", "old")
             except asyncio.CancelledError as error:
-                named.extend(write_ids(error))
+                named.extend(noted_on(error))
                 raise
 
         async def change_of_mind():
@@ -120,69 +119,17 @@ async def test_a_write_that_begins_straight_after_a_cancel_stays_behind_the_canc
         assert (await a.db.get("k")).value == "new"
 
 
-@pytest.mark.parametrize("form", TOGETHER)
-@virtual
-async def test_timeouts_that_fire_together_each_name_all_of_their_own_writes_and_no_others(form):
-    with World() as world:
-        a = await world.start("a", max_staleness=0)
-        world.bucket.inject("hold_reply", "PUT", "head")
-        give_up_at = asyncio.get_running_loop().time() + 0.5
-
-        async def caller(prefix):
-            with pytest.raises(TimeoutError) as timed_out:
-                async with asyncio.timeout_at(give_up_at):
-                    await form(*(lambda n=n: a.db.add(f"{prefix}{n}") for n in range(3)))
-            return write_ids(timed_out.value)
-
-        named = await asyncio.gather(caller("x"), caller("y"))
-        world.bucket.heal()
-        for prefix, ids in zip("xy", named, strict=True):
-            assert len(saved := await saved_commits(a.db, ids)) == 3
-            assert saved == await versions(a.db, prefix)
-
-
-@pytest.mark.parametrize("form", [gathered, gathered_with_errors, grouped])
-@virtual
-async def test_a_timeout_names_a_write_whose_result_it_made_a_gather_or_a_group_drop(form):
-    with World() as world:
-        a = await world.start("a")
-        with pytest.raises(TimeoutError) as timed_out:
-            async with asyncio.timeout(5):
-                await form(lambda: asyncio.sleep(60), lambda: a.db.add("k"))
-        assert await saved_commits(a.db, write_ids(timed_out.value)) == {1}
-
-
-@pytest.mark.parametrize("form", [in_turn, *TOGETHER])
-@virtual
-async def test_a_timeout_does_not_name_the_write_of_an_earlier_one(form):
-    with World() as world:
-        a = await world.start("a")
-        world.bucket.inject("hold_reply", "PUT", "head")
-        for expected in 1, 0:
-            with pytest.raises(TimeoutError) as timed_out:
-                async with asyncio.timeout(0.5):
-                    await form(lambda expected=expected: a.db.add("k") if expected else asyncio.sleep(60))
-            assert len(write_ids(timed_out.value)) == expected
-
-
 @pytest.mark.parametrize("seed", range(12))
 @virtual
-async def test_whenever_writes_are_abandoned_the_next_stands_and_each_that_is_saved_is_named(seed):
+async def test_whenever_writes_are_abandoned_the_next_stands(seed):
     rng = Random(seed)
     with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
         a = await beside_a_combiner(world)
         for turn in range(3):
             fault = rng.choice(["hold", "hold_reply"]), "PUT", rng.choice(["", names.INBOX, "head"])
             held, keys = world.bucket.inject(*fault, client="a", count=rng.randint(1, 4)), [f"{turn}/0", f"{turn}/1"]
-            writes, named = [lambda key=key, db=a.db: db.put(key, "old") for key in keys], []
-
-            async def first(writes=writes, named=named):
-                try:
-                    await rng.choice([gathered, gathered_with_errors, grouped])(*writes)
-                except asyncio.CancelledError as error:
-                    named.append(write_ids(error))
-
-            writing = a.spawn(first())
+            writes = [lambda key=key, db=a.db: db.put(key, "old") for key in keys]
+            writing = a.spawn(rng.choice([gathered, gathered_with_errors, grouped])(*writes))
             await asyncio.sleep(rng.choice([0.001, 0.03, 0.3]) * rng.uniform(0.1, 2))
             if rng.random() < 0.3:
                 a.crash()
@@ -197,9 +144,6 @@ async def test_whenever_writes_are_abandoned_the_next_stands_and_each_that_is_sa
             world.bucket.heal()
             await asyncio.sleep(1)
             assert [(await a.db.get(key)).value for key in keys] == ["new", "new"]
-            logs = [[it async for it in a.db.log(key=key, after=0)] for key in keys]
-            old = {it.commit for log in logs for it in log if it.changes[0].value == "old"}
-            assert not named or await a.run(saved_commits(a.db, named[0])) == old
 
 
 @virtual
@@ -227,7 +171,7 @@ async def test_a_write_that_waits_out_an_outage_of_its_job_is_named():
             async with asyncio.timeout(40):
                 await a.db.add("k")
         world.bucket.heal()
-        assert await saved_commits(a.db, write_ids(timed_out.value)) == {1}
+        assert await saved_commits(a.db, noted_on(timed_out.value)) == {1}
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -340,7 +284,7 @@ async def test_outcome_is_unknown_while_it_cannot_be_told_whether_this_is_the_li
             await asyncio.wait_for(a.db.put("k", 1), 0.5)
         monkeypatch.setattr(checkout_of(a.db)._replica.residence, "require", unreachable)
         with pytest.raises(OutcomeUnknown) as unknown:
-            await a.db.outcome(*write_ids(timed_out.value))
+            await a.db.outcome(*noted_on(timed_out.value))
         assert "Nothing was written" not in str(unknown.value)
 
 
@@ -388,59 +332,6 @@ async def test_a_write_that_is_taken_back_from_its_host_does_not_pass_a_rewind(i
 
 
 # Real signals
-
-
-@pytest.mark.parametrize("ending", [KeyboardInterrupt, SystemExit])
-@pytest.mark.parametrize("form", [in_turn, gathered, grouped, "background"])
-def test_a_signal_that_ends_asyncio_run_names_the_write(url, tmp_path, monkeypatch, form, ending):
-    async def main():
-        async with aio.open(tmp_path) as db:
-            if form == "background":
-                task = asyncio.create_task(db.add("k"))
-                task.add_done_callback(lambda _: task.cancelled() or task.exception())
-                await asyncio.wait([task])
-            else:
-                await form(lambda: db.add("k"))
-
-    def end(*_):
-        raise ending
-
-    async def swap_and_signal(*arguments, swap=Replica.swap):
-        await swap(*arguments)
-        number = signal.SIGINT if ending is KeyboardInterrupt else signal.SIGUSR1
-        asyncio.get_running_loop().call_soon(signal.raise_signal, number)
-        await asyncio.Future()
-
-    bucketlog.init(url, tmp_path)
-    before = signal.signal(signal.SIGUSR1, end)
-    try:
-        with monkeypatch.context() as patch, pytest.raises(ending) as ended:
-            patch.setattr(Replica, "swap", swap_and_signal)
-            asyncio.run(main())
-    finally:
-        signal.signal(signal.SIGUSR1, before)
-    [id] = write_ids(ended.value)
-    with bucketlog.open(tmp_path) as db:
-        assert db.outcome(id).saved
-
-
-def test_a_signal_that_ends_run_until_complete_names_the_write(url, tmp_path, monkeypatch):
-    async def swap_and_signal(*arguments, swap=Replica.swap):
-        await swap(*arguments)
-        loop.call_soon(signal.raise_signal, signal.SIGINT)
-        await asyncio.Future()
-
-    async def main():
-        async with aio.open(tmp_path) as db:
-            await db.add("k")
-
-    bucketlog.init(url, tmp_path)
-    monkeypatch.setattr(Replica, "swap", swap_and_signal)
-    with asyncio.Runner() as runner:
-        loop = runner.get_loop()
-        with pytest.raises(KeyboardInterrupt) as ended:
-            loop.run_until_complete(main())
-        assert len(write_ids(ended.value)) == 1
 
 
 @pytest.mark.parametrize("raises", [False, True])
@@ -500,22 +391,6 @@ def test_an_interrupted_call_begins_no_write_until_its_handler_has_returned(url,
         signal.signal(signal.SIGUSR1, before)
 
 
-@pytest.mark.parametrize("message", [None, "why"])
-@pytest.mark.parametrize("count", [1, 3])
-@virtual
-async def test_a_cancel_that_takes_the_place_of_a_result_names_its_writes_and_no_earlier_ones(count, message):
-    with World() as world:
-        db, caller = (await world.start("a")).db, asyncio.current_task()
-        await asyncio.create_task(db.add("earlier"))
-        adding = asyncio.gather(*(db.add("n") for _ in range(count))) if count > 1 else asyncio.create_task(db.add("n"))
-        adding.add_done_callback(lambda _: caller.cancel(message))
-        with pytest.raises(asyncio.CancelledError) as raised:
-            await adding
-        caller.uncancel()
-        assert str(raised.value) == (message or "")
-        assert [(await db.outcome(id)).saved for id in write_ids(raised.value)] == [True] * count
-
-
 @pytest.mark.parametrize("ends", [True, False])
 def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url, tmp_path, monkeypatch, ends):
     """Once its id has a verdict in the log, no copy of it that is on its way can land."""
@@ -551,26 +426,6 @@ def test_a_handlers_blocking_write_settles_the_async_one_that_it_interrupted(url
             assert [commit.changes[0].value for commit in blocking.log(key="k", after=0)] == ["running", "stopped"]
     finally:
         signal.signal(signal.SIGUSR1, before)
-
-
-NESTINGS = {
-    "gather(gather)": lambda put, slow: asyncio.gather(asyncio.gather(put), slow),
-    "gather(wait_for)": lambda put, slow: asyncio.gather(asyncio.wait_for(put, 30), slow),
-    "group(wait_for)": lambda put, slow: grouped(lambda: asyncio.wait_for(put, 30), lambda: slow),
-    "wait_for(gather)": lambda put, slow: asyncio.wait_for(asyncio.gather(put, slow), 30),
-    "gather(wait_for(gather))": lambda put, slow: asyncio.gather(asyncio.wait_for(asyncio.gather(put), 30), slow),
-}
-
-
-@pytest.mark.parametrize("nested", NESTINGS.values(), ids=NESTINGS)
-@virtual
-async def test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers(nested):
-    with World() as world:
-        db = (await world.start("a")).db
-        with pytest.raises(TimeoutError) as timed_out:
-            async with asyncio.timeout(5):
-                await nested(db.put("k", 1), asyncio.sleep(60))
-        assert [(await db.outcome(id)).saved for id in write_ids(timed_out.value)] == [True]
 
 
 @pytest.mark.parametrize("cancels", [False, True])
@@ -637,24 +492,19 @@ def test_a_write_that_a_stopped_loop_has_left_is_settled_before_the_next(url, tm
 
     bucketlog.init(url, tmp_path)
     with asyncio.Runner() as runner, bucketlog.open(tmp_path) as blocking:
-        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as ended:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
             patch.setattr(Replica, "swap", stop_as_it_is_sent)
             runner.get_loop().run_until_complete(main())
-        [id] = write_ids(ended.value)
+        [id] = [it.id.hex() for each in unsettled._locking for it in each.writes]
         blocking.put("k", "stopped")
         assert any(frame.decision_on(bytes.fromhex(id)) for frame in checkout_of(blocking._inner).health.head.frames)
 
 
-@pytest.mark.parametrize("was_interrupted", [False, True])
-def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_given_out(
-    url, tmp_path, monkeypatch, was_interrupted
-):
+def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on(url, tmp_path, monkeypatch):
     async def stop_as_it_is_sent(*arguments, swap=Replica.swap):
         if asyncio.get_running_loop() is loop:
             sends.append(True)
-            if was_interrupted:
-                loop.call_soon(signal.raise_signal, signal.SIGINT)
-            elif len(sends) < 6:
+            if len(sends) < 6:
                 loop.stop()
             await asyncio.sleep(0)
             await asyncio.sleep(0)
@@ -672,21 +522,14 @@ def test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_
         while not writing.done():
             try:
                 loop.run_until_complete(writing)
-            except KeyboardInterrupt as error:
-                [id] = write_ids(error)
-                assert not blocking.outcome(id).saved
-                monkeypatch.undo()
             except RuntimeError:  # the loop was stopped
                 ids |= {write.id for each in unsettled._locking for write in each.writes}
                 blocking.put("other", 1)
-            except Unavailable:
-                assert was_interrupted
         assert len(ids) <= 2  # a third would mean that it was cancelled again
-        assert blocking.get("k").value == (None if was_interrupted else "running")
+        assert blocking.get("k").value == "running"
 
 
-@pytest.mark.parametrize("is_named", [False, True])
-def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url, tmp_path, monkeypatch, is_named):
+def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url, tmp_path, monkeypatch):
     async def fail_and_stop(*_):
         monkeypatch.undo()
         teammate.put("rival", 1)
@@ -708,16 +551,13 @@ def test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again(url
         loop = runner.get_loop()
         monkeypatch.setattr(Replica, "swap", fail_and_stop)
         writing = loop.create_task(main())
-        with pytest.raises(KeyboardInterrupt) as ended:
+        with pytest.raises(KeyboardInterrupt):
             loop.run_until_complete(writing)
-        [id] = (
-            write_ids(ended.value) if is_named else [it.id.hex() for each in unsettled._locking for it in each.writes]
-        )
+        [id] = [it.id.hex() for each in unsettled._locking for it in each.writes]
         blocking.put("other", 1)
         assert not blocking.outcome(id).saved
-        with pytest.raises(Unavailable) if is_named else nullcontext():
-            loop.run_until_complete(writing)
-        assert blocking.get("k").value == (None if is_named else "running")
+        loop.run_until_complete(writing)
+        assert blocking.get("k").value == "running"
         blocking.put("other", 2)
         frames = checkout_of(blocking._inner).health.head.frames
         assert sum(bool(frame.decision_on(bytes.fromhex(id))) for frame in frames) == 1
@@ -733,50 +573,7 @@ async def test_a_leases_own_commits_are_not_named_as_the_callers(fault, swaps_be
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1), db.lease("billing"):
                 pass
-        assert write_ids(timed_out.value) == []
-
-
-def named_when_signalled_at_first_swap(monkeypatch, main):
-    async def swap_and_signal(*arguments, swap=Replica.swap):
-        patch.undo()
-        await swap(*arguments)
-        runner.get_loop().call_soon(signal.raise_signal, signal.SIGINT)
-        await asyncio.Future()
-
-    with asyncio.Runner() as runner, monkeypatch.context() as patch:
-        patch.setattr(Replica, "swap", swap_and_signal)
-        with pytest.raises(KeyboardInterrupt) as ended:
-            runner.get_loop().run_until_complete(main())
-        return write_ids(ended.value)
-
-
-def test_a_signal_that_ends_run_until_complete_does_not_name_a_grant(url, tmp_path, monkeypatch):
-    async def main():
-        async with aio.open(tmp_path) as db, db.lease("billing"):
-            await db.add("paid", 100)
-
-    bucketlog.init(url, tmp_path)
-    assert named_when_signalled_at_first_swap(monkeypatch, main) == []
-
-
-@pytest.mark.parametrize("is_closing", [False, True])
-def test_a_signal_that_ends_run_until_complete_does_not_name_unasked_upkeep(url, tmp_path, monkeypatch, is_closing):
-    async def keep_up(*_, **__):
-        await checkouts[0].commit(Request(edit=Configure()))
-
-    async def main():
-        async with aio.open(tmp_path) as db:
-            checkouts.append(checkout_of(db))
-            if not is_closing:
-                await asyncio.Future()
-
-    checkouts = []
-    bucketlog.init(url, tmp_path)
-    monkeypatch.setattr("bucketlog.maintenance.overdue.is_overdue", lambda _: is_closing)  # before it can import a fake
-    monkeypatch.setattr(Maintainer, "run", keep_up)
-    monkeypatch.setattr("bucketlog.maintenance.maintainer.keep_up", keep_up)
-    monkeypatch.setattr("bucketlog.maintenance.chores.is_overdue", lambda _: is_closing)
-    assert named_when_signalled_at_first_swap(monkeypatch, main) == []
+        assert noted_on(timed_out.value) == []
 
 
 @virtual
@@ -792,7 +589,7 @@ async def test_a_timeout_that_closes_a_database_does_not_name_another_tasks_gran
         with pytest.raises(TimeoutError) as timed_out:
             async with asyncio.timeout(1), a.db:
                 await asyncio.Future()
-        assert write_ids(timed_out.value) == []
+        assert noted_on(timed_out.value) == []
         await asyncio.gather(holding, return_exceptions=True)
 
 

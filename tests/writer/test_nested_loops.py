@@ -66,16 +66,6 @@ def main():
 """,
         "Saved later",
     ),
-    "the interruption names its write": (
-        """
-def main():
-    task, error = ctrl_c_in(db.put("k", "running"))
-    [id] = bucketlog.write_ids(error)
-    assert not blocking.outcome(id).saved
-    report(task)
-""",
-        "Unavailable before",
-    ),
     "a rewind that was only blocked goes on, in a nested run too": (
         """
 async def block_it():

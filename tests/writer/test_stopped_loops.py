@@ -9,10 +9,11 @@ from contextlib import contextmanager, suppress
 
 import pytest
 import uvloop
+from noted import noted_on
 from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
 
 import bucketlog
-from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, threads, write_ids
+from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, threads
 from bucketlog.leases import releases
 from bucketlog.replica.replica import Replica
 from bucketlog.writer import calls
@@ -33,7 +34,7 @@ def both_databases(url, folder, new_loop=asyncio.new_event_loop, **blocking_opti
         db = runner.run(opened())
         yield runner.get_loop(), db, blocking
         runner.run(db.close())
-    assert not [run for run in calls.loop_runs() if run.folder.parent == folder]
+    assert not [run for run in calls._runs.values() if run.folder.parent == folder]
 
 
 @contextmanager
@@ -141,36 +142,21 @@ def test_a_write_that_is_taken_over_is_refused_as_it_would_have_been(url, tmp_pa
 
 
 @pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_the_id_under_which_another_sent_it_is_named(url, tmp_path, monkeypatch, is_cancelled, new_loop):
+def test_the_id_under_which_another_sent_it_is_named(url, tmp_path, monkeypatch, new_loop):
     async def named_if_cancelled():
         try:
             await db.add("k")
         except asyncio.CancelledError as error:
-            return write_ids(error)
+            return noted_on(error)
 
     with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
-        task, interruption = ctrl_c_at_first_swap(monkeypatch, loop, named_if_cancelled())
+        task, _ = ctrl_c_at_first_swap(monkeypatch, loop, named_if_cancelled())
         blocking.put("other", 1)
-        if is_cancelled:
-            task.cancel()
-        ids = loop.run_until_complete(task) if is_cancelled else write_ids(interruption)
+        task.cancel()
+        ids = loop.run_until_complete(task)
         assert [it.commit for it in map(blocking.outcome, ids) if it.saved] == [blocking.get("k").version]
         loop.run_until_complete(task)
         assert blocking.get("k").value == 1
-
-
-@pytest.mark.parametrize("new_loop", LOOPS.values(), ids=LOOPS)
-def test_a_write_of_which_no_id_was_named_is_never_sent(url, tmp_path, new_loop):
-    with both_databases(url, tmp_path, new_loop) as (loop, db, blocking):
-        task = loop.create_task(db.put("k", 1))
-        loop.call_soon(signal.raise_signal, signal.SIGINT)
-        with pytest.raises(KeyboardInterrupt) as ended:
-            loop.run_until_complete(task)
-        assert write_ids(ended.value) == []
-        with pytest.raises(Unavailable):
-            loop.run_until_complete(task)
-        assert not blocking.get("k").exists
 
 
 def test_a_write_is_saved_once_if_whoever_took_it_over_is_interrupted(url, tmp_path, monkeypatch):
@@ -187,7 +173,7 @@ def test_a_write_is_saved_once_if_whoever_took_it_over_is_interrupted(url, tmp_p
         monkeypatch.setattr(Replica, "swap", interrupt_once_it_is_sent_again)
         with pytest.raises(KeyboardInterrupt) as ended:
             blocking.put("other", 1)
-        assert write_ids(ended.value) == []
+        assert noted_on(ended.value) == []
         assert loop.run_until_complete(task) == blocking.get("k").value == 1
 
 
@@ -240,7 +226,7 @@ def test_a_transaction_that_was_overtaken_is_not_finished_by_a_second_write(url,
         step(loop)
         blocking.put("k", "later")
         resumed.set()
-        while not (task.done() or any(call.commits for run in calls.loop_runs() for call in run.calls)):
+        while not (task.done() or any(call.commits for run in calls._runs.values() for call in run.calls)):
             step(loop)
         blocking.put("other", 1)
         with pytest.raises(Unavailable):
@@ -256,24 +242,19 @@ def test_a_write_does_not_finish_a_later_one_ahead_of_itself(url, tmp_path):
         assert loop.run_until_complete(first).commit < later_loop.run_until_complete(second).commit
 
 
-@pytest.mark.parametrize("is_named", [False, True])
-def test_a_call_that_does_not_end_cannot_fail_the_later_writes_of_its_loop(url, tmp_path, is_named):
-    """Once `write_ids` has withdrawn it, they do not even wait: their timeout would outlast the test's."""
-
+def test_a_call_that_does_not_end_cannot_fail_the_later_writes_of_its_loop(url, tmp_path):
     async def interrupted(tx):
         asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
         await resumed.wait()
         tx.put("k", "earlier")
 
     async def opened():
-        return await aio.open(tmp_path, timeout=3000 if is_named else 3)
+        return await aio.open(tmp_path, timeout=3)
 
     with both_databases(url, tmp_path) as (loop, db, blocking):
         resumed, later = asyncio.Event(), loop.run_until_complete(opened())
-        with pytest.raises(KeyboardInterrupt) as ended:
+        with pytest.raises(KeyboardInterrupt):
             loop.run_until_complete(task := loop.create_task(db.transact(interrupted)))
-        if is_named:
-            assert write_ids(ended.value) == []
         loop.run_until_complete(asyncio.wait_for(later.put("k", "later"), 60))
         resumed.set()
         with pytest.raises(Unavailable):
@@ -294,7 +275,7 @@ def test_an_interruption_does_not_name_the_write_of_its_handler(url, tmp_path):
             db.transact(lambda _: signal.raise_signal(signal.SIGUSR1))
     finally:
         signal.signal(signal.SIGUSR1, before)
-    assert write_ids(ended.value) == []
+    assert noted_on(ended.value) == []
 
 
 def test_a_write_that_is_taken_over_stays_behind_its_own_threads_earlier_call(url, tmp_path):

@@ -8,8 +8,9 @@ from random import Random
 import pytest
 from listening import start_listening, waiting_at
 from msgspec.structs import replace
+from noted import noted_on
 
-from bucketlog import Conflict, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, write_ids
+from bucketlog import Conflict, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
@@ -213,7 +214,7 @@ async def test_a_write_that_never_reached_the_bucket_is_not_in_doubt():
         world.bucket.inject("unsent", "PUT")
         with pytest.raises(Unavailable) as refusal:
             await a.db.put("k", 1)
-        assert write_ids(refusal.value) == []
+        assert noted_on(refusal.value) == []
 
 
 @virtual
@@ -244,7 +245,7 @@ async def test_outcome_stays_unknown_while_the_log_cannot_be_read(fault):
         world.bucket.inject(fault)
         with pytest.raises(OutcomeUnknown) as unknown:
             await writing
-        [id] = write_ids(unknown.value)
+        id = unknown.value.id
         with pytest.raises(OutcomeUnknown):
             await b.db.outcome(id)
         world.bucket.heal()

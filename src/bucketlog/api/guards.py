@@ -19,8 +19,6 @@ def guard_methods(*classes: type) -> None:
 
 
 def guarded(function: Function) -> Function:
-    """It must be in this package, by which `write_ids` knows a task that is only a call of the API."""
-
     def call(*args: Any, **kwargs: Any) -> Any:
         try:
             return function(*args, **kwargs)

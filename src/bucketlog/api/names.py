@@ -18,7 +18,6 @@ from bucketlog.api.results import Upgrade as Upgrade
 from bucketlog.api.scans import Scan as Scan
 from bucketlog.api.transactions import Transaction as Transaction
 from bucketlog.api.views import View as View
-from bucketlog.checkout import write_ids as write_ids
 from bucketlog.errors import Conflict as Conflict
 from bucketlog.errors import Corrupt as Corrupt
 from bucketlog.errors import DiskError as DiskError

@@ -24,8 +24,8 @@ from bucketlog.writer.lineage import CallLineage as CallLineage
 from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt
 from bucketlog.writer.naming import naming_writes as naming_writes
+from bucketlog.writer.naming import noted_ids as noted_ids
 from bucketlog.writer.naming import witnessed_by as witnessed_by
-from bucketlog.writer.naming import write_ids as write_ids
 from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.order import blocked_loop as blocked_loop
 from bucketlog.writer.pending import CLOSED as CLOSED

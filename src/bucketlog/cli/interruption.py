@@ -9,7 +9,7 @@ import time
 from typing import Any
 
 from bucketlog.bucket.handshakes import command_loop
-from bucketlog.checkout import naming_writes, write_ids
+from bucketlog.checkout import naming_writes, noted_ids
 from bucketlog.cli.options import Run
 from bucketlog.cli.session import Session
 
@@ -103,4 +103,4 @@ class _Interruptible:
 
     def _report(self, number: int, error: BaseException) -> int:
         words = ["Interrupted.", *getattr(error, "__notes__", ()), self._session.advice]
-        return self._session.console.error("Interrupted", " ".join(words).rstrip(), 128 + number, ids=write_ids(error))
+        return self._session.console.error("Interrupted", " ".join(words).rstrip(), 128 + number, ids=noted_ids(error))

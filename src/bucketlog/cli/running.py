@@ -5,7 +5,7 @@ import signal
 import sys
 from functools import partial
 
-from bucketlog.checkout import Checkout, write_ids
+from bucketlog.checkout import Checkout, noted_ids
 from bucketlog.cli import logs
 from bucketlog.cli.console import Console, ReaderLeft
 from bucketlog.cli.interruption import run_until_interrupted
@@ -31,7 +31,7 @@ def run_and_report(words: list[str], call: Call) -> int:
         error.__traceback__ = None  # it holds the memory that the message needs
         advice = "Allow it more, or split the work. `bucketlog import` writes any number of records in one commit."
         words = ["The command ran out of memory.", *getattr(error, "__notes__", ()), advice]
-        return console.error("Error", " ".join(words), 1, ids=write_ids(error))
+        return console.error("Error", " ".join(words), 1, ids=noted_ids(error))
     except Exception:
         import traceback
 

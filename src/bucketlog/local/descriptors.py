@@ -15,9 +15,8 @@ class NoDescriptor(DiskError):
 def raise_if_shortage(error: OSError) -> None:
     if error.errno not in (errno.EMFILE, errno.ENFILE) or _is_from_callers_code(error):
         return
-    shortage = NoDescriptor(f"No file can be opened: {error.strerror}", advice="Close some, or raise `ulimit -n`.")
-    shortage.__cause__, shortage.__suppress_context__ = error, False  # so that `write_ids` looks at the cause
-    raise shortage
+    advice = "Close some, or raise `ulimit -n`."
+    raise NoDescriptor(f"No file can be opened: {error.strerror}", advice=advice) from error
 
 
 def _is_from_callers_code(error: OSError) -> bool:

@@ -11,9 +11,8 @@ import os
 import sys
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from functools import partial
 from itertools import count
 from pathlib import Path
 from traceback import walk_stack
@@ -23,7 +22,6 @@ from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.writer.awaiters import UnderWay, naming_to_shields
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
@@ -72,13 +70,11 @@ class Call:
         self.number = next(_call_numbers)
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
-        self.is_withdrawn = False  # it may draw no other id, as when its caller has been given them
-        self.fixed_ids: set[bytes] | None = None  # it goes on, but only under those, which a caller has been given
+        self.is_withdrawn = False  # it may draw no other id
         self.is_one_commit = False  # it writes nothing after that
         self.runs_callers_code = False  # whose calls are new ones, though they share its place
         self.rewound: tuple[bytes, bytes] | None = None  # from one lineage to another
         self.depth = 0  # of the blocks that are open in it, in any task
-        self.past_senders: list[Sender] = []
 
     def check(self) -> None:
         """Raises unless it may send a write."""
@@ -91,22 +87,6 @@ class Call:
     def is_running_here(self) -> bool:
         """Whether it is under way on the running loop, and may still write."""
         return self.run.loop is asyncio.get_running_loop() and self.depth > 0 and not self.is_withdrawn
-
-    def withdraw(self) -> list[WriteState]:
-        """Gives all of its writes that were or may yet be sent."""
-        self.is_withdrawn = True  # first: a sender draws an id, and then checks this
-        return self._writes(self.past_senders)
-
-    def fix_ids(self, past_senders: list["Sender"]) -> list[WriteState]:
-        """Likewise, but they go on for as long as they need no other id. It works after the call's end too."""
-        self.fixed_ids = self.fixed_ids or set()  # first, as above
-        writes = self._writes(past_senders)
-        self.fixed_ids = self.fixed_ids or {write.id for write in writes}
-        return writes
-
-    def _writes(self, past_senders: list["Sender"]) -> list[WriteState]:
-        senders = [sender for commit in list(self.commits) for sender in commit.senders] + past_senders
-        return [write for sender in senders if (write := sender.exposed_write())]
 
 
 class Sender:
@@ -138,8 +118,6 @@ class Claim(NamedTuple):
         """Raises unless it may send a write."""
         if call := self.commit.call:
             call.check()
-            if call.fixed_ids is not None and not (self.sender.write and self.sender.write.id in call.fixed_ids):
-                raise Unavailable(_WITHDRAWN)
         if self.number + 1 in self.commit.history:
             raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
 
@@ -196,7 +174,6 @@ class OpenCommit:
         while self.outcome is None:
             self.history.setdefault(len(self.history), Error(_WITHDRAWN))
         if self.call:
-            self.call.past_senders += self.senders
             del self.call.commits[self]
 
 
@@ -248,14 +225,11 @@ def as_one_call(folder: Path, lineage: CallLineage) -> Iterator[None]:
         lineage = _lineage.get()
     call.depth += 1
     token, lineage_token = _call.set(call), _lineage.set(lineage)
-    under_way = UnderWay(partial(call.fix_ids, call.past_senders))
     try:
-        with naming_to_shields(under_way) if call.depth == 1 else nullcontext():
-            yield
+        yield
     finally:
         call.depth -= 1
         if not call.depth:
-            call.past_senders = []  # tasks that were started within it have a copy of the context
             call.task = None
             del call.run.calls[call]
             if not call.run.calls:
@@ -286,11 +260,6 @@ def outside_any_call() -> Iterator[None]:
             _call.reset(token)
 
 
-def loop_runs() -> list[LoopRun]:
-    """Those with calls under way, oldest first."""
-    return list(_runs.values())
-
-
 def earlier_runs() -> list[tuple[LoopRun, list[Call]]]:
     """The earlier calls that the current one may not simply run beside: its own loop's, and those that stand still.
 
@@ -299,7 +268,7 @@ def earlier_runs() -> list[tuple[LoopRun, list[Call]]]:
     if len(_runs) < 2 or (call := current_call()) is None:
         return []
     earlier: list[tuple[LoopRun, list[Call]]] = []
-    for run in reversed(loop_runs()):
+    for run in reversed(list(_runs.values())):
         is_around_it = run.loop is call.run.loop and run.is_current  # if runs are nested
         if run.folder == call.run.folder and run is not call.run and not is_around_it:
             is_ahead = run.loop is call.run.loop or any(run.thread == later.thread for later, _ in earlier)

@@ -39,7 +39,7 @@ from bucketlog.writer.commit import Committer
 from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
-from bucketlog.writer.naming import enlist, internal_writes, naming_to_awaiters
+from bucketlog.writer.naming import enlist, internal_writes, naming_writes
 from bucketlog.writer.order import CHECK_S, in_callers_order
 from bucketlog.writer.pending import OutOfOrder, Write
 from bucketlog.writer.unsettled import UnsettledWrites
@@ -79,7 +79,7 @@ class Sequencer:
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
         left_s = self._client.env.patience(timeout_s)
-        with naming_to_awaiters():
+        with naming_writes():
             decision = await self._commit_through_outages(
                 partial(OpenCommit, request, lineage, fences, large), timeout_s
             )
@@ -110,7 +110,7 @@ class Sequencer:
         except TimeoutError:
             if calls is oldest and (stuck := [call for call in calls if call.is_running_here]):
                 for call in stuck:
-                    call.withdraw()
+                    call.is_withdrawn = True
                 return await self.behind_earlier_calls(timeout_s, may_follow)
             raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
         return ()

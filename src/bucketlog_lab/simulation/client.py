@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
-from bucketlog import write_ids
+from bucketlog.checkout import noted_ids
 from bucketlog_lab.checker import Violation
 from bucketlog_lab.checker.events import Event, Reply, Troubled
 from bucketlog_lab.checker.recorder import Recorder
@@ -106,7 +106,7 @@ class Client(Caller):
 
     def _note_interruption(self, id: str, error: asyncio.CancelledError) -> None:
         """An interruption that names no write says that nothing was saved. The audit settles one that it names."""
-        if named := write_ids(error):
+        if named := noted_ids(error):
             self.in_doubt[id] = named[-1]
         self.record(Reply, id=id, status="unknown" if named else "refused", error="Cancelled")
 

@@ -9,8 +9,8 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from noted import noted_on
 
-from bucketlog import write_ids
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.contention import PlaceInQueue
 from bucketlog.errors import DiskError, Diverged, Error, HistoryGone, OutcomeUnknown, Unavailable
@@ -287,7 +287,7 @@ async def test_an_import_that_is_cancelled_as_it_tidies_up_names_its_saved_write
         importing.cancel()
         with pytest.raises(asyncio.CancelledError) as cancelled:
             await importing
-        [id] = write_ids(cancelled.value)
+        [id] = noted_on(cancelled.value)
         assert (await a.db.outcome(id)).saved
 
 
@@ -350,7 +350,7 @@ async def test_a_call_that_is_cancelled_after_its_commit_names_it(call):
         work = a.db.gc(keep_history=5, remember=True) if call == "gc" else getattr(a.db.jobs, call)("one")
         with mock.patch.object(Checkout, "commit", commit), pytest.raises(asyncio.CancelledError) as cancelled:
             await (calling := a.spawn(work))
-        outcomes = [await a.db.outcome(id) for id in write_ids(cancelled.value)]
+        outcomes = [await a.db.outcome(id) for id in noted_on(cancelled.value)]
         assert outcomes and outcomes[-1].saved and outcomes[-1].commit == before + 1
 
 
