@@ -89,7 +89,7 @@ def test_the_command_says_whom_it_waits_for_and_upgrades_once(expected, tmp_path
     assert "pass --yes" in run("upgrade", code=2)
     assert "Waiting until no lease is held" in run("upgrade", "--yes", "--wait", "1.5", code=5)
     assert json.loads(run("upgrade", "--yes", "--force", "--json"))["from_format"] == 1
-    assert "already in format 3" in run("upgrade")
+    assert "already in format 4" in run("upgrade")
     run("put", "k", "1")
 
 

@@ -9,7 +9,6 @@ from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
 from upkeep_helpers import head_of, recover
 
 from bucketlog import aio
-from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.places import is_end_mark
 from bucketlog_lab.simulation import true_time, virtual
 
@@ -117,10 +116,11 @@ async def test_a_recovery_goes_past_end_marks_and_takes_the_writes_that_only_spa
 
 
 @virtual
-async def test_this_format_has_a_sample_with_layers_that_opens_whole_and_takes_writes():
-    async with released_places(format=FORMAT_VERSION) as (world, expected):
+async def test_a_draft_of_format_3_with_layers_opens_whole_and_takes_writes_once_upgraded():
+    async with released_places(format=3) as (world, expected):
         for name, url in ("checkout", HOME), ("new", HOME), ("reader", BACKUP), ("away", FIRST):
             await assert_whole(db := (await start_at(world, name, url)).db, expected)
             await db.verify(bucket=True)
         assert not head_of(world).index.snapshots[-1].is_base
+        await db.upgrade(force=True)
         assert (await db.commit(add={"count": 1})).totals == {"count": 31}

@@ -153,7 +153,7 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written(form
         watching.cancel()
 
 
-@pytest.mark.parametrize("state", ["damaged", "has seen format 3"])
+@pytest.mark.parametrize("state", ["damaged", "has seen format 4"])
 @in_each_older_format
 @virtual
 async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(format, state, monkeypatch):
@@ -206,7 +206,7 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
     async with released() as (world, expected):
         follower, owner, before = await world.start("checkout"), await world.start("owner"), contents(world)
         last, done = head_of(world).position.commit, await owner.db.upgrade(force=True)
-        assert (done.from_format, done.to_format, done.commit) == (1, 3, last + 1)
+        assert (done.from_format, done.to_format, done.commit) == (1, 4, last + 1)
         changed = {key for (url, key), body in contents(world).items() if before.get((url, key)) != body}
         spares = {key for key in changed - {names.UPGRADE_GUARD} if "/segments/" in key}
         assert len(spares) <= 2 and not any((HOME, key) in before for key in spares)
@@ -216,13 +216,13 @@ async def test_the_upgrade_is_one_swap_and_checkouts_download_no_snapshot():
         await follower.db.sync()
         assert not [it for it in world.bucket.requests if it.client == follower.name and "/parts/" in it.key]
         for db in follower.db, (await world.start("new")).db, (await start_at(world, "away", FIRST)).db:
-            await assert_whole(db, expected, ["upgrade to format 3"])
+            await assert_whole(db, expected, ["upgrade to format 4"])
         assert (await follower.db.commit(add={"count": 1})).commit == done.commit + 1
         await follower.db.verify(bucket=True)
         assert (await owner.db.jobs.show("finished")).attempts[0].outcome == "done"
 
         before, again = contents(world), await owner.db.upgrade()
-        assert (again.from_format, again.holders) == (3, []) and contents(world) == before
+        assert (again.from_format, again.holders) == (4, []) and contents(world) == before
         await owner.db.backup(BACKUP)
         assert (await (await start_at(world, "reader", BACKUP)).db.get("count")).value == 31
 
@@ -346,10 +346,10 @@ def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(format
             doomed.crash()
             world.bucket.heal()
             await asyncio.sleep(1)
-            db, is_upgraded = (await world.start("checkout", follow=False)).db, head_of(world).format == 3
-            await assert_whole(db, expected, ["upgrade to format 3"] * is_upgraded)
+            db, is_upgraded = (await world.start("checkout", follow=False)).db, head_of(world).format == 4
+            await assert_whole(db, expected, ["upgrade to format 4"] * is_upgraded)
             await db.upgrade(force=True)
-            await assert_whole(db, expected, ["upgrade to format 3"])
+            await assert_whole(db, expected, ["upgrade to format 4"])
             await asyncio.sleep(6)
             assert holders.have_stopped and await db.put("k", 1)
             return bool(hang.fired), is_upgraded
@@ -377,7 +377,7 @@ async def test_two_upgrades_at_once_make_one_commit(format):
     async with released(format=format) as (world, expected):
         a, b = await world.start("a"), await world.start("b")
         await asyncio.gather(a.db.upgrade(force=True), b.db.upgrade(force=True))
-        await assert_whole(a.db, expected, ["upgrade to format 3"])
+        await assert_whole(a.db, expected, ["upgrade to format 4"])
 
 
 @in_each_older_format
@@ -403,7 +403,7 @@ async def test_from_far_away_it_takes_a_turn_from_busy_writers_and_loses_none_of
                 await db.upgrade(force=True)
             combiner.task.cancel()
         await db.upgrade(force=True)
-        await assert_whole(db, expected, ["upgrade to format 3", *["old"] * combiner.rounds])
+        await assert_whole(db, expected, ["upgrade to format 4", *["old"] * combiner.rounds])
         with suppress(asyncio.CancelledError):
             await combiner.task
 
@@ -440,7 +440,7 @@ async def test_an_old_backup_is_read_copied_and_recovered_from_but_not_upgraded(
         world.bucket.objects.clear()
         helper = node.machine.new_node()
         done = await aio.recover(node.machine.path, to=NEW, environment=helper.env, bucket=node.bucket)
-        assert "format 3" in done.finding
+        assert "format 4" in done.finding
         db = (await start_at(world, "new", NEW)).db
         found = await describe(db)
         assert [found[it] == expected[it] for it in ("records", "schedules")] == [True, True] and await db.put("k", 1)
@@ -457,7 +457,7 @@ async def test_a_store_that_lost_its_old_head_is_recovered(loss):
             world.bucket.delete("head")
         else:
             world.bucket.write("head", b"x" + world.bucket.read("head")[1:])
-        assert "format 3" in (await recover(node)).finding
+        assert "format 4" in (await recover(node)).finding
         assert (await describe(db := (await world.start("new")).db))["records"] == expected["records"]
         assert loss == "deleted" or head_of(world).index.lineages[:-1] == old.index.lineages
         assert await db.put("k", 1)
@@ -470,7 +470,7 @@ async def test_an_old_checkout_that_has_only_read_can_recover_the_store():
         await (await world.start("owner", follow=False)).db.upgrade(force=True)
         await (reader := await world.start("checkout", follow=False)).db.sync()
         world.bucket.delete("head")
-        assert "format 3" not in (await recover(reader)).finding
+        assert "format 4" not in (await recover(reader)).finding
         assert (await describe((await world.start("new")).db))["records"] == expected["records"]
 
 

@@ -32,7 +32,7 @@ def filled(fields, *defaults):
 
 def payload(kind, data):
     magic, version, found_kind, _, _, size = struct.unpack_from("<4sBB16s8sI", data)
-    assert (magic, found_kind) == (b"BKLG", kind) and version in (1, 2, 3)
+    assert (magic, found_kind) == (b"BKLG", kind) and version in (1, 2, 3, 4)
     assert xxh3_128_digest(data[: 34 + size]) == data[34 + size : 50 + size]
     return data[34 : 34 + size]
 
@@ -85,8 +85,8 @@ def read_store(get):
     (store_id, _, _, commit, last_chain, digest, log_bytes, _), *fields = decode(front)
     _, _, _, frames_bytes, (origin, _), *_ = fields
     trailer = head[log_bytes - origin :]
-    assert head[4] == 3 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
-    assert xxh3_64_digest(store_id + last_chain + trailer[:-9], seed=3) == trailer[-9:-1]
+    assert head[4] == 4 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
+    assert xxh3_64_digest(store_id + last_chain + trailer[:-9], seed=4) == trailer[-9:-1]
     inline = head[log_bytes - frames_bytes - origin : log_bytes - origin]
     _, snapshots, segments, *_ = decode(payload(INDEX, head[50 + len(front) :]))
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)

@@ -186,7 +186,8 @@ def exact_bytes():
     verdicts += [verdict.TOO_COSTLY, verdict.MALFORMED, verdict.ANNOUNCED]
     return {
         "envelope 2": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload", 2),
-        "envelope 3": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
+        "envelope 3": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload", 3),
+        "envelope 4": encoding.wrap(kind.POST, AT.store_id, AT.lineage, b"payload"),
         "trailer 2": HEADER.trailer(2),
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, len(verdict)]),

@@ -17,7 +17,8 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, NO_LINEA
 
 _REVOKED: Final = b"revoked"
 _DEPARTED: Final = b"left at "
-_OUTDATED: Final = _DEPARTED + b"the upgrade"
+# Format 3 takes the first for a renewal, so it would not stop a holder of that format.
+_OUTDATED: Final = _DEPARTED + b"the upgrade", _DEPARTED + b"format "
 _ARRIVED: Final = b"came at "
 _EXCLUDING: Final = b"excluding "
 _COUNTER_BYTES: Final = 8
@@ -86,7 +87,7 @@ def arrival(store_id: bytes, key: str, round: int) -> bytes:
 
 def outdating(store_id: bytes, key: str) -> bytes:
     """A holder of an older format takes it for a departure, and cannot renew. To a watcher it is the last renewal."""
-    return _body(store_id, key, _OUTDATED + b" to format %d" % FORMAT_VERSION, 1)
+    return _body(store_id, key, _OUTDATED[-1] + b"%d" % FORMAT_VERSION, 1)
 
 
 def _renewal(counter: int, exclusions: Exclusions, stands_for: str = "", first_break_at: float = 0.0) -> bytes:

@@ -30,13 +30,12 @@ from bucketlog.places.departures import recording_noted
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, unwrap_first, wrap
-from bucketlog.protocol.format_1 import turn_request
+from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
 from bucketlog.protocol.frames import Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Request, Turn, new_id
+from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Request, new_id
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back
@@ -69,16 +68,18 @@ class Upgrader:
         """It changes nothing in the store."""
         head = await self._checkout.head()
         if home := original_of(self._client.bucket, head.index.home, self._checkout.folder):
-            await self._require_same_anchor(head, home)
+            await self._require_same_server(head, home)
         if head.format != FORMAT_VERSION:
             await self._survey()
         return head
 
-    async def _require_same_anchor(self, head: Head, home: Home) -> None:
-        """Format 1 takes no change of endpoints. It knows its home by the anchor's date, which a clone has too."""
+    async def _require_same_server(self, head: Head, home: Home) -> None:
+        """An older format takes no change of endpoints, so the upgrade must list this one."""
         bucket = self._client.bucket
-        may_be_home = head.format != FORMAT_VERSION and home.is_live_at(bucket.url)
-        if not (may_be_home and (anchor := await self._client.listed(names.ANCHOR)) and anchor.modified == home.id):
+        may_be_home = head.format < FORMAT_VERSION and home.is_live_at(bucket.url)
+        if may_be_home and head.format < 3:  # its home has the anchor's date, as a clone's does
+            may_be_home = (anchor := await self._client.listed(names.ANCHOR)) is not None and anchor.modified == home.id
+        if not may_be_home:
             raise not_home(bucket, home)
         if not self._is_vouched_for:
             raise NotLive(
@@ -202,7 +203,7 @@ class Upgrader:
             if head.unsealed():
                 await spare_unsealed(client, head)
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
-            index = replace(head.index, home=home)
+            index = replace(head.index, home=home, waits_for_spares=True)
             left = moves.writes if (moves := self._recording_moves(view)) else None
             body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning, added=left).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
@@ -232,11 +233,12 @@ class Upgrader:
         """Far from a busy store, a swap never wins a race."""
         at, turn_s = head.position, _TURN_S + 4 * self._client.latency_s
         id, expires = self._new_id(at), self._client.time() + turn_s
-        if head.format == 1:
-            ring = turn_request(at, id, expires, turn_s)
+        turn_ms = round(1000 * turn_s)
+        if head.format == 1:  # each is spelt out, since today's posts may differ
+            post: object = id[-8:], expires, [], [], (id, at.round, at.chain, "", None), turn_ms
         else:
-            turn = Turn(id, at.round, at.chain, min(LONGEST_WAIT_MS, round(1000 * turn_s)))
-            ring = Post(id[-8:], expires, [turn]).encode(at, head.format)
+            post = id[-8:], expires, [(1, id, at.round, at.chain, min(LONGEST_WAIT_MS, turn_ms))]
+        ring = wrap(Kind.POST, at.store_id, at.lineage, pack(post), head.format)
         await self._client.bucket.put(names.BELL, ring, replaces=WHATEVER, timeout_s=REQUEST_TIMEOUT_S)
 
     async def _stop_renewals(self, grant: Grant) -> None:

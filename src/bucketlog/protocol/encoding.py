@@ -15,7 +15,7 @@ from bucketlog.errors import Corrupt, Error, InvalidInput
 
 T = TypeVar("T")
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
 FORMATS: Final = range(1, FORMAT_VERSION + 1)  # that this release reads
 NO_LINEAGE: Final = bytes(8)
 MAX_EXPANDED_BYTES: Final = 256 << 20

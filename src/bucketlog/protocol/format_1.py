@@ -7,7 +7,7 @@ from msgspec import Raw, Struct, json
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import Kind, unpack, unwrap
 from bucketlog.protocol.frames import Frame, require_chained, whole_frames
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, Index, Lineage, SnapshotRef
 from bucketlog.protocol.places import Home
@@ -15,7 +15,6 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
 
 _HOME = "init at "  # and then JSON, in the first lineage's cause
-GUARD = "lineages/00/segments/999999999999999-upgraded"  # the upgrade to format 2 left it
 
 
 class _Front(Struct, array_like=True):
@@ -62,9 +61,3 @@ def old_index(payload: bytes) -> Index:
         old.lineages[0] = replace(first, cause="init")
     stored = old.lineages, old.snapshots, old.segments, old.sealed_through, old.floor
     return Index(*stored, old.history_s, old.attached_bytes, old.collected, home)
-
-
-def turn_request(at: Position, id: bytes, expires: float, turn_s: float) -> bytes:
-    """A post for the bell, which has the writers of format 1 leave the next round alone for that long."""
-    turn = id, at.round, at.chain, "", None
-    return wrap(Kind.POST, at.store_id, at.lineage, pack((id[-8:], expires, [], [], turn, round(1000 * turn_s))), 1)

@@ -101,6 +101,11 @@ class Head(Struct, frozen=True):
     format: int = FORMAT_VERSION  # in which it was found
     mirror: MirrorInfo | None = None
 
+    @property
+    def names_spares_ahead(self) -> bool:
+        """Whether its rounds' spares are named for the round before. Until format 3, each writer chose."""
+        return self.format >= 3 and self.index.waits_for_spares
+
     def header(self) -> HeadHeader:
         header = self._header(_front_bytes(pack(self.index)))
         return header if self.format == FORMAT_VERSION else replace(header, origins=None)
@@ -229,7 +234,7 @@ class HeadBytes:
         self._data = data
         if self._front.version == FORMAT_VERSION:
             self.header = unpack(self._front.payload, HeadHeader)
-        elif self._front.version == 2:
+        elif self._front.version > 1:
             self.header = replace(unpack(self._front.payload, HeadHeader), origins=None)
         else:
             from bucketlog.protocol.format_1 import old_position

@@ -11,7 +11,8 @@ LINEAGES: Final = "lineages/"
 TRAIL: Final = LINEAGES + "trail"  # where every writer's policy lets it write
 ANCHOR: Final = LINEAGES + "anchor"
 # Older releases take this for the newest segment, so their `recover` stops at its format.
-UPGRADE_GUARD: Final = LINEAGES + "0000000000000000/segments/999999999999999-0000000000000000"
+UPGRADE_GUARD: Final = LINEAGES + "0000000000000000/segments/999999999999999-0000000000000004"
+GUARDS: Final = UPGRADE_GUARD, UPGRADE_GUARD[:-1] + "0", LINEAGES + "00/segments/999999999999999-upgraded"  # so far
 OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"
@@ -112,7 +113,7 @@ def first_id_of_post(key: str) -> bytes | None:
 def round_of(key: str) -> int | None:
     """The round in an object's name; None for a name that bucketlog did not make."""
     found = _NAMED_BY_ROUND.fullmatch(key)
-    return int(found[1] or found[2] or found[3] or found[4]) if found and key != UPGRADE_GUARD else None
+    return int(found[1] or found[2] or found[3] or found[4]) if found and key not in GUARDS else None
 
 
 def lineage_of(key: str) -> bytes:

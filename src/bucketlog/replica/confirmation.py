@@ -33,7 +33,6 @@ from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.copy import CopyStatus
 from bucketlog.places.whereabouts import original_of, recall_whereabouts
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
@@ -126,7 +125,7 @@ class Confirmer:
         if not (frames and (frame := frames[-1]).waits_for_spare and may_swap_twice(client.bucket)):
             return
         if head:
-            if head.format != FORMAT_VERSION or head.recovered_end:  # a recovery's numbers are its own
+            if not head.names_spares_ahead or head.recovered_end:  # a recovery's numbers are its own
                 return
             home, lineage_before = head.index.home, parent_lineage(head, frame)
         elif held:

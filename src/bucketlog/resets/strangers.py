@@ -5,10 +5,9 @@ import re
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.protocol import names
-from bucketlog.protocol.format_1 import GUARD
 from bucketlog.resets.head_status import occupied
 
-_FIXED_KEYS = names.HEAD, TRAITS, names.TRAIL, names.ANCHOR, names.BELL, names.SPOT_CHECK, names.UPGRADE_GUARD, GUARD
+_FIXED_KEYS = names.HEAD, TRAITS, names.TRAIL, names.ANCHOR, names.BELL, names.SPOT_CHECK, *names.GUARDS
 # Nothing is deleted by this pattern, so it need not be exact.
 _PASSING_KEYS = re.compile(r"([a-z]+/)?probe/[0-9a-f]{24}.*|leases/watchers|census/[0-9]{12}-.*|runners/[0-9]{15}/.*")
 

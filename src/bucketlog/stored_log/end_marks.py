@@ -11,7 +11,7 @@ from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMAT_VERSION, Kind, unpack, unwrap
+from bucketlog.protocol.encoding import Kind, unpack, unwrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, forward_in, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Origin, Position
@@ -82,7 +82,7 @@ async def _has_anchor_moved(client: BucketClient, head: Head, fork: Position) ->
     try:
         origin = await client.read(key, lambda data: unpack(unwrap(Kind.CENSUS, fork.store_id, data), Origin))
     except (Missing, DamagedObject):
-        return head.format == FORMAT_VERSION  # older ones have no origin
+        return head.format >= 3  # older ones have no origin
     return origin.anchor_round not in (None, stated.round)
 
 

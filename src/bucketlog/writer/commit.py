@@ -19,7 +19,6 @@ from bucketlog.errors import (
     Unavailable,
 )
 from bucketlog.local.copy import LocalCopy
-from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision, Verdict, inline_writes
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -130,7 +129,7 @@ class Committer:
 
     async def _confirm_newest(self, head: Head) -> None:
         """Its maker may have been cut off first. Whoever may not write needs another to have stored its spare."""
-        if head.format == FORMAT_VERSION:
+        if head.names_spares_ahead:
             await self._log.confirmer.confirm_last(head)
 
     async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:
