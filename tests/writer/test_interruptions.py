@@ -228,15 +228,15 @@ async def test_a_write_in_doubt_is_cancelled_though_the_log_can_no_longer_tell_o
         with pytest.raises(OutcomeUnknown) as unknown:
             await old
         world.bucket.heal(failing)
-        find_decision = Log.find_decision
-        monkeypatch.setattr(Log, "find_decision", gone)
+        find_decisions = Log.find_decisions
+        monkeypatch.setattr(Log, "find_decisions", gone)
         if asks:
             with pytest.raises(HistoryGone):
                 await a.db.outcome(unknown.value.id)
         else:
             await a.db.put("other", 1)
         checkout, id = checkout_of(a.db), bytes.fromhex(unknown.value.id)
-        assert await find_decision(checkout._log, id, window_of(id).start - 1, (await checkout.sync()).round)
+        assert await find_decisions(checkout._log, [id], window_of(id).start - 1, (await checkout.sync()).round)
         held.release()
         await asyncio.sleep(3)
         assert not (await a.db.get("k")).exists

@@ -542,7 +542,7 @@ class Checkout:
         await behind_interrupted(self.client, self.folder, self.timeout_s)
         if earlier_runs():
             await self._sequencer.behind_earlier_calls(self.timeout_s)
-        if self._unsettled.ids():
+        if self._unsettled.has_any():
             await self.require_home()
             await self._committer.settle_abandoned_writes(self.timeout_s)
 

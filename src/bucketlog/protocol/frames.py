@@ -227,6 +227,9 @@ class Frame(Struct, frozen=True, gc=False):
     def verdicts(self) -> bytes:
         return self.data[self._verdicts_at : self._verdicts_at + self.decision_count]
 
+    def decisions_on(self, ids: set[bytes]) -> list[Decision]:
+        return list(filter(None, map(self.decision_on, ids.intersection(self.ids()))))
+
     def decision_on(self, id: bytes, counts_deleted: bool = True) -> Decision | None:
         """To count, it must decode all of the round's notes."""
         at, stride = _PREFIX.size - 1, self._id_stride

@@ -28,11 +28,10 @@ class Receipt(Struct, frozen=True, array_like=True, gc=False):
     def size(self) -> int:
         return _FIXED_BYTES + len(self.ids) + len(self.verdicts)
 
-    def decision_on(self, id: bytes) -> Decision | None:
-        if id not in self.ids:  # a killed writer may leave thousands to look for
-            return None
+    def decisions_on(self, ids: set[bytes]) -> list[Decision]:
+        found: dict[bytes, Decision] = {}
         for number, verdict in enumerate(self.verdicts):
-            if self.ids.startswith(id, number * ID_BYTES):
+            if (id := self.ids[number * ID_BYTES : (number + 1) * ID_BYTES]) in ids:
                 commit = self.commit - self.verdicts.count(Verdict.COMMITTED, number + 1)
-                return Decision(id, Verdict(verdict), commit, self.lineage, self.round)
-        return None
+                found.setdefault(id, Decision(id, Verdict(verdict), commit, self.lineage, self.round))
+        return list(found.values())

@@ -1,7 +1,7 @@
 """Patient reads of the log: they try until they have an answer, and the caller sets the time limit."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import aclosing, suppress
 from itertools import takewhile
 from typing import cast
@@ -127,34 +127,41 @@ class Log:
             held = await read_attachments(self._client, self.replica.store_id, [frame])
         return frame.changes(held)
 
-    async def find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
-        """If its round has been collected, it names no key."""
+    async def find_decisions(self, ids: Iterable[bytes], after: int, through: int) -> dict[bytes, Decision]:
+        """In one pass over the rounds. One whose round has been collected names no key."""
         self._finders += 1
         try:
-            return await self._find_decision(id, after, through)
+            return await self._find_decisions(set(ids), after, through)
         finally:
             self._finders -= 1
             if not self._finders:
                 self._receipts = None
 
-    async def _find_decision(self, id: bytes, after: int, through: int) -> Decision | None:
-        while True:
+    async def _find_decisions(self, sought: set[bytes], after: int, through: int) -> dict[bytes, Decision]:
+        found: dict[bytes, Decision] = {}
+
+        def read(rounds: Sequence[Frame | Receipt]) -> None:
+            nonlocal after
+            for each in rounds:
+                for decision in each.decisions_on(sought):
+                    found[decision.id] = decision
+                    sought.remove(decision.id)
+            after = rounds[-1].round
+
+        while sought and after < through:
             try:
                 async with aclosing(self.rounds(after, through)) as batches:
-                    async for frames in batches:
-                        if decision := _decision_in(frames, id):
-                            return decision
-                        after = frames[-1].round
-                return None
+                    while sought and (frames := await anext(batches, None)):
+                        read(frames)
+                break
             except HistoryGone:
                 if not (receipts := await self._receipts_of(after, through)):
                     raise
-                if decision := _decision_in(receipts, id):
-                    return decision
-                after = receipts[-1].round
+                read(receipts)
+        return found
 
     async def _receipts_of(self, after: int, through: int) -> list[Receipt]:
-        """Up to the first round that has none. A killed writer may leave thousands of ids, which share one download."""
+        """Up to the first round that has none. Those who ask at once share one download."""
         from bucketlog.stored_log.trail import read_receipts
 
         head = await self.whole_head()
@@ -184,7 +191,3 @@ class Log:
         except Corrupt:
             self.replica.note_damage()
             return []
-
-
-def _decision_in(rounds: Sequence[Frame | Receipt], id: bytes) -> Decision | None:
-    return next(filter(None, (each.decision_on(id) for each in rounds)), None)

@@ -14,18 +14,16 @@ from bucketlog.errors import (
     Corrupt,
     Error,
     HistoryGone,
-    InvalidInput,
     OutcomeUnknown,
     Unavailable,
 )
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Verdict, inline_writes
-from bucketlog.protocol.head import Head
-from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.protocol.proposals import Request, window_of
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
-from bucketlog.tasks import retrieve_failure, stop
+from bucketlog.tasks import retrieve_failure
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.fencing import Fence, require_fences
@@ -34,6 +32,7 @@ from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouche
 from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.packing import Packed, Packer, Route
 from bucketlog.writer.pending import CLOSED, Write
+from bucketlog.writer.settling import Settler
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import lineage_ended, refusal, with_effects
 
@@ -43,7 +42,6 @@ _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
-_SERVED_WAIT_S, _SERVED_CHECK_S = 2.0, 0.005
 
 
 class Committer:
@@ -57,7 +55,7 @@ class Committer:
         self.writer = Writer(client, local, log, partial(unsettled.under_way.sync, self._env))
         self._packer = Packer(client, local, log, self._announce)
         self._unsettled = unsettled
-        self._settling: dict[bytes, asyncio.Task[None]] = {}
+        self._settler = Settler(client, log, self.writer, unsettled, self._decide)
         self._has_written = False
         self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
         self._large_places = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
@@ -97,83 +95,10 @@ class Committer:
         return with_effects(decision, request, inline_writes(frame, decision.commit))
 
     async def outcome(self, id: bytes, timeout_s: float) -> Decision | None:
-        """The decision on an id, cancelling it if it is still open. None if it was never decided and never can be.
-
-        `OutcomeUnknown` means that it may be asked again, and `HistoryGone` that the log can no longer tell.
-        """
-        window, gone = window_of(id), None
-        try:
-            async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
-                head = await self._log.whole_head()
-                if (at := head.position).round < window.start - 1 or not window:
-                    raise InvalidInput(f"No write to this store has had the id {id.hex()}. Check the id and the store.")
-                try:
-                    decision = await self._find_decision(id, head)
-                except HistoryGone as error:  # it may be undecided, so it must still be cancelled
-                    decision, gone = None, error
-                if decision.round == at.round if decision else at.round >= window[-1]:
-                    await self._confirm_newest(head)
-        except TimeoutError:
-            raise OutcomeUnknown(str(self._client.unavailable("read the log")), id.hex()) from None
-        except (Unavailable, HistoryGone) as error:
-            raise OutcomeUnknown(f"The outcome is not known yet. {error}", id.hex()) from error
-        if decision is None and at.round < window[-1]:
-            decision = await self._cancel(id, at, timeout_s)
-        self._unsettled.remove(id)
-        if gone and not (decision and decision.verdict <= Verdict.EDITED):
-            raise HistoryGone(
-                f"The bucket no longer keeps the part of the log that would show whether {id.hex()} was saved, so "
-                "asking again will not help. Look at the records that it would have written."
-            ) from gone
-        return decision
-
-    async def _confirm_newest(self, head: Head) -> None:
-        """Its maker may have been cut off first. Whoever may not write needs another to have stored its spare."""
-        if head.names_spares_ahead:
-            await self._log.confirmer.confirm_last(head)
-
-    async def _cancel(self, id: bytes, seen: Position, timeout_s: float) -> Decision | None:
-        """The log holds no decision on it up to `seen`. Gives whichever comes first after that, if any does."""
-        write = Write(None, [], self._replica.requests.count)
-        write.id, write.seen = id, seen
-        write.note_sent(window_of(id)[-1])
-        write.withdraw(_NeverDecided())
-        with internal_writes(), suppress(_NeverDecided):
-            return await self._decide(write, timeout_s)
-        return None
+        return await self._settler.outcome(id, timeout_s)
 
     async def settle_abandoned_writes(self, timeout_s: float) -> None:
-        """Make sure that no write which was abandoned before now can land after the caller's next."""
-        if not (ids := self._unsettled.ids()):
-            return
-        try:
-            async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
-                ids = await self._left_after_servers(ids, min(_SERVED_WAIT_S, timeout_s / 4))
-                while ids:
-                    with suppress(OutcomeUnknown):
-                        await asyncio.wait(settling := [self._settle(id) for id in ids])  # others share them
-                        await asyncio.gather(*settling)
-                        return
-                    await asyncio.sleep(_DENIAL_CHECK_S)
-                    ids = [id for id in self._unsettled.ids() if id in ids]
-        except TimeoutError:
-            raise self._client.nothing_written("settle an earlier write, which must not land after this one") from None
-
-    async def _left_after_servers(self, ids: list[bytes], wait_s: float) -> list[bytes]:
-        """A `serve` gets a moment to end its own, or to vouch for their clients. If they are cancelled, it sends a
-        living client's again.
-
-        Only its second vouch is sure to rest on a look that it took after this call began.
-        """
-        left_s, first = self._env.patience(wait_s), self._unsettled.served_elsewhere()
-        served, vouched = first, set[bytes]()
-        awaited = set(ids).difference(self._unsettled.ids(vouched=first)) if first else ()  # and not abandoned
-        while left_s() and not (served.keys() - vouched).isdisjoint(awaited):
-            await asyncio.sleep(_SERVED_CHECK_S)
-            served = self._unsettled.served_elsewhere()
-            vouched |= {id for id, count in served.items() if (count - first.get(id, count)) % 256 > 1}
-        unsettled = set(self._unsettled.ids(vouched))
-        return [id for id in ids if id in unsettled]
+        await self._settler.settle_abandoned(timeout_s)
 
     def is_stuck(self, timeout_s: float) -> bool:
         """Whether a write that has waited in line for half its time should give up, since the line is not moving."""
@@ -183,41 +108,8 @@ class Committer:
         self.is_closed = True
         name_in_current_error(self._unsettled.under_way.callers_writes)
         await self.writer.close()
-        await stop(*self._settling.values())
+        await self._settler.close()
         self._unsettled.under_way.close()
-
-    @property
-    def _is_behind(self) -> bool:
-        return self.writer.machine.lag.was_outrun(self._env.now()) or self._replica.requests.is_behind(
-            self._replica.known
-        )
-
-    def _settle(self, id: bytes, seen: Position | None = None) -> asyncio.Task[None]:
-        async def settle() -> None:
-            if not self._replica.known.header:  # its window has often passed, which spares a search of the log
-                with suppress(Unavailable):
-                    await self.writer.read_ahead()
-            if seen and self._is_behind:  # its answer will come long before the log does
-                await self._cancel(id, seen, self._client.patience_s)
-            # Once its window has passed it cannot land, and what became of it is only its caller's concern.
-            elif self._replica.known.round < window_of(id).stop - 1:
-                with suppress(HistoryGone, InvalidInput):
-                    await self.outcome(id, self._client.patience_s)
-            self._unsettled.remove(id)
-
-        if id not in self._settling:
-            task = self._settling[id] = asyncio.create_task(settle())
-            task.add_done_callback(retrieve_failure)
-            task.add_done_callback(lambda _: self._settling.pop(id))
-        return self._settling[id]
-
-    async def _find_decision(self, id: bytes, head: Head) -> Decision | None:
-        window = window_of(id)
-        after, through = window.start - 1, min(head.position.round, window[-1])
-        forks = (lineage.fork for lineage in head.index.lineages if lineage.cause == "recover")
-        if any(fork and fork.round <= after < fork.round + RECOVERY_GAP for fork in forks):
-            return None  # the recovery kept nothing past its fork
-        return await self._log.find_decision(id, after, through)
 
     async def _commit_in_line(
         self, request: Request, fences: Sequence[Fence], timeout_s: float, claim: Claim
@@ -362,7 +254,7 @@ class Committer:
         their rounds are uploaded only a few times.
         """
         tuning, replica = self._env.tuning, self._replica
-        if size < tuning.hefty_bytes or self._under_way > 1 or self._is_behind:
+        if size < tuning.hefty_bytes or self._under_way > 1 or self.writer.is_behind:
             return None
         if self._env.now() - replica.known.confirmed_at > tuning.inline_recent_s / 4:
             try:
@@ -465,8 +357,4 @@ class Committer:
         write.note_id = write.check = None
         self._unsettled.note_end(write)
         if is_interrupted and not self.is_closed:
-            self._settle(write.id, write.seen)
-
-
-class _NeverDecided(Error):
-    pass
+            self._settler.settle_unasked(write)

@@ -105,6 +105,10 @@ class Writer:
         await asyncio.sleep(_SETTLING_S)
         self._seals_names = bool(seal_with(bytes(16)))
 
+    @property
+    def is_behind(self) -> bool:
+        return self.machine.lag.was_outrun(self._env.now()) or self._replica.requests.is_behind(self._replica.known)
+
     async def read_ahead(self) -> Position:
         """Sync, for a caller that plans its write from what it reads. The write then need not read `head` again."""
         if self.machine.state is State.IDLE:

@@ -43,6 +43,9 @@ class UnsettledWrites:
             self.under_way.let_go()  # so that others take its id from there, as if this process had died
         self.under_way.forget(write)
 
+    def has_any(self) -> bool:
+        return bool(self._own or self.ids())
+
     def ids(self, vouched: Container[bytes] = ()) -> list[bytes]:
         served = self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes
         ids = self._own | dict.fromkeys(

@@ -610,7 +610,7 @@ def absence_is_not_checked(refusal, judge, request):
 async def outcome_takes_undecided_for_refused(outcome, checkout, id):
     window, at = window_of(id), (await checkout.head()).position
     with suppress(HistoryGone):
-        return await checkout._log.find_decision(id, window.start - 1, min(at.round, window[-1]))
+        return (await checkout._log.find_decisions([id], window.start - 1, min(at.round, window[-1]))).get(id)
 
 
 # The bell, turns, and judging ahead
