@@ -90,8 +90,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-19](wrong-19-scan-read-twice.md) | a scan that was read twice gave part for the whole | fixed |
 | [wrong-20](wrong-20-one-and-true.md) | the arguments `1` and `true` count as the same job | fixed |
 | [wrong-21](wrong-21-large-commit-passes-a-rewind.md) | a large commit lands in a store that was rewound under it | fixed |
-| [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | partly fixed |
-| [wrong-23](wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | partly fixed |
+| [wrong-22](wrong-22-shifted-cells.md) | an unquoted comma shifted a row's cells | a stated limit |
+| [wrong-23](wrong-23-stray-quotes.md) | stray quotes swallowed rows of an untidy table | a stated limit |
 | [wrong-24](wrong-24-tsv-inch-mark.md) | in a TSV with an inch mark, another cell lost its quotes | fixed |
 | [wrong-25](wrong-25-empty-gzip.md) | a `.gz` file of 0 bytes was imported as no records | fixed |
 | [wrong-26](wrong-26-thousands-dot.md) | as an `int`, the German `12.000` was stored as 12 | fixed |
@@ -283,7 +283,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-09](lead-09-function-drops-settings.md) | a function given to `db.work` drops the file's settings for its name | fixed |
 | [lead-12](lead-12-damaged-old-copy.md) | a damaged copy that history has passed is never repaired | fixed |
 | [lead-26](lead-26-import-revives-erased.md) | an import that is under way brings an erased value back | fixed |
-| [lead-10](lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | partly fixed |
+| [lead-10](lead-10-joined-csv-swaps-columns.md) | two joined CSV files import with their columns swapped | a stated limit |
 | [lead-15](lead-15-folder-name-not-utf-8.md) | a runner in a folder whose name is not UTF-8 spends every job's attempts | fixed |
 | [lead-27](lead-27-unreadable-config.md) | an AWS config that cannot be read is taken for an empty one | fixed |
 | [lead-28](lead-28-async-stream-after-a-fork.md) | in a forked child, an async stream or lease from before the fork waits | fixed |
@@ -293,7 +293,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [lead-30](lead-30-ctrl-c-in-an-import-from-a-pipe.md) | after Ctrl-C, a program that was importing from a silent pipe does not exit | partly fixed |
 | [local-01](local-01-refused-join-marks-a-sound-checkout.md) | a refused `join`, or a command at a server with another store, stops offline reads | fixed |
 | [local-02](local-02-feed-with-a-timeout-never-polls.md) | with `follow=False`, a feed that is read under short timeouts never polls | fixed |
-| [local-03](local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | partly fixed |
+| [local-03](local-03-tsv-cell-like-rows.md) | a sound TSV whose quoted cell looked like rows was split into them | a stated limit |
 | [local-04](local-04-open-process-marks-a-rejoined-checkout.md) | after `join --set-aside`, a program that is still open marks the new copy as diverged | fixed |
 | [local-05](local-05-join-again-needs-writes.md) | `join` in a current checkout fails while the bucket takes no writes | fixed |
 | [local-06](local-06-one-failure-of-a-key-program.md) | one failure of a `credential_process` failed a `put` | fixed |
@@ -712,7 +712,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [labels-02](labels-02-thread-escapes-by-its-own-lease.md) | a lost block's thread saves once it takes a lease of its own | fixed |
 | [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | fixed |
 | [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | fixed |
-| [lead-21](lead-21-cut-table-is-imported.md) | a table that is cut in its last cell, or at the end of a line, is imported | open |
+| [lead-21](lead-21-cut-table-is-imported.md) | a table that is cut in its last cell, or at the end of a line, is imported | a stated limit |
 | [lead-23](lead-23-erased-values-in-kept-copies.md) | erased values stay in kept copies, and in a deleted checkout's cache | partly fixed |
 | [leak-18](leak-18-passwords-in-connection-strings.md) | shared output shows passwords in ordinary connection strings | fixed |
 | [leak-19](leak-19-setgid-folder-shows-a-checkout.md) | a checkout in a setgid folder can be read by its whole group | fixed |
@@ -1013,7 +1013,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | partly fixed |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
 | [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
-| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | open |
+| [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | a stated limit |
 | [weir-01](weir-01-serve-refuses-a-delay-as-text.md) | serve` refused `delay: "1h"` | fixed |
 | [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
 | [wick-02](wick-02-large-result-on-a-bursty-link.md) | on a narrow, bursty link a large result costs its runner the lease | partly fixed |
@@ -1021,7 +1021,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | partly fixed |
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
 | [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
-| [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | open |
+| [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | fixed |
 | [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
@@ -1034,7 +1034,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hazel-04](hazel-04-later-rules-are-never-swept.md) | brief programs swept the same first prefixes every time | fixed |
 | [ivy-01](ivy-01-broken-download-is-imported.md) | a download that broke off was imported in part | fixed |
 | [ivy-02](ivy-02-piped-key-loses-its-mark.md) | a piped key lost its leading byte-order mark | fixed |
-| [ivy-03](ivy-03-quoted-return-in-an-old-mac-table.md) | a table whose rows end in a carriage return has its quoted ones changed too | partly fixed |
+| [ivy-03](ivy-03-quoted-return-in-an-old-mac-table.md) | a table whose rows end in a carriage return has its quoted ones changed too | fixed |
 | [ivy-04](ivy-04-dataclass-defaults-are-not-written.md) | a dataclass was written without the fields that held its class's defaults | fixed |
 | [juniper-04](juniper-04-newcomer-leaves-erased-values-in-the-cache.md) | a checkout that joined after an erasure left the value in its machine's cache | fixed |
 | [juniper-05](juniper-05-prompts-say-less-than-they-do.md) | the prompts of `gc` and `rewind` said less than a yes agreed to | fixed |
@@ -1077,7 +1077,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [pine-05](pine-05-loose-default-is-written-as-null.md) | a record that was put back gained a null that its type could not read | fixed |
 | [quince-01](quince-01-waiters-are-rescanned.md) | 2,000 commits in ten lines took 208 s of CPU | fixed |
 | [quince-02](quince-02-short-outage-fails-a-line.md) | one outage of 18 s failed 300 writes of a healthy line | fixed |
-| [quince-03](quince-03-ill-typed-default-is-written.md) | a default that does not fit its own field is written | open |
+| [quince-03](quince-03-ill-typed-default-is-written.md) | a default that does not fit its own field is written | fixed |
+| [wrong-73](wrong-73-absent-key-imported.md) | `get --json`, piped to `import`, makes a record of an absent key | fixed |
+| [wrong-74](wrong-74-seconds-of-a-zone.md) | a time moves if its zone's offset has seconds | fixed |
+| [wrong-75](wrong-75-rounding-misleads-a-type.md) | rounding sends a type's own code down the wrong branch | fixed |
+| [job-66](job-66-half-a-character-in-fail.md) | half a character in `fail` costs a job its result | fixed |
 | [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | open |
 | [quince-05](quince-05-prefixes-are-compared-in-pairs.md) | 2,000 commits of 50 prefixes each blocked the loop for 50 s | fixed |
 | [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | open |

@@ -1,6 +1,6 @@
 # ivy-03: a table whose rows end in a carriage return has its quoted ones changed too
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `ivy`, a model. 0.3.0 has it too.
 
@@ -10,12 +10,9 @@ Cause: `transfer/source.py` converts such a file's line endings before anything 
 
 Fix: CRLF is no longer converted. The parser ends a row at it, and keeps it in a quoted cell.
 
-Still open: A quoted carriage return with no line feed after it.
+A lone carriage return is marked as `\r\r\n`, which the parser also takes for a row's end, and is changed back in cells.
 
-Tried: Each such one became `\r\r\n`, which the parser also takes for a row's end, and was changed back in cells. That kept
-it, but failed `test_how_a_file_was_saved_changes_nothing`. A file from an old Mac has those very bytes where a clean one
-has a line feed in a cell, and 0.3.0 promises that line endings make no difference. No reading serves both, so such files
-still give what they gave in 0.3.0.
+Cost: A file from an old Mac has that byte where a clean one has a line feed in a cell. Up to 0.4.0 both gave a line feed, and this
+fix was once undone to keep that. [The rule](../converting-values.md) now is that quoted bytes are stored as they are.
 
-Test: `test_a_quoted_crlf_is_kept_where_rows_end_in_a_carriage_return`. The rest is in
-`tests/known_issues/test_open_ambiguous_tables.py`.
+Test: `test_a_quoted_crlf_is_kept_where_rows_end_in_a_carriage_return` and `test_a_quoted_cell_keeps_its_line_breaks`.

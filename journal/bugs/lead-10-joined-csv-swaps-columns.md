@@ -1,6 +1,6 @@
 # lead-10: two joined CSV files import with their columns swapped
 
-State: partly fixed
+State: a stated limit
 
 **Found by** a tester, a model, with no script. A developer, a model, then showed it on real processes.
 
@@ -17,6 +17,6 @@ column to import it.
 
 **Test.** `test_a_second_file_with_its_columns_in_another_order_is_refused`.
 
-Still open: A second file's header with other names is imported as a record, and its rows get the first file's names. No
-fix exists, since the same bytes are a sound table. A repeated header is wrong-58. The test of this is in
-`tests/known_issues/test_open_ambiguous_tables.py`.
+The limit: A second file's header with other names is imported as a record, and its rows get the first file's names. No
+fix exists, since the same bytes are a sound table. A repeated header is wrong-58. [Import and export](../../docs/import-export.md#csv-and-tsv) says so, and
+`test_the_bytes_of_a_sound_table_are_read_by_the_standard` holds it.

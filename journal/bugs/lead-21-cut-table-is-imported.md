@@ -1,6 +1,6 @@
 # lead-21: a table that is cut in its last cell, or at the end of a line, is imported
 
-State: open
+State: a stated limit
 
 Found by: a model, as a [lead](../leads.md).
 
@@ -10,4 +10,4 @@ Cause: The reader gets the same bytes as from a whole file, which need not end i
 
 Fix: Nothing was tried. No fix exists, for that reason. A gzip stream shows its end, and is checked.
 
-Test: `tests/known_issues/test_open_ambiguous_tables.py`.
+Test: `test_the_bytes_of_a_sound_table_are_read_by_the_standard`. [Import and export](../../docs/import-export.md#csv-and-tsv) states the limit.

@@ -1,6 +1,6 @@
 # local-03: a sound TSV whose quoted cell looked like rows was split into them
 
-State: partly fixed
+State: a stated limit
 
 Found by: a tester of the fixes, a model.
 
@@ -24,5 +24,6 @@ Each was stored as written or refused. A row of totals is a record like any othe
 
 Test: `test_a_tsv_with_two_readings_is_refused_until_one_is_chosen`.
 
-Still open: A TSV cell whose text is in quotes, and has a comma, loses them. No fix exists, since the same bytes are a
-spreadsheet's quoting of that text. The test of this is in `tests/known_issues/test_open_ambiguous_tables.py`.
+The limit: A TSV cell whose text is in quotes, and has a comma, loses them. No fix exists, since the same bytes are a
+spreadsheet's quoting of that text. [Import and export](../../docs/import-export.md#csv-and-tsv) says so, and
+`test_the_bytes_of_a_sound_table_are_read_by_the_standard` holds it.

@@ -1,6 +1,6 @@
 # wrong-22: an unquoted comma shifted a row's cells
 
-State: partly fixed
+State: a stated limit
 
 **Found by** the `clients` tester, a model.
 
@@ -15,6 +15,6 @@ be told from such a file.
 
 **Test.** `test_an_unquoted_comma_shifts_no_cell`.
 
-Still open: A file in which every row is shifted alike, and ends in an empty cell, is imported so. No fix exists, since
-the same bytes are a sound table whose rows end in a delimiter. The test of this is in
-`tests/known_issues/test_open_ambiguous_tables.py`.
+The limit: A file in which every row is shifted alike, and ends in an empty cell, is imported so. No fix exists, since
+the same bytes are a sound table whose rows end in a delimiter. [Import and export](../../docs/import-export.md#csv-and-tsv) says so, and
+`test_the_bytes_of_a_sound_table_are_read_by_the_standard` holds it.

@@ -1,6 +1,6 @@
 # wrong-23: stray quotes swallowed rows of an untidy table
 
-State: partly fixed
+State: a stated limit
 
 **Found by** the `suspects` tester, a model.
 
@@ -16,5 +16,6 @@ table's first rows have none. Swallowed rows that alone have such spaces still r
 
 **Test.** `test_stray_quotes_swallow_no_row_of_an_untidy_table`.
 
-Still open: Stray quotes swallow rows that alone have a space after each comma. No fix exists, since the same bytes are
-a sound table with an address in a cell. The test of this is in `tests/known_issues/test_open_ambiguous_tables.py`.
+The limit: Stray quotes swallow rows that alone have a space after each comma. No fix exists, since the same bytes are
+a sound table with an address in a cell. [Import and export](../../docs/import-export.md#csv-and-tsv) says so, and
+`test_the_bytes_of_a_sound_table_are_read_by_the_standard` holds it.

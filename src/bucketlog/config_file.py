@@ -36,12 +36,12 @@ def read_text(path: Path, max_bytes: int) -> str:
         raise InvalidInput(f"Could not read {path}: {error.strerror}.") from None
 
 
-def read_utf8(path: Path, max_bytes: int) -> str:
+def read_utf8(path: Path, max_bytes: int, errors: str = "strict") -> str:
     with path.open("rb") as file:
         data = file.read(max_bytes + 1)
     if len(data) > max_bytes:
         raise InvalidInput(f"{path} is over the limit of {max_bytes >> 20} MiB.")
     try:
-        return data.decode("utf-8-sig")
+        return data.decode("utf-8-sig", errors)
     except UnicodeDecodeError as error:
         raise InvalidInput(f"{path} is not UTF-8 text (see byte {error.start}). Save it as UTF-8.") from None

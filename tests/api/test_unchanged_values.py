@@ -2,13 +2,15 @@
 
 import io
 import math
+import random
 import statistics
+from contextlib import suppress
 from dataclasses import dataclass, field, make_dataclass
-from datetime import date, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from enum import Enum
 from typing import Annotated, Any, NamedTuple, TypedDict
-from uuid import UUID
+from uuid import UUID, uuid4
 
 import msgspec
 import pyarrow
@@ -195,7 +197,7 @@ async def test_arrow_has_a_long_fraction_as_a_decimal(world):
     assert pyarrow.table(await db.scan()).to_pydict() == columns
 
 
-@pytest.mark.parametrize("numbers", [[-LONG, None, 0, 7], [LONG, Decimal("1e57")], [2**64, -1], [10**38 - 1], [10**38]])
+@pytest.mark.parametrize("numbers", [[-LONG, None, 0, 7], [LONG, Decimal("1e19")], [2**64, -1], [10**38 - 1]])
 @virtual
 async def test_long_numbers_stay_numbers_in_arrow_and_parquet(world, numbers):
     db = (await world.start("a")).db
@@ -203,9 +205,22 @@ async def test_long_numbers_stay_numbers_in_arrow_and_parquet(world, numbers):
     await db.export(file := io.BytesIO(), format="parquet")
     for table in pyarrow.table(await db.scan()), pyarrow.parquet.read_table(pyarrow.BufferReader(file.getvalue())):
         assert table["value"].to_pylist() == numbers
-    await db.commit(put={"small": 1e-70, "large": 1e70})
-    with pytest.raises(InvalidInput, match="would round"):
+        assert pyarrow.types.is_decimal128(table["value"].type)
+
+
+@pytest.mark.parametrize("amounts", [[10**38], [LONG, Decimal("1e20")], [1250000.5, 0.1 + 0.2 - 0.3], [1e-70, 1e70]])
+@virtual
+async def test_a_column_that_other_readers_would_round_is_refused(world, amounts):
+    db = (await world.start("a")).db
+    for amount in amounts:
+        await db.add("total", amount)
+    with pytest.raises(InvalidInput, match=r"over 38 digits.*CSV or JSON Lines"):
         pyarrow.table(await db.scan())
+    with pytest.raises(InvalidInput, match="over 38 digits"):
+        await db.export(file := io.BytesIO(), format="parquet")
+    assert not file.getvalue()
+    await db.export(file, format="csv")
+    assert Decimal(file.getvalue().decode().split(",")[-1]) == (await db.get("total", type=Decimal)).value
 
 
 @virtual
@@ -372,3 +387,105 @@ async def test_a_record_that_is_put_back_can_still_be_read_by_a_type_with_loose_
     await db.put("k", {"n": 1})
     await db.put("k", (await db.get("k", type=Order)).value)
     assert (await db.get("k", type=Order)).value == Order(1)
+
+
+@virtual
+async def test_a_default_that_its_own_field_refuses_is_never_written(world):
+    @dataclass
+    class Quota:
+        limit: int = 1e6
+        share: float = 0
+
+    @dataclass(slots=True)
+    class Slotted:
+        limit: int = 1e6
+
+    class Packed(msgspec.Struct):
+        limit: int = 1e6
+
+    db = (await world.start("a")).db
+    await db.put("k", {})
+    for type in Slotted, Packed:
+        with pytest.raises(InvalidInput, match="limit cannot read back its own default"):
+            await db.put("k", (await db.get("k", type=type)).value)
+        await db.put("other", type(5))
+    await db.put("k", (await db.get("k", type=Quota)).value)
+    assert (await db.get("k")).value == {"share": 0} and (await db.get("k", type=Quota)).value == Quota()
+
+
+@virtual
+async def test_a_time_is_not_moved_by_the_seconds_of_its_zone(world):
+    db, dublin = (await world.start("a")).db, timezone(-timedelta(minutes=25, seconds=21))
+    at, Event = datetime(1900, 1, 1, tzinfo=dublin), make_dataclass("Event", [("at", datetime)])
+    for held in at, at.timetz(), [at], {at: 1}:
+        with pytest.raises(InvalidInput, match="give that time in UTC"):
+            await db.put("k", Event(held))
+    await db.put("k", Event(at.astimezone(UTC)))
+    assert (await db.get("k", type=Event)).value.at == at
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        lambda it: setattr(it, "x", 0.0 if it.x >= 1 else it.x),
+        lambda it: setattr(it, "is_full", it.x >= 1),
+        lambda it: setattr(it, "notes", ["full"] * (it.x >= 1)),
+        lambda it: setattr(it, "notes", {it.x: 1}),
+        lambda it: setattr(it, "x", 1 - it.x),
+    ],
+)
+@virtual
+async def test_a_read_is_refused_if_rounding_changes_what_the_type_does(world, code):
+    db = (await world.start("a")).db
+    await db.put("a", {"x": ExactFloat("0.99999999999999999")})
+    with pytest.raises(InvalidInput, match=r"would round.*`Decimal`"):
+        await db.get("a", type=make_dataclass("Share", [("x", float)], namespace={"__post_init__": code}))
+    await db.get("a", type=make_dataclass("Share", [("x", Decimal)], namespace={"__post_init__": code}))
+
+
+@virtual
+async def test_what_owes_nothing_to_rounding_does_not_refuse_a_read(world):
+    @dataclass
+    class Account:
+        rate: float
+        id: int
+        credit: Decimal
+        raw: msgspec.Raw
+        visit: UUID = field(default_factory=uuid4)
+
+        def __post_init__(self):
+            self.label, self.double, self.lock, self.itself = f"#{self.id}", 2 * self.credit, object(), self
+
+    db = (await world.start("a")).db
+    await db.put("a", {"rate": LONG, "id": 2**53 + 1, "credit": LONG, "raw": [LONG]})
+    read = (await db.get("a", type=Account)).value
+    assert (read.rate.decimal, read.label, read.double) == (LONG, f"#{2**53 + 1}", 2 * LONG)
+
+
+@pytest.mark.parametrize("array_like", [False, True])
+@virtual
+async def test_a_long_number_is_kept_in_each_choice_of_a_union(world, array_like):
+    Rough, Exact, Either = (
+        msgspec.defstruct(name, [("x", type)], tag=True, array_like=array_like)
+        for name, type in [
+            ("Rough", Annotated[float, msgspec.Meta(title="x")]),
+            ("Exact", Decimal),
+            ("Either", int | float),
+        ]
+    )
+    db, value = (await world.start("a")).db, [Exact(LONG), Rough(ExactFloat(LONG)), Either(2**53 + 1), None]
+    await db.put("a", value := [*value, Either(ExactFloat(LONG))])
+    assert repr((await db.get("a", type=list[Rough | Exact | Either | None])).value) == repr(value)
+
+
+@virtual
+async def test_a_crowd_of_nearly_equal_numbers_is_read_exactly_or_refused(world):
+    db, dice, given = (await world.start("a")).db, random.Random(1), 0
+    for _ in range(200):
+        numbers = [1 + Decimal(dice.randint(-40, 40)).scaleb(-17) for _ in range(dice.randint(1, 6))]
+        await db.put("a", numbers)
+        assert [Decimal(repr(it)) for it in (await db.get("a", type=list[float])).value] == numbers
+        with suppress(InvalidInput):
+            assert {Decimal(repr(it)) for it in (await db.get("a", type=set[float])).value} == set(numbers)
+            given += 1
+    assert given > 50

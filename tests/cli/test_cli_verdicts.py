@@ -367,3 +367,11 @@ def test_a_touch_of_every_file_hides_no_deleted_result(cli, teammate, touching):
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     assert teammate.jobs.show("one").state == "failed"
+
+
+def test_a_functions_result_is_saved_though_its_failure_has_half_a_character(cli, teammate):
+    (cli.folder / "suite.py").write_text("def run(job): return {'put': {'tests': 1}, 'fail': 'men\\udcfc'}")
+    (cli.folder / "bucketlog.toml").write_text('[jobs.task]\nfunction = "suite:run"\n')
+    teammate.jobs.submit("task", "one")
+    work_until_idle(cli)
+    assert teammate.jobs.wait("one", PATIENCE_S).attempts[0].error == "men?" and teammate.get("tests").value == 1

@@ -303,3 +303,17 @@ def test_a_tsv_from_a_program_that_quotes_needs_no_choice(data, tuning):
 def test_a_quoted_carriage_return_in_the_first_row_changes_no_cell(ending, tuning):
     data = f'id,"a\rb"{ending}1,"c\rd"{ending}'.encode()
     assert imported(data, tuning, key="id") == {"1": {"id": "1", "a\rb": "c\rd"}}
+
+
+@pytest.mark.parametrize(
+    ("table", "last_row"),
+    [
+        (b"id,price\n1,950\n2,12", ["2", "12"]),
+        (b"id,name\na,Ann\ncode,town\n", ["code", "town"]),
+        (b"id,price,stock,note\n1,1,950,7,\n2,1,250,4,\n", ["2", "1", "250", "4"]),
+        (b'id,item\n0,nail\n1,"pipe\n2, nut\n3, bolt 12"\n', ["1", "pipe\n2, nut\n3, bolt 12"]),
+        (b'id\tnote\na\t"Yes, please"\n', ["a", "Yes, please"]),
+    ],
+)
+def test_the_bytes_of_a_sound_table_are_read_by_the_standard(table, last_row, tuning):
+    assert [*imported(table, tuning, key="id")[last_row[0]].values()] == last_row

@@ -61,11 +61,13 @@ def test_a_quoted_csv_cell_that_seems_to_hold_rows_needs_a_choice(delimiter, tun
     assert list(imported(data, tuning, key="id", quoting="double")) == ["0", "3"]
 
 
-@pytest.mark.parametrize("ending", ["\n", "\r\n", "\r\r\n"])
+@pytest.mark.parametrize("ending", ["\n", "\r\n", "\r\r\n", "\r"])
 def test_a_quoted_cell_keeps_its_line_breaks(ending, tuning):
-    names = ["a\r\nb", "a\rb", "a\nb", "1 Main St\nSpringfield, IL"]
+    names = ["a\r\nb", "a\rb", "a\nb", "\r\r\n\r", "1 Main St\nSpringfield, IL"]
     data = "".join(f'{id},"{name}"{ending}' for id, name in [("id", "name"), *enumerate(names)])
     assert names_in(imported(data.encode(), tuning, key="id")) == names
+    exported = f'key,"a\rb"{ending}"c\rd","e\r\r\nf"{ending}"g",1{ending}'
+    assert imported(exported.encode(), tuning) == {"c\rd": {"a\rb": "e\r\r\nf"}, "g": {"a\rb": 1}}
 
 
 @pytest.mark.parametrize("block_bytes", [8, 9, 10, 11, 12, 13, 1 << 20])

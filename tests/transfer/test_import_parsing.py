@@ -64,7 +64,8 @@ def imported(source, tuning=None, **options):
 @pytest.mark.parametrize("form", SAVED_AS)
 def test_how_a_file_was_saved_changes_nothing(form, tuning):
     assert imported(SAVED_AS[form](CLEAN), tuning) == RECORDS
-    rows = json.loads(json.dumps(ROWS).replace("\\n", "\\r\\n")) if form == "CRLF" else ROWS  # a cell keeps its own
+    in_a_cell = {"CRLF": "\\r\\n", "CR": "\\r"}.get(form, "\\n")  # quoted bytes are stored as they are
+    rows = json.loads(json.dumps(ROWS).replace("\\n", in_a_cell))
     assert imported(SAVED_AS[form](TABLE), tuning, key="id") == rows
 
 
@@ -304,3 +305,11 @@ def test_a_repeated_header_is_no_record(again, tuning):
 def test_a_byte_order_mark_of_another_encoding_is_refused(data, tuning):
     with pytest.raises(InvalidInput, match="byte-order mark"):
         imported(data, tuning, key="column_1", header=False, encoding="cp1252")
+
+
+@pytest.mark.parametrize("absence", ['"version": 0', '"deleted": true'])
+def test_a_line_for_an_absent_key_is_no_record(absence, tuning):
+    stored = b'{"key": "a", "value": null, "version": 3, "deleted": false}\n{"key": "b", "value": 1, "version": 0}\n'
+    assert imported(stored, tuning) == {"a": None, "b": 1}
+    with pytest.raises(InvalidInput, match=r"Line 3: .*absent or deleted"):
+        imported(stored + b'{"key": "c", "value": null, %b}' % absence.encode(), tuning)

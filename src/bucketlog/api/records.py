@@ -28,7 +28,7 @@ def _decoder_of(type: Any) -> msgspec.json.Decoder[Any]:
 
 def decode_as(type: Any, key: str, value: bytes) -> Any:
     try:
-        return unrounded(value, _decoder_of(type).decode)
+        return unrounded(value, _decoder_of(type))
     except (StopIteration, StopAsyncIteration) as error:  # from the type's own code. It would pass for a scan's end
         raise InvalidInput(f"Reading the value of {key!r} as its type raised {error!r}.") from error
     except msgspec.ValidationError as error:

@@ -1,192 +1,133 @@
-"""Undoes or refuses what a typed read has rounded. msgspec has no hook for a field that is a `float` or a time.
+"""Decodes a value as a caller's type, and loses no digit of it.
 
-A long number lies between two floats, and the type has been given one. So a twin of the value is read, with the other.
-A field that comes out as each of the two holds the number. One that the type's code rounds or bounds does not.
+A long number lies between two floats, and a `float` field gets one of them. So a twin of the value is decoded, with the
+other. What comes out as each of the two is the number. If anything else differs, rounding has misled the type's code.
 """
 
 import math
-import re
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
-from datetime import datetime, time, timedelta
-from decimal import Decimal
-from itertools import repeat
-from typing import Any, Final
+from typing import Any
 
 import msgspec
 
-from bucketlog.protocol.numbers import ExactFloat, decode_stored, fits_a_float
+from bucketlog.api.rounded_fields import RoundedFields, would_round
+from bucketlog.protocol.numbers import ExactFloat
 
-_Path = tuple[str | None, ...]  # the names of the fields that lead to a value
-
-_TIMES: Final = datetime, time, timedelta
-_MAYBE_LONG: Final = re.compile(rb'\d(?:[\d.]{15}|[eE]-\d{3}|\.\d{7,}[-+"A-Za-z])')
-_NUMBER: Final = rb"-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][-+]?\d+)?"
-_NUMBER_OR_TEXT: Final = re.compile(rb'(%b)|"(%b)"(?=\s*:)|"(?:[^"\\]++|\\.)*+"' % (_NUMBER, _NUMBER))
-_NEAR: Final = {"rel_tol": 1e-12, "abs_tol": 1e-300}  # as a number is to its stand-in
-_MAYBE_A_TIME: Final = re.compile(r"\d:\d\d:\d|^[-+]?[Pp][\dTt]")
-_BELOW_MICROSECONDS: Final = re.compile(r"\.\d{6}0*[1-9]")
+_Parts = list[tuple[Any, Any]]  # each with its key, place or name
 
 
-def unrounded(stored: bytes, decode: Callable[[bytes], Any]) -> Any:
-    """The typed value, with an `ExactFloat` for each number that it rounded. Raises if a write-back would change it."""
-    typed = decode(stored)
-    if not _MAYBE_LONG.search(stored):
+def unrounded(stored: bytes, decoder: msgspec.json.Decoder[Any]) -> Any:
+    """With an `ExactFloat` for each number that a `float` field would round."""
+    typed = decoder.decode(stored)
+    if not (rounded := RoundedFields(stored, decoder.type)).numbers:
         return typed
-    leaves = list(_leaves(typed))
-    if times := [(path, it) for path, it in leaves if type(it) in _TIMES]:
-        _require_whole_times(stored, times)
-    floats = {it for _, it in leaves if type(it) is float}
-    if not (floats and (alike := _numbers_rounded_to(floats, stored))):
-        return typed
-    stand_ins = dict(_stand_ins(alike, set(floats)))
-
-    def with_stand_in(token: re.Match[bytes]) -> bytes:
-        if (number := _number_in(token)) is None or (stand_in := stand_ins.get(_exact(number))) is None:
-            return token[0]
-        return (b"%r" if token[1] else b'"%r"') % (int(stand_in) if type(number) is int else stand_in)
-
-    twin = decode(_NUMBER_OR_TEXT.sub(with_stand_in, stored))
-    if any(len(numbers) > 1 for numbers in alike.values()) and not _is_nearly_same(typed, twin):
-        twin = None  # numbers that were level may have been sorted in another order
-    exact: dict[float, dict[float, float]] = {rough: {} for rough in alike}
-    for number, stand_in in stand_ins.items():
-        exact[float(number)][stand_in] = ExactFloat(number)
-    return _restored(typed, twin, exact, set())
+    stand_ins = dict(_stand_ins(rounded.numbers, taken=set(_floats_in(typed))))
+    twin = decoder.decode(rounded.replaced(stand_ins))
+    numbers = {(float(number), stand_in): number for number, stand_in in stand_ins.items()}
+    return _Restorer(numbers).restored(typed, twin, again=decoder.decode(stored))
 
 
-def _would_round(rough: object, stored: object) -> msgspec.ValidationError:
-    return msgspec.ValidationError(
-        f"`{type(rough).__name__}` would round {repr(stored)[:40]}, "
-        f"so read it as a `{'Decimal' if type(rough) is float else 'str'}`"
-    )
+def _stand_ins(numbers: Iterable[ExactFloat], taken: set[float]) -> Iterator[tuple[ExactFloat, float]]:
+    """For each number, the next free float on its far side from the one that it is rounded to."""
+    ascending = sorted(set(numbers))
+    above, below = [it for it in ascending if it > float(it)], [it for it in ascending[::-1] if it < float(it)]
+    taken.update(map(float, ascending))
+    for side, outwards, further in (math.inf, above, max), (-math.inf, below, min):
+        stand_in = -side
+        for number in outwards:
+            stand_in = further(stand_in, float(number))
+            while stand_in in taken:
+                stand_in = math.nextafter(stand_in, side)
+                if math.isinf(stand_in):
+                    raise would_round("float", number)
+            taken.add(stand_in)
+            yield number, stand_in
 
 
-def _require_whole_times(stored: bytes, times: list[tuple[_Path, Any]]) -> None:
-    texts = [(path, it) for path, it in _leaves(decode_stored(stored)) if isinstance(it, str)]
-    if not (long := {_as_time(it): it for _, it in texts if _BELOW_MICROSECONDS.search(it)}):
-        return
-    sources: dict[tuple[_Path, object], list[str]] = {}
-    for path, it in texts:
-        sources.setdefault((path, _as_time(it)), []).append(it)
-    for path, it in times:
-        if it in long and any(map(_BELOW_MICROSECONDS.search, sources.get((path, it), [long[it]]))):
-            raise _would_round(it, long[it])
+class _Restorer:
+    def __init__(self, numbers: dict[tuple[float, float], ExactFloat]) -> None:
+        self._numbers = numbers  # by their two floats
+        self._seen: set[int] = set()  # a `__post_init__` may link a child to its parent
 
-
-def _as_time(text: str) -> object:
-    for type in _TIMES if _MAYBE_A_TIME.search(text) else ():
-        with suppress(msgspec.ValidationError):
-            return msgspec.convert(text, type)
-    return None
-
-
-def _number_in(token: re.Match[bytes]) -> Any:
-    """A dict's key may be read as one too."""
-    with suppress(ValueError):
-        return decode_stored(text) if (text := token[1] or token[2]) else None
-    return None
-
-
-def _exact(number: float) -> Decimal:
-    return Decimal(repr(number))
-
-
-def _numbers_rounded_to(floats: set[float], stored: bytes) -> dict[float, set[Decimal]]:
-    """For each of the floats that a long number is rounded to, all the stored numbers that are."""
-    alike: dict[float, set[Decimal]] = {}
-    for number in map(_number_in, _NUMBER_OR_TEXT.finditer(stored)):
-        if number is not None and (rough := float(exact := _exact(number))) in floats:
-            alike.setdefault(rough, set()).add(exact)
-    return {rough: numbers for rough, numbers in alike.items() if not all(map(fits_a_float, numbers))}
-
-
-def _stand_ins(alike: dict[float, set[Decimal]], taken: set[float]) -> Iterator[tuple[Decimal, float]]:
-    """For each long number, the next free float on its far side from the one that it is rounded to."""
-    for rough, numbers in alike.items():
-        last, middle = {math.inf: rough, -math.inf: rough}, _exact(rough)
-        for number in _outwards(numbers, middle):
-            side = math.inf if number > middle else -math.inf
-            while last[side] in taken and math.isfinite(last[side]):
-                last[side] = math.nextafter(last[side], side)
-            if math.isinf(last[side]):
-                raise _would_round(rough, ExactFloat(number))
-            taken.add(last[side])
-            yield number, last[side]
-
-
-def _outwards(numbers: set[Decimal], middle: Decimal) -> list[Decimal]:
-    """So that their stand-ins are in the same order as they are."""
-    return sorted(it for it in numbers if it > middle) + sorted((it for it in numbers if it < middle), reverse=True)
-
-
-def _is_nearly_same(typed: object, twin: object) -> bool:
-    pairs = ((one, other) for (_, one), (_, other) in zip(_leaves(typed), _leaves(twin), strict=False) if one != other)
-    return all(
-        isinstance(one, int | float) and isinstance(other, int | float) and math.isclose(one, other, **_NEAR)
-        for one, other in pairs
-    )
-
-
-def _restored(value: Any, twin: Any, exact: dict[float, dict[float, float]], seen: set[int]) -> Any:
-    """`exact` is by a number's two floats. Objects are changed in place, so no `__post_init__` runs on them again."""
-    if type(value) is float:
-        if value not in exact or value == twin:
+    def restored(self, value: Any, twin: Any, again: Any) -> Any:
+        """`again` is from the same bytes as `value`. What differs there, such as a new id, owes nothing to rounding."""
+        if type(value) is type(twin) is float and (value, twin) in self._numbers:
+            return self._numbers[value, twin]
+        if (parts := _parts_of(value)) is None:
+            self._require_same(repr, value, twin, again)
             return value
-        if type(twin) is not float or twin not in exact[value]:
-            raise _would_round(value, next(iter(exact[value].values())))
-        return exact[value][twin]
-    if id(value) in seen and not isinstance(value, tuple | set | frozenset):
+        if not isinstance(value, tuple | set | frozenset):
+            if id(value) in self._seen:
+                return value
+            self._seen.add(id(value))
+        twins, agains = _parts_of(twin) or [], _parts_of(again) or []
+        self._require_same(_outline, (value, parts), (twin, twins), (again, agains))
+        if not len(parts) == len(twins) == len(agains):
+            raise self._refusal()
+        news = [self.restored(*(part for _, part in each)) for each in zip(parts, twins, agains, strict=True)]
+        if not (changes := [(at, new) for (at, old), new in zip(parts, news, strict=True) if new is not old]):
+            return value
+        if isinstance(value, tuple | set | frozenset):
+            return getattr(value, "_make", type(value))(news)
+        for at, new in changes:
+            _set_in_place(value, at, new)
         return value
-    seen.add(id(value))
-    old, twins = list(_children(value)), list(_children(twin))
-    if [name for name, _ in old] != [name for name, _ in twins]:
-        twins = [(None, None)] * len(old)
-        for key in value if isinstance(value, dict) else ():
-            _restored(key, None, exact, seen)
-    new = [_restored(child, other, exact, seen) for (_, child), (_, other) in zip(old, twins, strict=True)]
-    if not (changed := [n for n, (_, child) in enumerate(old) if new[n] is not child]):
-        return value
-    if isinstance(value, tuple | set | frozenset):
-        return getattr(value, "_make", type(value))(new)
-    slots = list(value) if isinstance(value, dict) else range(len(old))
-    for n in changed:
-        if isinstance(value, dict | list):
-            value[slots[n]] = new[n]
-        elif isinstance(value, msgspec.Struct):
-            msgspec.structs.force_setattr(value, value.__struct_fields__[n], new[n])
-        else:
-            object.__setattr__(value, str(old[n][0]), new[n])
-    return value
+
+    def _require_same(self, look: Callable[[Any], object], value: object, twin: object, again: object) -> None:
+        if look(twin) != look(value) == look(again):
+            raise self._refusal()
+
+    def _refusal(self) -> msgspec.ValidationError:
+        return would_round("float", next(iter(self._numbers.values())))
 
 
-def _leaves(value: object) -> Iterator[tuple[_Path, Any]]:
-    """Its numbers, texts and times, with its dicts' keys."""
-    left: list[tuple[_Path, object]] = [((), value)]
-    seen = set()  # a `__post_init__` may link a child to its parent
+def _outline(whole: tuple[object, _Parts]) -> object:
+    return type(whole[0]), [at for at, _ in whole[1]]
+
+
+def _set_in_place(value: Any, at: Any, part: object) -> None:
+    """So that no `__post_init__` runs on it again."""
+    if isinstance(value, dict | list):
+        value[at] = part
+    elif isinstance(value, msgspec.Struct) and at in value.__struct_fields__:
+        msgspec.structs.force_setattr(value, at, part)
+    elif at in getattr(value, "__dict__", ()):
+        vars(value)[at] = part
+    else:
+        object.__setattr__(value, at, part)
+
+
+def _parts_of(value: Any) -> _Parts | None:
+    if isinstance(value, int | float | str | type):
+        return None
+    if isinstance(value, dict):
+        return list(value.items())
+    if isinstance(value, set | frozenset):
+        value = sorted(value, key=_in_order)
+    if isinstance(value, list | tuple):
+        return list(enumerate(value))
+    names = getattr(value, "__struct_fields__", getattr(value, "__dataclass_fields__", None))
+    if hasattr(value, "__attrs_attrs__"):
+        names = [field.name for field in value.__attrs_attrs__]
+    if names is None:
+        return None
+    return list(({name: getattr(value, name, None) for name in names} | getattr(value, "__dict__", {})).items())
+
+
+def _leaves(value: object) -> Iterator[object]:
+    left, seen = [value], set()
     while left:
-        path, value = left.pop()
-        if isinstance(value, (int, float, str, *_TIMES)):
-            yield path, value
+        if (parts := _parts_of(value := left.pop())) is None:
+            yield value
         elif id(value) not in seen:
             seen.add(id(value))
-            left += [((*path, name), child) for name, child in _children(value)]
-            left += [(path, key) for key in value] if isinstance(value, dict) else ()
+            left += [part for _, part in parts]
 
 
-def _in_order(leaf: object) -> Any:
-    return leaf if type(leaf) is float else str(leaf)
+def _floats_in(value: object) -> Iterator[float]:
+    return (leaf for leaf in _leaves(value) if type(leaf) is float)
 
 
-def _children(value: Any) -> Iterable[tuple[str | None, object]]:
-    if isinstance(value, dict):
-        return [(str(msgspec.to_builtins(key, enc_hook=str)), item) for key, item in value.items()]
-    if isinstance(value, set | frozenset):
-        value = sorted(value, key=lambda item: [(type(it) is float, _in_order(it)) for _, it in _leaves(item)])
-    if isinstance(value, list | tuple):
-        return [(None, item) for item in value]
-    if isinstance(value, msgspec.Struct):
-        stored_as = repeat(None) if value.__struct_config__.array_like else value.__struct_encode_fields__
-        return zip(stored_as, msgspec.structs.astuple(value), strict=False)
-    names = getattr(value, "__dataclass_fields__", None) or [it.name for it in getattr(value, "__attrs_attrs__", ())]
-    return [(name, getattr(value, name, None)) for name in names]
+def _in_order(member: object) -> Any:
+    """Floats count last, so that a member and its twin have the same place."""
+    return [repr(leaf) for leaf in _leaves(member) if type(leaf) is not float], list(_floats_in(member))

@@ -9,7 +9,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.questions.arrow_buffers import Buffers, buffers_of
 from bucketlog.questions.endings import all_of
 from bucketlog.questions.search import Source
-from bucketlog.questions.tabular import NARROW_DECIMAL, WIDE_DECIMAL, ColumnType, Digits, Shape
+from bucketlog.questions.tabular import DECIMAL_DIGITS, ColumnType, Digits, Shape
 
 try:
     import pyarrow as pyarrow
@@ -56,13 +56,12 @@ def _shape_of(source: Source, between_batches: Callable[[], object]) -> Shape:
 def _arrow_type(name: str, type: ColumnType, digits: Digits | None) -> Any:
     if digits is None:
         return _ARROW_TYPES[type]
-    if sum(digits) > WIDE_DECIMAL:
+    if sum(digits) > DECIMAL_DIGITS:
         raise InvalidInput(
-            f"Arrow and Parquet would round the numbers of {name[:80]!r}, which together span over {WIDE_DECIMAL} "
-            "digits. Choose other fields with --fields, or fields=, or export as CSV or JSON Lines."
+            f"Arrow and Parquet would round the numbers of {name[:80]!r}, which together span over {DECIMAL_DIGITS} "
+            "digits. Export as CSV or JSON Lines, or choose other fields with --fields, or fields=."
         )
-    decimal = pyarrow.decimal128 if digits.precision == NARROW_DECIMAL else pyarrow.decimal256
-    return decimal(digits.precision, digits.places)
+    return pyarrow.decimal128(DECIMAL_DIGITS, digits.places)
 
 
 def _record_batch(schema: Any, rows: int, columns: list[Buffers]) -> Any:

@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from bucketlog.local.view import Columns
 from bucketlog.questions.fields import encode_decimally
-from bucketlog.questions.tabular import NARROW_DECIMAL, ColumnType, Digits, Shape
+from bucketlog.questions.tabular import DECIMAL_DIGITS, ColumnType, Digits, Shape
 
 Buffers = list[bytes | None]  # of one column: which cells are not null, and then the values
 
@@ -44,8 +44,8 @@ def _column(cells: list[Any], column_type: ColumnType, digits: Digits | None) ->
 
 
 def _decimals(cells: list[Any], digits: Digits) -> bytes:
-    scale, width = Context(digits.precision).scaleb, 16 if digits.precision == NARROW_DECIMAL else 32
-    return b"".join(int(scale(each, digits.places)).to_bytes(width, "little", signed=True) for each in cells)
+    scale = Context(DECIMAL_DIGITS).scaleb
+    return b"".join(int(scale(each, digits.places)).to_bytes(16, "little", signed=True) for each in cells)
 
 
 def _strings(cells: list[bytes]) -> tuple[bytes, bytes]:

@@ -21,13 +21,8 @@ class Digits(NamedTuple):
     whole: int
     places: int
 
-    @property
-    def precision(self) -> int:
-        """That of the narrower of Arrow's two decimal types that holds them."""
-        return NARROW_DECIMAL if sum(self) <= NARROW_DECIMAL else WIDE_DECIMAL
 
-
-NARROW_DECIMAL, WIDE_DECIMAL = 38, 76
+DECIMAL_DIGITS: Final = 38  # Arrow has a wider type, but DuckDB rounds it and Polars refuses it
 ColumnType = Literal["null", "text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
 

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.protocol.documents import MAX_VALUE_BYTES
-from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk, text_of
+from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk, text_of, unmark_returns
 from bucketlog.transfer.text_marks import unmark_text
 
 if TYPE_CHECKING:
@@ -41,6 +41,7 @@ class Unclosed(BadQuotes):
 class Dialect(Struct, frozen=True):
     delimiter: str
     quoting: str | None  # None is "double", but doubts a quoted cell that seems to hold rows
+    marks_returns: bool = False  # as its source does
     is_spaced: bool = False  # a space follows each delimiter, and is no part of the cell
     width: int = 0  # of the header, once that is known
     has_spaced_rows: bool = False  # so a space after a delimiter is no sign of prose
@@ -73,6 +74,8 @@ def rows_in(chunk: Chunk, dialect: Dialect) -> Iterator[tuple[int, int, list[str
                     raw_lines = raw_lines or chunk.data.split(b"\n")
                     if not raw_lines[line - chunk.first_line].startswith(b'"'):
                         raise BadLine(line, _LATE_MARK)
+                if dialect.marks_returns:
+                    cells = list(map(unmark_returns, cells))
                 yield line, next_line, list(map(unmark_text, cells)) if dialect.quoting == "export" else cells
             line = next_line
     except UnicodeDecodeError:

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain, count, islice, product, zip_longest
-from typing import TYPE_CHECKING, Any, Final
+from typing import Any, Final
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -27,9 +27,6 @@ from bucketlog.transfer.csv_quoting import (
 from bucketlog.transfer.json_lines import Pairs
 from bucketlog.transfer.options import Options, convert_cell
 from bucketlog.transfer.source import MAX_LINE_BYTES, BadLine, Chunk
-
-if TYPE_CHECKING:
-    pass
 
 _DELIMITERS: Final = ",;\t|"
 BATCH_ROWS: Final = 1000
@@ -149,15 +146,16 @@ class CsvRows(Struct, frozen=True, tag=True):
 
 
 def read_header(
-    chunks: Iterator[Chunk], key: str, options: Options, most_bytes: int
+    chunks: Iterator[Chunk], key: str, options: Options, most_bytes: int, marks_returns: bool
 ) -> tuple[CsvRows, Iterator[Chunk]]:
     """The layout of the file, and the chunks after its header, cut between rows. Names add at most `most_bytes`."""
     start, delimiters = Chunk(1, b""), "\t" + _DELIMITERS if options.format == "tsv" else _DELIMITERS
 
     def find_header(start: Chunk) -> _Header:
+        dialects = [Dialect(delimiter, options.quoting, marks_returns) for delimiter in delimiters]
         if options.has_header:
-            return _best_header(start, key, delimiters, options.quoting)
-        return _made_up_header(start, delimiters[0] if options.format == "tsv" else delimiters, options.quoting)
+            return _best_header(start, key, dialects)
+        return _made_up_header(start, dialects[:1] if options.format == "tsv" else dialects)
 
     if not options.has_header:
         chunks = chain([Chunk(1, b"".join(chunk.data for chunk in first_chunks(chunks)))], chunks)
@@ -203,26 +201,26 @@ def _with_style_of(sample: Chunk, layout: CsvRows) -> CsvRows:
     return replace(layout, dialect=dialect, spare_cells=0 if any(spare) else len(spare))
 
 
-def _best_header(chunk: Chunk, key: str, delimiters: str, quoting: str | None) -> _Header:
+def _best_header(chunk: Chunk, key: str, dialects: list[Dialect]) -> _Header:
     """The delimiter is the one that makes the key a column."""
     headers: list[_Header] = []
-    for delimiter in delimiters:
+    for dialect in dialects:
         with suppress(BadLine):
-            headers.append(_header(chunk, Dialect(delimiter, quoting)))
+            headers.append(_header(chunk, dialect))
     if not any(header.find(key) for header in headers):
-        _header(chunk, Dialect(delimiters[0], quoting))  # a header that cannot be read is the likelier cause
+        _header(chunk, dialects[0])  # a header that cannot be read is the likelier cause
     return max(headers, key=lambda header: (bool(header.find(key)), len(header.cells)))
 
 
-def _made_up_header(chunk: Chunk, delimiters: str, quoting: str | None) -> _Header:
+def _made_up_header(chunk: Chunk, dialects: list[Dialect]) -> _Header:
     """The delimiter is the one that splits the first rows alike. If none does, the later row that differs says so."""
-    fitting = [each for delimiter in delimiters if (each := _if_even(chunk, Dialect(delimiter, quoting)))]
+    fitting = [each for dialect in dialects if (each := _if_even(chunk, dialect))]
     if len(fitting) > 1:
         one, other = (each.dialect.delimiter for each in fitting[:2])
         raise BadLine(
             fitting[0].line, f"The delimiter may be {one!r} or {other!r}. Add a first line such as sep={other}"
         )
-    first = fitting[0] if fitting else _best_header(chunk, "", delimiters, quoting)
+    first = fitting[0] if fitting else _best_header(chunk, "", dialects)
     return replace(first, next_line=first.line, cells=[f"column_{at + 1}" for at in range(len(first.cells))])
 
 

@@ -18,13 +18,13 @@ from bucketlog.questions.fields import encode_decimally
 from bucketlog.transfer.csv_quoting import Dialect, cut_between_rows
 from bucketlog.transfer.csv_tables import BATCH_ROWS
 from bucketlog.transfer.json_lines import Pairs
-from bucketlog.transfer.source import BadLine, Chunk, text_of
+from bucketlog.transfer.source import BadLine, Chunk, text_of, unmark_returns
 from bucketlog.transfer.text_marks import is_list_or_object, mark_text, unmark_text
 
 _QUOTED: Final = r'"(?:[^"]++|"")*+"'
 _BARE: Final = r"-?[0-9][-+.0-9eE]*+|true|false|null"
-_HEADER: Final = re.compile(rf"_*key((?:,{_QUOTED})*+(?:,_*value)?(?:,{_QUOTED})*+)(?:\r?\n)++")
-_ROW: Final = re.compile(rf"({_QUOTED})((?:,(?:{_QUOTED}|{_BARE}|))*+)(?:\r?\n)++")
+_HEADER: Final = re.compile(rf"_*key((?:,{_QUOTED})*+(?:,_*value)?(?:,{_QUOTED})*+)(?:\r*\n)++")
+_ROW: Final = re.compile(rf"({_QUOTED})((?:,(?:{_QUOTED}|{_BARE}|))*+)(?:\r*\n)++")
 _LATER_CELL: Final = re.compile(rf",({_QUOTED}|[^,]*+)")
 _START: Final = re.compile(rf"{_HEADER.pattern}(?:{_QUOTED}[,\r\n]|\Z)".encode())
 
@@ -62,6 +62,7 @@ def is_exported(start: Chunk) -> bool:
 class ExportedRows(Struct, frozen=True, tag=True):
     names: list[bytes]  # each field's as JSON, with its colon; empty for a value that is no object
     prefix: str
+    marks_returns: bool = False  # as its source does
 
     @property
     def names_bytes(self) -> int:
@@ -87,7 +88,10 @@ class ExportedRows(Struct, frozen=True, tag=True):
         """Its key, its value, and where its row ends."""
         if not (row := _ROW.match(text, at)) or len(cells := _LATER_CELL.findall(row[2])) != len(self.names):
             raise InvalidInput("This row is not as `export` writes one. To read any CSV, give --key COLUMN, or key=")
-        key = unmark_text(_unquoted(row[1]))
+        key = row[1]
+        if self.marks_returns:
+            key, *cells = map(unmark_returns, [key, *cells])
+        key = unmark_text(_unquoted(key))
         found = {name: _json_of(cell) for name, cell in zip(self.names, cells, strict=True) if cell}
         if b"" in found and len(found) > 1:
             raise InvalidInput("This row has both fields and a value that is no object")
@@ -101,14 +105,14 @@ class ExportedRows(Struct, frozen=True, tag=True):
 
 
 def read_exported_header(
-    start: Chunk, rest: Iterator[Chunk], prefix: str, most_bytes: int
+    start: Chunk, rest: Iterator[Chunk], prefix: str, most_bytes: int, marks_returns: bool
 ) -> tuple[ExportedRows, Iterator[Chunk]]:
     """Like `read_header`, for a file whose start `is_exported`."""
     header = next(_HEADER.finditer(text := text_of(start.data, start.first_line)))
     names = [
         encode_decoded(unmark_text(_unquoted(it))) + b":" if it[0] == '"' else b""
-        for it in _LATER_CELL.findall(header[1])
+        for it in _LATER_CELL.findall(unmark_returns(header[1]) if marks_returns else header[1])
     ]
     body = Chunk(start.first_line + header[0].count("\n"), text[header.end() :].encode())
-    layout = ExportedRows(names, prefix)
+    layout = ExportedRows(names, prefix, marks_returns)
     return layout, cut_between_rows(chain([body], rest), Dialect(",", "export"), most_bytes // layout.names_bytes)

@@ -110,17 +110,19 @@ class Importer:
         tuning = self._env.tuning
         chunks = source.chunks(tuning.import_chunk_lines, tuning.import_chunk_bytes)
         self._progress("reading", 0, source.size)
-        layout, chunks = self._layout(chunks)
+        layout, chunks = self._layout(source, chunks)
         for chunk in chunks:
             self._chunk_ends.append(source.bytes_read)
             yield Sort(layout, chunk)
 
-    def _layout(self, chunks: Iterator[Chunk]) -> tuple[JsonLines | CsvRows | ExportedRows, Iterator[Chunk]]:
+    def _layout(
+        self, source: Source, chunks: Iterator[Chunk]
+    ) -> tuple[JsonLines | CsvRows | ExportedRows, Iterator[Chunk]]:
         options, most_bytes = self._options, self._env.tuning.import_chunk_bytes
         firsts = list(islice((chunk for chunk in chunks if not chunk.data.isspace()), int(options.format != "jsonl")))
         if options.has_header and any(map(is_exported, firsts)):
             if not options.key:
-                return read_exported_header(firsts.pop(), chunks, options.prefix, most_bytes)
+                return read_exported_header(firsts.pop(), chunks, options.prefix, most_bytes, source.marks_returns)
             if not options.quoting:
                 raise InvalidInput(
                     "This file begins as `export` would write it, so nothing was imported",
@@ -132,7 +134,7 @@ class Importer:
             return JsonLines(options.key, options.prefix), chain(_popped(firsts), chunks)
         if not options.key:
             raise InvalidInput(NAME_THE_KEY)
-        return read_header(chain(_popped(firsts), chunks), options.key, options, most_bytes)
+        return read_header(chain(_popped(firsts), chunks), options.key, options, most_bytes, source.marks_returns)
 
     def _workspace_for(self, firsts: list[Sort]) -> Workspace:
         """A short import has nothing worth resuming, and spares the workspace of a long one that was interrupted."""

@@ -25,12 +25,23 @@ _NUMERALS_AS_ZEROS: Final = bytes.maketrans(b"123456789.eE+-", b"0" * 14)
 _OVERLONG_NUMBER: Final = b"0" * (MAX_NUMBER_BYTES + 1)
 _BATCH_BYTES: Final = 64 << 10
 _SEAM: Final = b",-0E0,"  # valid between two values, and seldom found inside one
+_ABSENCE: Final = (
+    "This line says that its key is absent or deleted, which is not the value null. "
+    "Leave such lines out, as by jq -c 'select(.version != 0 and .deleted != true)'"
+)
 _MONGO_IDS: Final = "$oid", "$uuid", "$numberLong", "$numberInt"  # how mongoexport wraps one
 
 
 class _Line(Struct, gc=False):
     key: str
     value: Raw
+    version: Any = None
+    deleted: Any = None
+
+    @property
+    def is_absence(self) -> bool:
+        """As `get`, `watch` and `show` print one."""
+        return (self.version == 0 or self.deleted is True) and bytes(self.value) == b"null"
 
 
 _decode_line = json.Decoder(_Line).decode
@@ -54,6 +65,8 @@ class JsonLines(Struct, frozen=True, tag=True):
     def _pairs(self, lines: list[bytes]) -> tuple[list[str], list[bytes]]:
         if self.key is None:
             records = list(map(_decode_line, lines))
+            if b"null" in b"".join(lines) and any(record.is_absence for record in records):
+                raise InvalidInput(_ABSENCE)
             return [record.key for record in records], _compact([record.value for record in records])
         keys = [_key_in(document, self.key) for document in map(_decode_document, lines)]
         return keys, _compact(lines)

@@ -26,6 +26,7 @@ File = str | os.PathLike[str] | IO[bytes]
 
 MAX_LINE_BYTES: Final = 8 * MAX_VALUE_BYTES  # room for the largest value with every character escaped
 _BLOCK_BYTES: Final = 1 << 20
+_LONE_RETURN: Final = "\r\r\n"  # a parser ends a line at this, and it cannot arise otherwise once each is so marked
 _FIRST_ROWS_END: Final = re.compile(rb'(?:(?:\A|[,;\t|] ?)"(?:[^"]++|"")*+"|[^\r\n])*+(\r{0,2}\n|\r)')
 _GZIP_MAGIC: Final = b"\x1f\x8b"
 _PARQUET_START: Final = b"PAR1\x15"
@@ -56,6 +57,11 @@ def text_of(data: bytes, first_line: int) -> str:
         raise BadLine(line, f"This is not UTF-8 text. {_NAME_THE_ENCODING}") from None
 
 
+def unmark_returns(cell: str) -> str:
+    """Gives a quoted cell its own bytes again, if its source `marks_returns`."""
+    return cell.replace(_LONE_RETURN, "\r")
+
+
 class Source(io.RawIOBase):
     """Counts what it reads, and can look at the start of a stream that cannot seek."""
 
@@ -69,6 +75,7 @@ class Source(io.RawIOBase):
         self._encoding = encoding
         self._ahead = b""
         self.bytes_read = 0
+        self.marks_returns = False  # known by the first chunk: see `unmark_returns`
         self.size = 0  # 0 if unknown
         with suppress(OSError, AttributeError):
             if stat.S_ISREG((status := os.fstat(stream.fileno())).st_mode):
@@ -130,11 +137,33 @@ class Source(io.RawIOBase):
             if self._encoding:
                 blocks = _recoded(_without_foreign_marks(blocks, self._encoding), self._encoding)
             first = next(blocks, b"").removeprefix(BOM_UTF8)
-            yield from _with_line_feeds(chain([first], blocks))
+            yield from self._with_line_feeds(chain([first], blocks))
         except (EOFError, zlib.error, gzip.BadGzipFile) as error:
             raise InvalidInput(f"The gzip data is damaged or cut short ({error}). Nothing was imported.") from error
         except OSError as error:
             raise InvalidInput(f"Could not read the input: {error.strerror or error}. Nothing was imported.") from error
+
+    def _with_line_feeds(self, blocks: Iterator[bytes]) -> Iterator[bytes]:
+        """A carriage return ends lines only in a file whose first row ends so.
+
+        Only the parser knows which are in cells, so each is marked, and none is replaced.
+        """
+        for block in blocks:
+            if block.endswith(b"\r"):
+                block += next(blocks, b"")
+            if ending := re.search(rb"(\r{0,2}\n|\r)", block):
+                self.marks_returns = ((b"\r" in block and _FIRST_ROWS_END.match(block)) or ending)[1] == b"\r"
+                break
+            yield block
+        else:
+            return
+        held = b""  # a carriage return that a line feed may yet follow
+        for part in chain([block], blocks):
+            if self.marks_returns:
+                held = b"\r" * (data := held + part).endswith(b"\r")
+                yield re.sub(rb"\r(?!\n)", _LONE_RETURN.encode(), data.removesuffix(held))
+            else:
+                yield part
 
 
 def _require_no_parquet(start: bytes) -> bytes:
@@ -173,29 +202,6 @@ def _recoded(blocks: Iterator[bytes], encoding: str) -> Iterator[bytes]:
             raise BadLine(line, f"This is not {encoding} text ({error}). {_NAME_THE_ENCODING}") from None
         line += data.count(b"\n")
         yield data
-
-
-def _with_line_feeds(blocks: Iterator[bytes]) -> Iterator[bytes]:
-    """A carriage return may be part of a cell, so it ends lines only in a file whose first row ends so.
-
-    CRLF is left for the parser, which knows whether it is in a cell.
-    """
-    for block in blocks:
-        if block.endswith(b"\r"):
-            block += next(blocks, b"")
-        if ending := re.search(rb"(\r{0,2}\n|\r)", block):
-            ending = (b"\r" in block and _FIRST_ROWS_END.match(block)) or ending
-            break
-        yield block
-    else:
-        return
-    held = b""  # a carriage return that a line feed may yet follow
-    for part in chain([block], blocks):
-        if ending[1] == b"\r":
-            held = b"\r" * (data := held + part).endswith(b"\r")
-            yield re.sub(rb"\r(?!\n)", b"\n", data.removesuffix(held))
-        else:
-            yield part
 
 
 def _drain(pieces: list[bytes]) -> bytes:

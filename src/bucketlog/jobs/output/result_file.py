@@ -3,8 +3,10 @@
 import asyncio
 import errno
 import os
+import re
 import shutil
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -20,6 +22,9 @@ _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a threa
 _ID: Final = "id"
 _SHORTAGES: Final = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 _RETRY_S: Final = 0.1
+_ESCAPE_OR_HALF: Final = re.compile(
+    r"(?P<whole>\\\\|\\ud[89ab]..\\ud[c-f]..)|\\ud[89a-f][0-9a-f]{2}|[\ud800-\udfff]", re.IGNORECASE
+)
 _BACKDATING_S: Final = 10  # more than a tick of any file system's dates
 
 
@@ -89,10 +94,25 @@ class ResultFile:
             )
         if not self.path.is_file():
             raise InvalidInput("BUCKETLOG_RESULT must be an ordinary file, or a link that leads to one.")
-        text = read_utf8(self.path, 2 * MAX_COMMIT_BYTES)
+        text = read_utf8(self.path, 2 * MAX_COMMIT_BYTES, errors="surrogateescape")
         if text.strip() in ("", "null"):  # what a full disk, or a failed step of a pipe, leaves
             raise InvalidInput("BUCKETLOG_RESULT holds no document. Write {} there, or leave no file.")
-        return parse_json(text, "BUCKETLOG_RESULT", may_quote=False)
+        return _parsed(text)
+
+
+def _parsed(text: str) -> Any:
+    """Half a character becomes a question mark in `fail`, which is only a message. Anywhere else it is refused."""
+    parse = partial(parse_json, what="BUCKETLOG_RESULT", may_quote=False)
+    with suppress(InvalidInput, UnicodeEncodeError):
+        return parse(text)
+    result, other = (parse(_with_halves_as(mark, text)) for mark in "?!")
+    if not isinstance(result, dict) or result | {"fail": None} != other | {"fail": None}:
+        raise InvalidInput("BUCKETLOG_RESULT is not UTF-8 text, or holds half a surrogate pair. Save it as UTF-8.")
+    return result
+
+
+def _with_halves_as(mark: str, text: str) -> str:
+    return _ESCAPE_OR_HALF.sub(lambda found: found["whole"] or mark, text)
 
 
 def result_files(checkout: Checkout) -> list[tuple[str, int]]:

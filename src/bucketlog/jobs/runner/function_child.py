@@ -37,6 +37,8 @@ def main() -> None:
     result = function(job)
     if inspect.iscoroutine(result):
         result = asyncio.run(result)
+    if isinstance(result, dict) and isinstance(failure := result.get("fail"), str):
+        result = result | {"fail": failure.encode(errors="replace").decode()}  # it may hold half a character
     if result is not None:
         _leave(result_file, encode_input(result))
 
