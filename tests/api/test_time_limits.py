@@ -28,17 +28,6 @@ async def test_a_transaction_waits_for_the_bucket_for_one_timeout_in_all(world):
     assert true_time() - began_at < 23
 
 
-@virtual
-async def test_a_write_in_an_exit_handler_keeps_to_its_timeout(world, monkeypatch):
-    world.waits_for_spares = False
-    monkeypatch.setattr("bucketlog.replica.spares.is_too_late_to_hold_exit", lambda: True)
-    a = await world.start("a", follow=False, timeout=2)
-    world.bucket.inject("slow_down", "PUT", "lineages/")
-    began_at = true_time()
-    await a.run(a.db.put("k", 1))
-    assert true_time() - began_at < 3
-
-
 @pytest.mark.parametrize("wait", [lambda db: db.jobs.wait("one", 1), lambda db: db.lease("x", wait=1).__aenter__()])
 @virtual
 async def test_a_wait_keeps_to_its_limit_in_an_outage(world, wait):

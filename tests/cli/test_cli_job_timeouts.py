@@ -51,10 +51,8 @@ def test_a_command_does_not_count_a_pause_of_its_whole_service(cli, teammate):
     assert outcomes(teammate.jobs.show("one")) == ["done"]
 
 
-@pytest.mark.parametrize("waits_for_spares", [False, True])
-def test_a_command_that_alone_cannot_reach_the_bucket_gives_up(cli, teammate, store, url, waits_for_spares):
-    teammate.set_wait_for_spares(waits_for_spares)
-    unused_by_the_runner = f"{teammate.position.lineage}/attachments/" if waits_for_spares else ""
+def test_a_command_that_alone_cannot_reach_the_bucket_gives_up(cli, teammate, store, url):
+    unused_by_the_runner = f"{teammate.position.lineage}/attachments/"
     runner = start_gated(cli, teammate, f"put a '\"{'x' * 70_000}\"'", 60)
     store.set_faults([Fault("outage", prefix=f"{url}/lineages/{unused_by_the_runner}")])
     (cli.folder / "go").touch()

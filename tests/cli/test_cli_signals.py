@@ -7,7 +7,6 @@ import sys
 
 import pytest
 from shell import PATIENCE_S
-from spare_helpers import with_and_without_the_wait
 
 from bucketlog_lab.store import Fault
 
@@ -33,12 +32,10 @@ def test_an_interrupted_reset_names_its_id(cli, teammate, store, url, write):
     assert cli.json("outcome", id)["commit"] == 2
 
 
-@with_and_without_the_wait
-def test_an_interrupted_recovery_names_its_id(cli, store, url, waits):
-    cli("wait-for-spares", "on" if waits else "off")
+def test_an_interrupted_recovery_names_its_id(cli, store, url):
     cli("put", "a", "1")
     store.delete(f"{url}/head")
-    [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "recover", "--yes", skip=int(not waits))  # its notice
+    [id] = interrupt_at_its_swap(cli, store, url, "hold_reply", "recover", "--yes")
     store.release()
     assert cli.json("outcome", id)["commit"] == cli.json("status")["commit"] > 10**9
 

@@ -85,7 +85,6 @@ def test_the_command_says_whom_it_waits_for_and_upgrades_once(expected, tmp_path
 
     assert "Run `bucketlog upgrade`" in run("put", "k", "1", code=13)
     assert "lock 'deploy', held by fixture" in run("upgrade", "--dry-run")
-    assert "wait-for-spares off" not in run("upgrade", "--dry-run")
     assert "pass --yes" in run("upgrade", code=2)
     assert "Waiting until no lease is held" in run("upgrade", "--yes", "--wait", "1.5", code=5)
     assert json.loads(run("upgrade", "--yes", "--force", "--json"))["from_format"] == 1

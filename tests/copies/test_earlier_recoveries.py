@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from places import BACKUP, recover_to, start_at
-from spare_helpers import roll_back_unnoticed, with_and_without_the_wait
+from spare_helpers import roll_back_unnoticed
 from test_left_out import forked, idle
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
@@ -13,29 +13,21 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-async def fail_to_recover(world, node, at="notice"):
+async def fail_to_recover(world, node):
     await asyncio.sleep(5)
-    world.bucket.inject(
-        "internal",
-        "PUT",
-        "head",
-        when=lambda _: at == "notice" or world.waits_for_spares or "head" in world.bucket.objects,
-    )
+    world.bucket.inject("internal", "PUT", "head")
     with pytest.raises(OutcomeUnknown):
         await recover_to(node, None, timeout=3)
     world.bucket.heal()
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("lead, deletes", [(1, False), (1, True), (60, False)])
 @pytest.mark.parametrize("loss", ["head", "everything", "rollback"])
-@pytest.mark.parametrize("at", ["notice", "swap"])
 @virtual
 async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(
-    at, loss, lead, deletes, waits
+    loss, lead, deletes, waits
 ):
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = waits
         a, behind = await idle(world, "a", "behind")
         earlier = dict(world.bucket.objects)
         await behind.db.put("first", 1)
@@ -47,7 +39,7 @@ async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_bloc
             world.bucket.delete("head")
         else:
             world.bucket.objects = earlier if loss == "rollback" else {}
-        await fail_to_recover(world, behind, at)
+        await fail_to_recover(world, behind)
         await recover_to(a, None)
         assert await joined_records(world) == expected
 
@@ -160,11 +152,9 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(s
             await c.db.sync(to=kept)
 
 
-@with_and_without_the_wait
 @virtual
-async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_dropped_unasked(waits):
+async def test_the_writes_after_a_recovery_that_this_checkout_never_saw_are_not_dropped_unasked():
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = waits
         a, x = await idle(world, "a", "x")
         await a.db.put("k", 1)
         await x.db.sync()
@@ -251,12 +241,10 @@ async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
         assert "gc --keep-history 0" in report.finding
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("is_ahead", [True, False])
 @virtual
-async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes(is_ahead, waits):
+async def test_a_recovery_that_was_undone_before_any_write_does_not_beat_later_writes(is_ahead):
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = waits
         a, undone, behind = await idle(world, "a", "undone", "behind")
         await a.db.put("first", 1)
         await behind.db.sync()

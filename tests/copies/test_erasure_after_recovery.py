@@ -8,7 +8,7 @@ import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
-from spare_helpers import roll_back_unnoticed, with_and_without_the_wait
+from spare_helpers import roll_back_unnoticed
 from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in, until
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
@@ -433,11 +433,9 @@ async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_
         await (await start_at(world, "c", HOME)).db.verify(bucket=True)
 
 
-@with_and_without_the_wait
 @virtual
-async def test_an_erasure_reaches_a_recovery_that_was_rolled_back_before_any_write(waits):
+async def test_an_erasure_reaches_a_recovery_that_was_rolled_back_before_any_write():
     with World() as world:
-        world.waits_for_spares = waits
         a, b = await rolled_back(world)
         before = world.bucket.read("head")
         await recover_to(a, None)

@@ -6,11 +6,11 @@ import pytest
 from copies.places import HOME, NEW, recover_to
 from copies.test_head_from_before_a_collection import go_on, require_no_write_on
 from copies.test_rival_rounds import in_step
+from spare_helpers import older_put, older_store
 from upkeep_helpers import ON_REQUEST, fill, joined_records
 
-from bucketlog import Conflict, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, NeedsUpgrade, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -43,39 +43,36 @@ async def test_a_head_from_before_a_move_away_and_back_takes_no_write(world):
     await require_no_write_on(world, head, behind)
 
 
-@pytest.mark.parametrize("turned_on_by", ["an upgrade", "a write"])
 @pytest.mark.parametrize("writes_without_the_wait", [0, 1, 3])
 @virtual
-async def test_a_head_from_before_the_wait_takes_no_write(turned_on_by, writes_without_the_wait):
-    with World(waits_for_spares=False) as world:
-        (behind, ahead), head = await in_step(world, "behind", "ahead")
-        for number in range(writes_without_the_wait):
-            await ahead.db.put("earlier", number)
-        world.waits_for_spares = True  # so far its writers were as those of 0.3.0
-        if turned_on_by == "an upgrade":
-            await ahead.db.upgrade()
-        await ahead.db.put("owner", "first")
-        await require_no_write_on(world, head, behind)
-        await recover_to(ahead, None)
-        assert (await joined_records(world))["owner"][0] == "first"
+async def test_a_head_from_before_the_wait_is_not_upgraded_again(world, writes_without_the_wait):
+    (behind, ahead), head = await older_store(world, "behind", "ahead"), world.bucket.read("head")
+    for number in range(writes_without_the_wait):
+        older_put(world, f"earlier/{number}", has_spare=False)
+    await ahead.db.upgrade()
+    await ahead.db.put("owner", "first")
+    world.bucket.write("head", head)
+    with pytest.raises(NeedsUpgrade):
+        await behind.db.put("owner", "second", if_absent=True)
+    with pytest.raises(Unavailable, match="was put back"):
+        await behind.db.upgrade()
+    await recover_to(ahead, None)
+    assert (await joined_records(world))["owner"][0] == "first"
 
 
 @virtual
-async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off():
-    with World(waits_for_spares=False) as world:
-        (behind, ahead), head = await in_step(world, "behind", "ahead")
-        await ahead.db.put("owner", "first")
-        await ahead.db.close()
-        world.bucket.write("head", head)
-        with pytest.raises(Unavailable, match="was put back"):
-            await behind.db.verify(bucket=True)
+async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off(world):
+    [behind], head = await older_store(world, "behind"), world.bucket.read("head")
+    older_put(world, "owner")
+    world.bucket.write("head", head)
+    with pytest.raises(Unavailable, match="was put back"):
+        await behind.db.verify(bucket=True)
 
 
-@pytest.mark.parametrize("anchor", ["as 0.3.0 leaves it", "unreadable"])
 @pytest.mark.parametrize("is_at_a_fork", [False, True])
 @pytest.mark.parametrize("is_new_process", [False, True])
 @virtual
-async def test_a_head_from_before_an_unstated_collection_takes_no_write(world, anchor, is_at_a_fork, is_new_process):
+async def test_a_head_from_before_a_collection_takes_no_write_with_no_anchor(world, is_at_a_fork, is_new_process):
     world.tuning = ON_REQUEST
     (behind, ahead), head = await in_step(world, "behind", "ahead")
     if is_at_a_fork:
@@ -85,10 +82,7 @@ async def test_a_head_from_before_an_unstated_collection_takes_no_write(world, a
         await fill(ahead.db, 30)
         await asyncio.sleep(2 * 3600)
         await ahead.db.gc()
-    if anchor == "unreadable":
-        world.bucket.inject("internal", "GET", names.ANCHOR)
-    else:
-        world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    world.bucket.inject("internal", "GET", names.ANCHOR)
     await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else behind)
 
 

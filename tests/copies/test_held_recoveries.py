@@ -6,13 +6,12 @@ from contextlib import nullcontext
 import pytest
 from copies.places import HOME, NEW, recover_to, start_at
 from copies.test_rival_rounds import in_step
+from spare_helpers import older_put, older_store
 from upkeep_helpers import joined_records, records
 
 from bucketlog import Conflict, Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol import encoding
 from bucketlog.protocol.encoding import Kind, kind_of
-from bucketlog.protocol.index import Configure
-from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -132,10 +131,10 @@ async def test_a_spare_that_comes_after_a_finished_recovery_does_not_stop_the_st
 @pytest.mark.parametrize("to", [None, HOME, NEW])
 @pytest.mark.parametrize("held", ["snapshot", "first PUT of head", "last PUT of head"])
 @virtual
-async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains):
-    with World(waits_for_spares=False) as world:
+async def test_an_older_store_that_does_not_wait_keeps_the_write_too(held, to, remains):
+    with World() as world:
         world.bucket.is_versioned = remains == "old version"
-        (saver, operator), head = await in_step(world, "saver", "operator")
+        [operator], head = await older_store(world, "operator"), world.bucket.read("head")
         await asyncio.sleep(5)
         world.bucket.delete("head")
         place = world.bucket.place(to or HOME) if held == "snapshot" else world.bucket
@@ -148,11 +147,8 @@ async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains)
         recovering = asyncio.ensure_future(recover_to(operator, to))
         await fault.reached()
         world.bucket.write("head", head)
-        if remains == "old version":
-            world.bucket.inject("hang", "PUT", client="saver", when=is_spare)
-        await saver.run(saver.db.put("saved", 1))
+        older_put(world, "saved", has_spare=remains == "spare")
         await asyncio.sleep(1)
-        saver.crash()
         world.bucket.delete("head")
         place.heal(fault)
         with pytest.raises((Conflict, OutcomeUnknown)):
@@ -164,19 +160,12 @@ async def test_a_store_that_does_not_wait_keeps_the_write_too(held, to, remains)
 @pytest.mark.parametrize("remains", ["spare", "old version"])
 @pytest.mark.parametrize("to", [None, HOME, NEW])
 @pytest.mark.parametrize("is_killed", [False, True])
-@pytest.mark.parametrize("turned_off", ["during the hold", "in the last round before", "long before"])
 @virtual
-async def test_writes_are_kept_whenever_the_wait_was_turned_off(turned_off, is_killed, to, remains):
+async def test_its_writes_are_kept_though_the_recovery_is_killed_at_its_swap(is_killed, to, remains):
     with World() as world:
         bucket = world.bucket
         bucket.is_behind_proxy, bucket.is_versioned = True, remains == "old version"
-        (saver, operator), _ = await in_step(world, "saver", "operator")
-        saver.bucket.server = "AmazonS3"  # or the wait could not be turned off
-        if turned_off == "long before":
-            await saver.db.set_wait_for_spares(False)
-            await saver.db._checkout.commit(Request(edit=Configure()), ())
-        elif turned_off == "in the last round before":
-            await saver.db.set_wait_for_spares(False)
+        [operator] = await older_store(world, "operator")
         await asyncio.sleep(5)
         await operator.db.sync()
         head = bucket.read("head")
@@ -185,15 +174,9 @@ async def test_writes_are_kept_whenever_the_wait_was_turned_off(turned_off, is_k
         recovering = asyncio.ensure_future(recover_to(operator, to))
         await swap.reached()
         bucket.write("head", head)
-        if turned_off == "during the hold":
-            await saver.db.set_wait_for_spares(False)
-        await saver.db.put("spared", 1)
+        older_put(world, "spared")
+        older_put(world, "saved", has_spare=remains == "spare")
         await asyncio.sleep(1)
-        if remains == "old version":
-            bucket.inject("hang", "PUT", client="saver", when=is_spare)
-        await saver.run(saver.db.put("saved", 1))
-        await asyncio.sleep(1)
-        saver.crash()
         bucket.delete("head")
         if is_killed:
             bucket.on_write = lambda key, _: key == "head" and operator.machine.reboot()

@@ -228,26 +228,6 @@ async def test_a_clone_that_was_taken_before_its_last_spare_is_read(world):
 
 
 @virtual
-async def test_a_held_recovery_keeps_the_write_though_an_older_release_had_turned_the_wait_off(world):
-    world.waits_for_spares, world.bucket.is_like_minio = False, False
-    nodes, head = await in_step(world, "saver", "operator")
-    await asyncio.gather(*(node.db.close() for node in nodes))
-    world.bucket.is_like_minio = True
-    saver, operator = await idle(world, "saver", "operator")
-    world.bucket.delete("head")
-    swap = world.bucket.inject("hold", "PUT", "head", when=lambda _: world.bucket.read("head"), count=1)
-    recovering = asyncio.ensure_future(recover_to(operator, None))
-    await swap.reached()
-    world.bucket.write("head", head)
-    await saver.db.put("saved", 1)
-    await asyncio.sleep(1)
-    world.bucket.delete("head")
-    world.bucket.heal(swap)
-    await recovering
-    assert set(await joined_records(world)) == {"first", "saved"}
-
-
-@virtual
 async def test_keys_that_only_read_are_not_given_a_live_clones_outcome(world):
     (writer, asker), _ = await in_step(world, "writer", "asker")
     await asker.db.close()

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 from job_world import outcomes, start_runner
-from spare_helpers import with_and_without_the_wait
 
 from bucketlog_lab.simulation import virtual
 
@@ -16,26 +15,20 @@ def slow_head(world, seconds, client=None):
 
 
 async def claim_slowly(world, db):
-    """With the wait for spares, a runner that is slow from the start seldom gets as far as sending a claim."""
-    if world.waits_for_spares:
-        await db.jobs.submit("job", "one", {"seconds": 0}, delay=20)
-        await asyncio.sleep(19)
-        await (claim := world.bucket.inject("latency", "PUT", "head", client="slow", seconds=4)).reached()
-        world.bucket.heal(claim)
-        fault = slow_head(world, 4, "slow")
-    else:
-        fault = slow_head(world, 4, "slow")
-        await db.jobs.submit("job", "one", {"seconds": 0})
+    """A runner that is slow from the start seldom gets as far as sending a claim."""
+    await db.jobs.submit("job", "one", {"seconds": 0}, delay=20)
+    await asyncio.sleep(19)
+    await (claim := world.bucket.inject("latency", "PUT", "head", client="slow", seconds=4)).reached()
+    world.bucket.heal(claim)
+    fault = slow_head(world, 4, "slow")
     while (await db.jobs.show("one")).state != "running":
         await asyncio.sleep(0.1)
     return fault
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("seconds", [1.8, 2, 2.5, 3, 4])
 @virtual
-async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(world, starts, seconds, waits):
-    world.waits_for_spares = waits
+async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(world, starts, seconds):
     db = (await world.start("director", max_staleness=0)).db
     for name in "ab":
         await start_runner(world, name, starts.definition(attempts=1), ttl=TTL)
@@ -49,10 +42,8 @@ async def test_a_job_whose_claims_all_come_late_waits_for_one_that_does_not(worl
     assert len(starts) == 2
 
 
-@with_and_without_the_wait
 @virtual
-async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, starts, waits):
-    world.waits_for_spares = waits
+async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, starts):
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(attempts=1), ttl=TTL)
     await claim_slowly(world, db)
@@ -61,10 +52,8 @@ async def test_a_runner_whose_claims_come_late_leaves_the_job_to_another(world, 
     assert len(starts) == 1
 
 
-@with_and_without_the_wait
 @virtual
-async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(world, starts, waits):
-    world.waits_for_spares = waits
+async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(world, starts):
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(), ttl=TTL)
     fault = await claim_slowly(world, db)
@@ -77,14 +66,9 @@ async def test_a_late_claim_is_not_kept_for_ever_by_a_runner_that_cannot_commit(
 
 @virtual
 async def test_a_claim_that_never_started_spends_no_attempt_though_its_runner_cannot_commit(world, starts):
-    world.waits_for_spares = False  # with the wait, so slow a runner would send no claim
     db = (await world.start("director", max_staleness=0)).db
     await start_runner(world, "slow", starts.definition(attempts=1), ttl=3)
-    slowness = world.bucket.inject("latency", "GET,PUT", "head", client="slow", seconds=4)
-    await db.jobs.submit("job", "one")
-    while (await db.jobs.show("one")).state != "running":
-        await asyncio.sleep(0.1)
-    world.bucket.heal(slowness)
+    world.bucket.heal(await claim_slowly(world, db))
     for prefix in "head", "inbox/":
         world.bucket.inject("outage", "PUT", prefix, client="slow")
     await start_runner(world, "quick", starts.definition(attempts=1), ttl=3)

@@ -7,7 +7,6 @@ from contextlib import aclosing, suppress
 from contextvars import Context
 
 import pytest
-from spare_helpers import with_and_without_the_wait
 
 import bucketlog
 import bucketlog.aio
@@ -216,11 +215,9 @@ async def test_an_async_runners_caller_is_clear_of_its_jobs_losses():
             await asyncio.create_task(db.put("k", 1), context=Context())
 
 
-@with_and_without_the_wait
 @virtual
-async def test_a_task_that_is_cancelled_in_its_release_loses_nothing(waits):
+async def test_a_task_that_is_cancelled_in_its_release_loses_nothing():
     with World() as world:
-        world.waits_for_spares = waits
         db, is_leaving = (await world.start("a", max_staleness=0)).db, asyncio.Event()
 
         async def hold():
@@ -231,7 +228,7 @@ async def test_a_task_that_is_cancelled_in_its_release_loses_nothing(waits):
         await is_leaving.wait()
         holding.cancel()
         await db.put("k", 1)
-        await asyncio.sleep(0.02 * waits)  # for the spare of its release
+        await asyncio.sleep(0.02)  # for the spare of its release
         assert holding.cancelled() and await db.leases() == []
 
 

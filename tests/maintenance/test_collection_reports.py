@@ -6,7 +6,6 @@ from itertools import count
 
 import pytest
 from noted import noted_on
-from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of, recover
 
 from bucketlog import Error, LeaseLost, Unavailable, Unfinished
@@ -69,14 +68,12 @@ async def test_a_lease_that_ends_while_the_collection_is_on_its_way_stops_it():
         assert head_of(world).index.snapshots[0].commit == 0
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("method", ["LIST", "GET", "PUT", "DELETE"])
 @virtual
-async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_history(method, waits):
+async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_history(method):
     endings = []
     while "done" not in endings:
         with World(tuning=ON_REQUEST) as world:
-            world.waits_for_spares = waits
             a = await with_history_to_drop(world)
             failing = world.bucket.inject("slow_down", method, skip=len(endings))
             try:
@@ -89,7 +86,7 @@ async def test_wherever_the_bucket_fails_a_collection_says_whether_it_dropped_hi
             if ending != "OutcomeUnknown":
                 is_dropped = head_of(world).index.snapshots[0].commit == 30
                 is_said = "dropped the history before commit 30" in message
-                assert is_dropped == is_said or (waits and is_dropped and "may have dropped" in message), message
+                assert is_dropped == is_said or (is_dropped and "may have dropped" in message), message
             assert (await a.db.gc(keep_history=0)).oldest_commit == 30
             await a.db.verify(bucket=True)
             await a.db.close()

@@ -86,7 +86,7 @@ async def test_a_lease_rests_on_head_alone():
 async def test_a_round_is_copied_only_once_it_has_its_spare_and_is_then_taken_as_saved():
     with World() as world:
         owner, mirror = await founder(world)
-        before = await owner.run(owner.db.set_wait_for_spares(True))
+        before = await owner.run(owner.db.put("earlier", 1))
         await fleet(world, 5)
         held = world.bucket.inject("hold", "PUT", "lineages/")
         writing = owner.spawn(owner.db.put("key", 1))

@@ -3,8 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
-
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -57,19 +55,17 @@ async def test_processes_that_share_a_checkout_share_its_polls():
         assert await requests_per_s(world, 50, nodes) * PACE_S < 1.5
 
 
-@pytest.mark.parametrize(("waits", "first", "both"), [(False, 4, 7), (True, 5, 9)])
 @virtual
-async def test_a_lone_commit_takes_two_requests_and_a_spare(waits, first, both):
+async def test_a_lone_commit_takes_two_requests_and_a_spare():
     with World() as world:
-        world.waits_for_spares = waits
         a = await world.start("a", follow=False)
         before = world.bucket.count()
         await a.db.put("k", 1)
-        assert world.bucket.count() - before == first  # a new process listens for the bell as it reads head
+        assert world.bucket.count() - before == 5  # a new process listens for the bell as it reads head
         await asyncio.sleep(10)
         await a.db.put("k", 2)
         await asyncio.sleep(10)
-        assert world.bucket.count() - before == both
+        assert world.bucket.count() - before == 9
 
 
 @virtual

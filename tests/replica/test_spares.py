@@ -2,8 +2,6 @@
 
 import asyncio
 import itertools
-import subprocess
-import sys
 from contextlib import suppress
 from random import Random
 from unittest.mock import AsyncMock
@@ -11,37 +9,23 @@ from unittest.mock import AsyncMock
 import pytest
 from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
 
-import bucketlog
 from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.protocol.encoding import Kind, unwrap_first
 from bucketlog.protocol.frames import decode_frames
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-from bucketlog_lab.store import Fault
 
-either_server = pytest.mark.parametrize("world", ["S3 with no wait", "S3", "MinIO"], indirect=True)
-on_s3 = pytest.mark.parametrize("world", ["S3 with no wait", "S3"], indirect=True)
-with_no_wait = pytest.mark.parametrize("world", ["S3 with no wait"], indirect=True)  # so a spare follows its verdict
+either_server = pytest.mark.parametrize("world", ["S3", "MinIO"], indirect=True)
+on_s3 = pytest.mark.parametrize("world", ["S3"], indirect=True)
 
 
 @pytest.fixture
 def world(request):
     kind = getattr(request, "param", "MinIO")
-    with World(waits_for_spares=kind != "S3 with no wait") as world:
+    with World() as world:
         world.bucket.is_like_minio = kind == "MinIO"
         yield world
-
-
-def init_with_no_wait(store, url, folder):
-    """It has no spare yet."""
-    bucketlog.init(url, folder)
-    with bucketlog.open(folder) as db:
-        for _ in range(2):  # the round that ends the wait needs its spare until another follows it
-            db.set_wait_for_spares(False)
-    for key in store.list(f"{url}/lineages/"):
-        if "/segments/" in key:
-            store.delete(key)
 
 
 async def start(world, names):
@@ -60,23 +44,9 @@ async def test_saved_writes_outlive_head_and_their_checkout(world, ending):
     assert len(await joined_records(world)) == 50
 
 
-@with_no_wait
-@virtual
-async def test_the_next_writer_makes_up_for_a_spare_that_never_came(world):
-    a, b, c = await start(world, "abc")
-    world.bucket.inject("hang", "PUT", "lineages/", client="a")
-    await a.run(a.db.put("first", 1))
-    await a.run(a.db.close())
-    await b.run(b.db.put("second", 2))
-    await b.run(b.db.close())
-    world.bucket.delete("head")
-    await recover(c)
-    assert list(await joined_records(world)) == ["first", "second"]
-
-
 @pytest.mark.parametrize("world", ["S3", "MinIO"], indirect=True)
 @virtual
-async def test_by_default_no_write_is_reported_before_its_round_has_a_spare(world):
+async def test_no_write_is_reported_before_its_round_has_a_spare(world):
     a, b = await start(world, "ab")
     world.bucket.inject("internal", "PUT", "lineages/")
     for node in a, b:
@@ -276,23 +246,6 @@ async def test_a_collection_leaves_a_spare_of_each_unsealed_round(world, keep_hi
     assert len(await joined_records(world)) == 11
 
 
-@with_no_wait
-@pytest.mark.parametrize("collector", ["sees another server", "stores no spare"])
-@virtual
-async def test_any_collector_leaves_a_spare_of_each_unsealed_round(world, collector):
-    a, b, c = await start(world, "abc")
-    await a.run(fill(a.db, 10))
-    await asyncio.sleep(7200)
-    if collector == "sees another server":
-        b.bucket.server = "envoy"
-    else:
-        b.db._checkout._replica.spares.put = AsyncMock()
-    assert (await b.run(b.db.gc())).objects
-    world.bucket.delete("head")
-    await recover(c)
-    assert len(await joined_records(world)) == 10
-
-
 @either_server
 @virtual
 async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world):
@@ -379,24 +332,6 @@ async def test_a_spare_that_is_slow_to_read_stops_no_write(world):
     assert (await b.run(b.db.put("second", 2))).commit == 2
 
 
-@with_no_wait
-@pytest.mark.parametrize("ending", ["closes", "stays open"])
-@pytest.mark.parametrize(
-    ("fault", "prefix"), [("lost_reply", "head"), ("slow_down", "lineages/")], ids=["lost reply", "throttled spare"]
-)
-@virtual
-async def test_on_s3_a_passing_fault_leaves_no_round_without_a_spare(world, fault, prefix, ending):
-    a, b = await start(world, "ab")
-    world.bucket.inject(fault, "PUT", prefix)
-    await a.run(a.db.put("saved", 1))
-    await asyncio.sleep(20)
-    world.bucket.heal()
-    await (a.run(a.db.close()) if ending == "closes" else asyncio.sleep(20))
-    world.bucket.delete("head")
-    await recover(b)
-    assert list(await joined_records(world)) == ["saved"]
-
-
 @on_s3
 @pytest.mark.parametrize("ending", ["closes", "stays open"])
 @virtual
@@ -412,138 +347,3 @@ async def test_on_s3_a_round_that_a_poll_shows_before_its_swap_times_out_has_a_s
     world.bucket.delete("head")
     await recover(b)
     assert list(await joined_records(world)) == ["saved"]
-
-
-@with_no_wait
-@pytest.mark.parametrize("fault", ["hang", "slow_down"])
-@virtual
-async def test_on_s3_closing_outlasts_a_hung_request_or_seconds_of_throttling(world, fault):
-    a, b = await start(world, "ab")
-    world.bucket.inject(fault, "PUT", "lineages/", count=1 if fault == "hang" else None)
-    await a.run(a.db.put("saved", 1))
-    asyncio.get_running_loop().call_later(4, world.bucket.heal)
-    await a.run(a.db.close())
-    world.bucket.delete("head")
-    await recover(b)
-    assert list(await joined_records(world)) == ["saved"]
-
-
-UNCLOSED = """
-import atexit, multiprocessing, os, sys
-atexit.register(lambda: kept and kept[0].put("at exit", 1))
-import bucketlog
-
-def main(keeps=False):
-    db = bucketlog.open(sys.argv[1])
-    db.put("saved", 1)
-    kept.extend([db] * keeps)
-    print(flush=True)
-    os.read(told, 1)
-
-kept, told = [], os.dup(0)
-"""
-ENDINGS = {
-    "global": "main(keeps=True)",
-    "local": "main()",
-    "forked": "multiprocessing.get_context('fork').Process(target=main).start()",
-}
-
-
-@pytest.mark.parametrize("ending", ENDINGS.values(), ids=ENDINGS)
-def test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write(store, url, tmp_path, ending):
-    """Its spare is refused until the script is about to end. A later exit handler may still write."""
-    prefix = url.split("/", 3)[3]
-    init_with_no_wait(store, url, tmp_path)
-    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
-    command = [sys.executable, "-c", UNCLOSED + ending, tmp_path]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        process.stdout.readline()
-        while store.fired()[0] < 6:  # the next try is then most of a second away
-            assert process.poll() is None
-        store.clear_faults()
-    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
-    with bucketlog.open(tmp_path, max_staleness=0) as db:
-        assert db.get("at exit").exists == ("keeps" in ending)
-
-
-LATE = """
-import atexit, logging, multiprocessing, sys, threading
-import bucketlog
-
-def save():
-    db.put("saved", 1)
-
-def open_and(then):
-    global db
-    db = bucketlog.open(sys.argv[1])
-    then()
-
-def save_after_main():
-    threading.Thread(target=lambda: (threading.main_thread().join(), save())).start()
-
-class Audit(logging.Handler):
-    def flush(self):
-        save()
-"""
-LATE_WRITES = {
-    "exit handler": "atexit.register(save); open_and(bool)",
-    "logging": "open_and(lambda: logging.getLogger().addHandler(Audit()))",
-    "forked thread": "multiprocessing.get_context('fork').Process(target=open_and, args=[save_after_main]).start()",
-}
-
-
-@pytest.mark.parametrize("ending", LATE_WRITES.values(), ids=LATE_WRITES)
-def test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare(store, url, tmp_path, ending):
-    prefix = url.split("/", 3)[3]
-    init_with_no_wait(store, url, tmp_path)
-    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/", count=4)])
-    subprocess.run([sys.executable, "-c", LATE + ending, tmp_path], check=True)
-    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
-
-
-def test_a_threads_last_write_has_a_spare_though_an_earlier_wait_at_exit_gave_up(store, url, tmp_path):
-    prefix = url.split("/", 3)[3]
-    init_with_no_wait(store, url, tmp_path)
-    store.set_faults([Fault("slow_down", method="PUT", prefix=f"{prefix}/lineages/")])
-    ending = """
-open_and(save)
-threading.Thread(target=lambda: (threading.main_thread().join(), save(), print(flush=True), input())).start()
-"""
-    command = [sys.executable, "-c", LATE + ending, tmp_path]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        process.stdout.readline()
-        refused = store.fired()[0]
-        while store.fired()[0] < refused + 2:  # the next try is then seconds away
-            assert process.poll() is None
-        store.clear_faults()
-        process.stdin.write(b"\n")
-    assert any("/segments/" in key for key in store.list(f"{prefix}/lineages/"))
-
-
-@pytest.fixture
-def late_in_the_exit(world, monkeypatch):
-    monkeypatch.setattr("bucketlog.replica.spares.is_too_late_to_hold_exit", lambda: True)
-
-
-@with_no_wait
-@pytest.mark.usefixtures("late_in_the_exit")
-@virtual
-async def test_late_writes_are_saved_though_their_spare_outlasts_their_timeout_and_wait_only_once(world):
-    a = await world.start("a", follow=False, timeout=4)
-    world.bucket.inject("slow_down", "PUT", "lineages/")
-    began_at = asyncio.get_running_loop().time()
-    for n in range(3):
-        await a.run(a.db.put("saved", n))
-    assert asyncio.get_running_loop().time() - began_at < 10
-
-
-@on_s3
-@pytest.mark.usefixtures("late_in_the_exit")
-@virtual
-async def test_a_late_write_whose_swap_has_no_reply_waits_for_its_spare(world):
-    [a] = await start(world, "a")
-    world.bucket.inject("lost_reply", "PUT", "head", count=1)
-    world.bucket.inject("slow_down", "PUT", "lineages/", count=3)
-    before = len(spares_in(world.bucket))
-    await a.run(a.db.put("saved", 1))
-    assert len(spares_in(world.bucket)) > before

@@ -1,4 +1,4 @@
-"""Whether a write waits for its spare is one setting of its store, which every round carries."""
+"""Every write waits for its spare."""
 
 import asyncio
 import itertools
@@ -7,15 +7,12 @@ from random import Random
 from statistics import median
 
 import pytest
-from copies.places import FAR, NEW, recover_to, start_at
-from msgspec.structs import astuple
-from upkeep_helpers import fill, head_of, joined_records, lose_spares, recover
+from copies.places import HOME, NEW, recover_to, start_at
+from spare_helpers import older_put, older_store
+from upkeep_helpers import fill, head_of, joined_records, recover
 
-from bucketlog import Error, InvalidInput, JoinRefused, OutcomeUnknown
+from bucketlog import Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import pack, unpack
-from bucketlog.protocol.frames import Draft
-from bucketlog.protocol.index import Index
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.liveness import bound_s
@@ -28,10 +25,6 @@ from bucketlog_lab.simulation.world import World
 def world():
     with World() as world:
         yield world
-
-
-async def waits(node):
-    return (await node.db.status()).bucket.waits_for_spares
 
 
 async def is_held_up_by_its_spare(world, node):
@@ -48,55 +41,7 @@ async def test_a_new_store_waits_whatever_its_server_is_called(world, is_behind_
     await world.start("founder")
     world.bucket.is_behind_proxy = not is_behind_proxy
     other = await world.start("other", timeout=5)
-    assert await waits(other) == await is_held_up_by_its_spare(world, other) is True
-
-
-@virtual
-async def test_an_index_that_states_nothing_waits(world):
-    world.waits_for_spares = False
-    await world.start("a")
-    index = head_of(world).index
-    assert not index.waits_for_spares
-    assert unpack(pack(astuple(index)[:9]), Index).waits_for_spares
-
-
-@virtual
-async def test_a_change_binds_a_process_that_has_not_heard_of_it(world):
-    operator, asleep = await world.start("operator"), await world.start("asleep", follow=False, timeout=5)
-    await asleep.db.put("k", 0)
-    for setting in True, False:
-        await operator.db.set_wait_for_spares(setting)
-        assert await is_held_up_by_its_spare(world, asleep) == setting
-
-
-@virtual
-async def test_a_write_outlives_head_and_its_writer_though_earlier_rounds_had_no_spare(world):
-    world.waits_for_spares = False
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    await a.run(fill(a.db, 5))
-    await lose_spares(world)
-    await a.run(a.db.set_wait_for_spares(True))
-    await a.run(a.db.put("last", 1))
-    a.crash()
-    world.bucket.delete("head")
-    await recover(b)
-    assert len(await joined_records(world)) == 6
-    assert head_of(world).index.waits_for_spares
-
-
-@virtual
-async def test_a_write_outlives_head_though_an_older_release_left_rounds_with_no_spare(world, monkeypatch):
-    a, b, c = [await world.start(name, follow=False) for name in "abc"]
-    frame = Draft.frame
-    with monkeypatch.context() as older:  # it states nothing in a round, and does not wait on Amazon S3
-        older.setattr(Draft, "frame", lambda draft, after, time, *_: frame(draft, after, time))
-        await a.run(a.db.set_wait_for_spares(True))
-        await a.run(fill(a.db, 3))
-    await lose_spares(world)
-    await b.run(b.db.put("last", 1))
-    world.bucket.delete("head")
-    await recover(c)
-    assert len(await joined_records(world)) == 4
+    assert await is_held_up_by_its_spare(world, other)
 
 
 @virtual
@@ -135,7 +80,7 @@ async def test_a_far_writer_that_is_outrun_while_it_checks_a_spare_is_not_starve
 
 @pytest.mark.parametrize("seed", range(5))
 @virtual
-async def test_no_saved_write_is_lost_with_head_after_changes_among_busy_writers(seed):
+async def test_no_saved_write_is_lost_with_head_among_busy_writers(seed):
     async def write(node):
         for n in itertools.count():
             with suppress(Error):
@@ -148,8 +93,8 @@ async def test_no_saved_write_is_lost_with_head_after_changes_among_busy_writers
         world.bucket.inject("internal", "PUT", "lineages/", probability=0.3)
         for node in nodes:
             node.spawn(write(node))
-        for setting in True, False, True:
-            await operator.db.set_wait_for_spares(setting)
+        for number in range(3):
+            await operator.db.put("operator", number)
             await asyncio.sleep(rng.uniform(0, 2))
         for node in operator, *nodes:
             node.crash()
@@ -157,40 +102,6 @@ async def test_no_saved_write_is_lost_with_head_after_changes_among_busy_writers
         world.bucket.delete("head")
         await recover(spare)
         assert saved and set(await joined_records(world)) >= set(saved)
-
-
-@virtual
-async def test_the_wait_stays_where_a_deleted_head_can_be_swapped(world):
-    world.bucket.is_like_minio = True
-    a = await world.start("a")
-    with pytest.raises(JoinRefused, match="has been deleted"):
-        await a.db.set_wait_for_spares(False)
-    assert await waits(a)
-    assert set(world.bucket.keys("probe/")) <= {"probe/join"}
-
-
-@virtual
-async def test_only_true_or_false_will_do(world):
-    with pytest.raises(InvalidInput):
-        await (await world.start("a")).db.set_wait_for_spares("off")
-
-
-@pytest.mark.parametrize("errand", ["move", "recover"])
-@pytest.mark.parametrize(
-    ("waited", "endpoint", "is_like_minio"),
-    [(False, None, False), (True, None, False), (True, FAR, False), (False, FAR, True)],
-)
-@virtual
-async def test_a_store_waits_at_its_new_place(world, errand, waited, endpoint, is_like_minio):
-    world.bucket.place(NEW, endpoint).is_like_minio = is_like_minio
-    a = await world.start("a", follow=False)
-    await a.db.set_wait_for_spares(waited)
-    if errand == "move":
-        await a.db.move(NEW, endpoint=endpoint)
-    else:
-        world.bucket.delete("head")
-        await recover_to(a, NEW, endpoint=endpoint)
-    assert await waits(await start_at(world, "b", NEW, endpoint))
 
 
 @virtual
@@ -204,8 +115,8 @@ async def test_a_crowd_still_shares_rounds_when_every_spare_is_late():
 
 
 @pytest.mark.parametrize("seed", [2, 4, 5])
-def test_a_simulated_store_that_waits_keeps_its_promises_through_a_disaster(seed):
-    result = simulate(seed, waits_for_spares=True, is_versioned=True, loses_bucket=True, relocates=False)
+def test_a_simulated_store_keeps_its_promises_through_a_disaster(seed):
+    result = simulate(seed, is_versioned=True, loses_bucket=True, relocates=False)
     assert result.violations == []
 
 
@@ -266,57 +177,29 @@ async def test_a_poster_reads_the_anchor_only_beside_a_spare(world):
     assert anchors < 2.5 * sum(map(len, posters.values()))  # a write sees about two new rounds
 
 
-@pytest.mark.parametrize("fault", ["hang_reply", "hold"])
-def test_no_request_without_an_answer_lets_such_a_server_pass(fault):
-    @virtual
-    async def attempt(requests):
-        with World() as world:
-            world.bucket.is_like_minio = True
-            a = await world.start("a", follow=False)
-            a.bucket.server = "AmazonS3"  # as a proxy might call it
-            struck = world.bucket.inject(fault, "PUT", "probe/", skip=requests, count=1)
-            with pytest.raises(JoinRefused, match="has been deleted"):
-                await a.db.set_wait_for_spares(False)
-            return struck.fired
-
-    assert len(list(itertools.takewhile(attempt, itertools.count()))) > 10
-
-
+@pytest.mark.parametrize("errand", ["upgrade", "recover", "recover elsewhere"])
 @virtual
-async def test_the_wait_stays_on_a_server_that_is_not_known_to_be_exact(world):
-    world.bucket.is_behind_proxy = True
-    a = await world.start("a")
-    with pytest.raises(JoinRefused, match="not known to be Amazon S3"):
-        await a.db.set_wait_for_spares(False)
-    assert await waits(a)
-
-
-@virtual
-async def test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice():
-    with World(waits_for_spares=False) as world:
-        a = await world.start("a", timeout=5)
-        assert (await a.db.upgrade(dry_run=True)).starts_waiting and not await waits(a)
-        assert (await a.db.upgrade()).starts_waiting and await is_held_up_by_its_spare(world, a)
-        await a.db.set_wait_for_spares(False)
-        assert not (await a.db.upgrade()).starts_waiting and not await waits(a)
-        assert (await a.db.upgrade(dry_run=True)).waits_needlessly is False
-
-
-@virtual
-async def test_a_repeated_upgrade_stores_the_spares_that_the_first_could_not():
-    with World(waits_for_spares=False) as world:
-        a, b = await world.start("a", timeout=5), await world.start("b", follow=False)
-        world.bucket.inject("slow_down", "PUT", "lineages/", client="a", when=lambda key: key != names.ANCHOR)
-        await a.db.put("saved", 1)
-        with pytest.raises(OutcomeUnknown):
-            await a.db.upgrade()
-        a.crash()
-        await (await world.start("c", follow=False)).db.upgrade()
+async def test_an_older_store_that_did_not_wait_goes_on_as_one_that_does(world, errand):
+    [a] = await older_store(world, "a")
+    if errand == "upgrade":
+        assert (await a.db.upgrade(dry_run=True)).starts_waiting and (await a.db.upgrade()).starts_waiting
+    else:
         world.bucket.delete("head")
-        await recover_to(b, None)
-        assert "saved" in await joined_records(world)
+        await recover_to(a, None if errand == "recover" else NEW)
+    place = world.bucket.place(NEW if errand == "recover elsewhere" else HOME)
+    b = await start_at(world, "b", place.url)
+    assert (await b.db.status()).bucket.waits_for_spares
+    place.inject("internal", "PUT", "lineages/")
+    with pytest.raises((Unavailable, OutcomeUnknown)):
+        await b.db.put("k", 1)
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_a_simulated_store_keeps_its_promises_with_the_wait_off(seed):
-    assert simulate(seed, waits_for_spares=False).violations == []
+@virtual
+async def test_the_upgrade_stores_the_spares_that_older_writers_did_not(world):
+    a, behind = await older_store(world, "a", "behind")
+    for key in "second", "third":
+        older_put(world, key, has_spare=False)
+    await a.db.upgrade()
+    world.bucket.delete("head")
+    await recover(behind)
+    assert set(await joined_records(world)) == {"first", "second", "third"}

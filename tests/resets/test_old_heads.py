@@ -6,6 +6,7 @@ import uuid
 import pytest
 from copies.places import HOME, NEW, recover_to, start_at
 from minio_server import s3_client
+from spare_helpers import older_put, older_store
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
 import bucketlog
@@ -27,12 +28,8 @@ def world():
 
 async def save_with_no_spare(world):
     """Gives a checkout that lacks the write."""
-    world.waits_for_spares = False
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    await b.db.put("first", 1)
-    world.bucket.inject("hang", "PUT", "lineages/", client="a")
-    await a.run(a.db.put("last", 1))
-    a.crash()
+    [b] = await older_store(world, "b")
+    older_put(world, "last", has_spare=False)
     return b
 
 
@@ -109,7 +106,7 @@ async def test_a_damaged_head_that_no_checksum_proves_so_is_mended_once_it_is_na
 
 
 @virtual
-async def test_a_store_that_waits_needs_no_permission_for_versions(world):
+async def test_a_store_of_this_format_needs_no_permission_for_versions(world):
     world.bucket.is_like_minio = True
     a = await world.start("a", follow=False)
     await a.db.put("first", 1)

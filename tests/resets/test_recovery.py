@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from spare_helpers import older_put, older_store
 from upkeep_helpers import (
     ON_REQUEST,
     bulk_import,
@@ -110,14 +111,25 @@ async def test_a_recovery_keeps_the_history_setting(loss, set_by):
         assert head_of(world).index.history_s == year_s
 
 
+async def three_records(world, is_older):
+    """Only an older format's recovery stores a notice before its swap."""
+    if is_older:
+        nodes = await older_store(world, "a", "b")
+        older_put(world, "second")
+        older_put(world, "third")
+    else:
+        nodes = [await world.start(name, follow=False) for name in "ab"]
+        await fill(nodes[0].db, 3)
+    for node in nodes:
+        await node.db.sync()
+    return nodes
+
+
 @pytest.mark.parametrize("raced", ["notice", "swap"])
 @virtual
 async def test_a_recovery_that_loses_a_race_deletes_its_snapshot(raced):
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = raced == "swap"  # a store that waits stores no notice
-        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-        await fill(a.db, 3)
-        await b.db.sync()
+        a, b = await three_records(world, is_older=raced == "notice")
         world.bucket.delete("head")
         swaps = [world.bucket.inject("hold", "PUT", "head", client=f"{name}.2", count=1) for name in "ab"]
         recoveries = [asyncio.create_task(recover(node)) for node in (a, b)]
@@ -176,10 +188,7 @@ def blind(client):
 @virtual
 async def test_two_recoveries_in_doubt_make_one_lineage(fault, struck):
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = struck == "swap of nothing"  # a store that waits stores no notice
-        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-        await fill(a.db, 3)
-        await b.db.sync()
+        a, b = await three_records(world, is_older=struck != "swap of nothing")
         world.bucket.delete("head")
         skip = 2 * (struck == "swap of the notice")
         doubt = world.bucket.inject(fault, "PUT", "head", count=2, seconds=0.2, skip=skip)

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 from noted import noted_on
-from spare_helpers import with_and_without_the_wait
 from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, lose_spares, records, recover
 
 import bucketlog
@@ -69,15 +68,13 @@ async def test_the_rounds_of_a_segment_outlive_its_checksum():
         assert await joined_records(world) == expected
 
 
-@with_and_without_the_wait
 @virtual
-async def test_an_interrupted_recovery_names_its_id(waits):
+async def test_an_interrupted_recovery_names_its_id():
     with World(tuning=ON_REQUEST) as world:
-        world.waits_for_spares = waits
         a = await world.start("a", follow=False)
         await fill(a.db, 3)
         world.bucket.delete("head")
-        world.bucket.inject("hold_reply", "PUT", "head", count=1, when=lambda _: waits or world.bucket.read("head"))
+        world.bucket.inject("hold_reply", "PUT", "head", count=1)
         with pytest.raises(TimeoutError) as interrupted:
             async with asyncio.timeout(5):
                 await bucketlog.aio.recover(a.machine.path, environment=a.env, bucket=a.bucket)

@@ -46,17 +46,15 @@ async def total(world):
     return (await (await world.start("reader", max_staleness=0)).db.get("n")).value
 
 
-@pytest.mark.parametrize(("waits", "most_requests"), [(False, 15), (True, 30)])
-def test_delta_rs_many_writers_are_each_saved_once_with_few_requests(waits, most_requests):
+def test_delta_rs_many_writers_are_each_saved_once_with_few_requests():
     """A quarter of all seeds miss the limit, by up to a third."""
-    counts = sorted(requests_for_each_of_many_writers(waits, seed) for seed in range(6))
-    assert counts[2] < most_requests and counts[3] < 1.2 * most_requests and counts[-1] < 1.6 * most_requests
+    counts = sorted(requests_for_each_of_many_writers(seed) for seed in range(6))
+    assert counts[2] < 30 and counts[3] < 1.2 * 30 and counts[-1] < 1.6 * 30
 
 
 @virtual
-async def requests_for_each_of_many_writers(waits, seed):
+async def requests_for_each_of_many_writers(seed):
     with s3_world(seed=seed) as world:
-        world.waits_for_spares = waits
         ahead = await world.start("ahead")
         nodes = [await world.start(f"m{n}", follow=False) for n in range(200)]
         for _ in range(10):
@@ -274,11 +272,9 @@ async def test_a_writer_that_never_pauses_starves_nobody_on_a_link_with_steady_l
             assert (await other.db.put("j", 1)).commit - before < 60
 
 
-@pytest.mark.parametrize(("waits", "least_commits"), [(False, 10), (True, 5)])
 @virtual
-async def test_the_combiner_steps_down_when_only_one_writer_is_left(waits, least_commits):
+async def test_the_combiner_steps_down_when_only_one_writer_is_left():
     with s3_world() as world:
-        world.waits_for_spares = waits
         nodes, writing = await start_writers(world, 6, 200)
         combiner = await the_combiner(nodes)
         last = next(task for node, task in zip(nodes, writing, strict=True) if node is not combiner)
@@ -289,7 +285,7 @@ async def test_the_combiner_steps_down_when_only_one_writer_is_left(waits, least
         posts, commit = world.bucket.count("PUT", names.INBOX), front(world).position.commit
         await asyncio.sleep(1)
         assert not checkout_of(combiner.db).health.has_role and world.bucket.count("PUT", names.INBOX) == posts
-        assert front(world).position.commit - commit > least_commits and not last.done()
+        assert front(world).position.commit - commit > 5 and not last.done()
 
 
 @virtual

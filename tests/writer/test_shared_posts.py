@@ -56,15 +56,9 @@ def test_a_machines_writers_share_their_posts_and_the_pace_allows_for_that():
     assert mean(map(posts_for_300_writes, range(6))) < 165
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_with_no_wait_for_spares_they_need_under_half_as_many_posts(seed):
-    assert posts_for_300_writes(seed, waits=False) < 300 / 2
-
-
 @virtual
-async def posts_for_300_writes(seed, waits=True):
+async def posts_for_300_writes(seed):
     with s3_world(seed=seed) as world:
-        world.waits_for_spares = waits
         nodes = await one_machines_crowd(world)
         objects = note_objects(world)
         writing = [node.spawn(write(node.db, 30)) for node in nodes]

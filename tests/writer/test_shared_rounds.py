@@ -11,7 +11,7 @@ from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 
-PROMISED_S = 2 * (3 + 12 * 0.25)  # for a large commit from far away, with the wait for spares
+PROMISED_S = 2 * (3 + 12 * 0.25)  # for a large commit from far away
 
 
 def heads_of(world):
@@ -27,23 +27,21 @@ async def beside_a_combiner(world, key=None):
     return waits
 
 
-@pytest.mark.parametrize(("waits", "most_s", "worst_s"), [(False, 3 + 12 * 0.25, 3 + 12 * 0.25), (True, 8, 20)])
 @pytest.mark.parametrize("keys", ["{name}/{n}", "same/{n}"])
-def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys, waits, most_s, worst_s):
-    """With the wait, a fifth of all seeds miss the limit. One in 24 misses the promise too, which is ci-13."""
-    runs = sorted(sixteen_far_writers(keys, waits, seed) for seed in range(6 if waits else 1))
-    assert all(longest_s < most_s for longest_s, _ in runs[:2]) and runs[-1][0] < worst_s
+def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys):
+    """A fifth of all seeds miss the limit. One in 24 misses the promise too, which is ci-13."""
+    runs = sorted(sixteen_far_writers(keys, seed) for seed in range(6))
+    assert all(longest_s < 8 for longest_s, _ in runs[:2]) and runs[-1][0] < 20
     assert all(longest_s < PROMISED_S for longest_s, _ in runs[:5])
     assert all(most_in_a_round > 1 for _, most_in_a_round in runs[:4])
 
 
 @virtual
-async def sixteen_far_writers(keys, waits, seed):
+async def sixteen_far_writers(keys, seed):
     async def write(node):
         return await timed(node.db.commit(put={keys.format(name=node.name, n=n): n for n in range(2500)}))
 
     with s3_world(seed=seed) as world:
-        world.waits_for_spares = waits
         nodes = [await start(world, f"far{n}", 0.2) for n in range(16)]
         heads = heads_of(world)
         longest_s = max(await asyncio.gather(*(node.spawn(write(node)) for node in nodes)))
@@ -87,9 +85,8 @@ async def test_a_commit_that_the_combiner_cannot_finish_gets_a_turn(trouble, mon
         await far.db.verify()
 
 
-@pytest.mark.parametrize(("waits", "most_s"), [(False, 4), (True, 6)])
 @virtual
-async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_stay_to_fetch_it(waits, most_s):
+async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_stay_to_fetch_it():
     async def run_commands(machine):
         while True:
             node = await world.start(machine, follow=False)
@@ -97,11 +94,10 @@ async def test_a_far_large_commit_gets_through_beside_near_commands_that_never_s
             await node.run(node.db.close())
 
     with s3_world(Tuning(large_keys=20)) as world:
-        world.waits_for_spares = waits
         far = await start(world, "far", 0.2, follow=False)
         commands = [asyncio.create_task(run_commands(f"near{n}")) for n in range(2)]
         for _ in range(10):
             await asyncio.sleep(3)
-            assert await timed(far.db.commit(put={f"k/{n}": n for n in range(300)})) < most_s
+            assert await timed(far.db.commit(put={f"k/{n}": n for n in range(300)})) < 6
         for task in commands:
             task.cancel()

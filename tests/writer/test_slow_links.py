@@ -8,19 +8,17 @@ from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 
-@pytest.mark.parametrize(("waits_for_spares", "distance_s"), [(True, 1.2), (False, 3.0)])
 @virtual
-async def test_a_far_writer_that_keeps_winning_lets_the_others_through(waits_for_spares, distance_s):
+async def test_a_far_writer_that_keeps_winning_lets_the_others_through():
     async def write(node):
         for _ in range(20):
             await node.db.commit(add={"n": 1})
             order.append(node.name)
 
     with World() as world:
-        world.bucket.profile, world.bucket.is_behind_proxy, order = "s3", waits_for_spares, []
-        world.waits_for_spares = waits_for_spares
+        world.bucket.profile, world.bucket.is_behind_proxy, order = "s3", True, []
         names = [f"far{n}" for n in range(4)]
-        world.bucket.distances_s |= dict.fromkeys(names, distance_s)
+        world.bucket.distances_s |= dict.fromkeys(names, 1.2)
         nodes = [await world.start(name, timeout=600) for name in names]
         await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
         assert set(order[:20]) == set(names)

@@ -7,7 +7,6 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from spare_helpers import with_and_without_the_wait
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
@@ -60,27 +59,23 @@ def median(waits):
     return sorted(waits)[len(waits) // 2]
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("follow", [True, False])
 @pytest.mark.parametrize("distance_s", [0.15, 0.3])
 @pytest.mark.parametrize(("near_writers", "pause_s"), [(1, 0), (1, 0.25), (2, 0), (8, 0), (40, 0)])
 @virtual
-async def test_a_far_writer_beside_busy_near_ones(near_writers, pause_s, distance_s, follow, waits):
+async def test_a_far_writer_beside_busy_near_ones(near_writers, pause_s, distance_s, follow):
     with s3_world() as world:
-        world.waits_for_spares = waits
         for n in range(near_writers):
             keep_writing(await start(world, f"near{n}"), pause_s)
         far = await start(world, "far", distance_s, follow=follow)
         for n in range(10):
             await asyncio.sleep(3)
-            assert await timed(far.db.put("far", n)) < (0.8 + 5 * distance_s) * (1 + waits)
+            assert await timed(far.db.put("far", n)) < (0.8 + 5 * distance_s) * 2
 
 
-@pytest.mark.parametrize(("waits", "most_s", "usual_s"), [(False, 2, 1.1), (True, 3, 1.5)])
 @virtual
-async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end(waits, most_s, usual_s):
+async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
     with s3_world() as world:
-        world.waits_for_spares = waits
         far = await start(world, "far", 0.2, follow=False)
 
         async def run_commands(machine):
@@ -94,7 +89,7 @@ async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end(wa
         for n in range(10):
             await asyncio.sleep(3)
             waits.append(await timed(far.db.put("far", n)))
-        assert max(waits) < most_s and median(waits) < usual_s  # a read, a post and a look, with no lost swap first
+        assert max(waits) < 3 and median(waits) < 1.5  # a read, a post and a look, with no lost swap first
         for task in commands:
             task.cancel()
 
@@ -126,11 +121,9 @@ async def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers):
         assert median([wait for waits in near for wait in waits]) < 1.2 * median(before)
 
 
-@pytest.mark.parametrize(("waits", "usual_s"), [(False, 0.2), (True, 0.3)])
 @virtual
-async def test_a_near_writer_takes_the_role_from_a_far_one(waits, usual_s):
+async def test_a_near_writer_takes_the_role_from_a_far_one():
     with s3_world() as world:
-        world.waits_for_spares = waits
         for n in range(5):
             keep_writing(await start(world, f"far{n}", 0.2))
         await asyncio.sleep(10)
@@ -138,22 +131,20 @@ async def test_a_near_writer_takes_the_role_from_a_far_one(waits, usual_s):
         waits = keep_writing(await start(world, "near"), 0.5)
         await asyncio.sleep(10)
         assert header(world).combining.distance_ms < 50
-        assert median(waits) < usual_s
+        assert median(waits) < 0.3
 
 
-@with_and_without_the_wait
 @pytest.mark.parametrize("fate", ["crash", "pause"])
 @virtual
-async def test_a_far_writer_gets_past_a_standing_combiner_that_has_stopped(fate, waits):
+async def test_a_far_writer_gets_past_a_standing_combiner_that_has_stopped(fate):
     with s3_world() as world:
-        world.waits_for_spares = waits
         near, far = await start(world, "near"), await start(world, "far", 0.2)
         keep_writing(near)
         await far.db.put("k", 1)
         await far.db.put("k", 2)
         assert header(world).combining.combiner and header(world).combining.distance_ms < 50
         getattr(near, fate)()
-        assert await timed(far.db.put("k", 3)) < 2 + 4 * 0.25 * waits  # four trips for two rounds' spares
+        assert await timed(far.db.put("k", 3)) < 2 + 4 * 0.25  # four trips for two rounds' spares
         assert await timed(far.db.put("k", 4)) < 0.7
 
 
@@ -244,14 +235,12 @@ async def large_import(db, folder):
     await db.import_file(folder / "records.jsonl")
 
 
-@pytest.mark.parametrize(("waits", "factor"), [(False, 2), (True, 2.5)])
 @pytest.mark.parametrize("write", [large_transaction, large_commit, large_import])
 @pytest.mark.parametrize("distance_s", [0, 0.2])
 @pytest.mark.parametrize("others", [1, 12])
 @virtual
-async def test_a_large_write_beside_busy_writers(write, distance_s, others, tmp_path, waits, factor):
+async def test_a_large_write_beside_busy_writers(write, distance_s, others, tmp_path):
     with s3_world(SMALL_IS_LARGE) as world:
-        world.waits_for_spares = waits
         large = await start(world, "large", distance_s)
         await large.db.commit(put={f"old/{n}": n for n in range(300)})
         large.env.offload_s = 0.5  # so that many rounds pass while it is prepared
@@ -259,7 +248,7 @@ async def test_a_large_write_beside_busy_writers(write, distance_s, others, tmp_
         await large.run(checkout_of(large.db).commit(build_request(delete_prefix=["new/"])))
         waits = [keep_writing(await start(world, f"m{n}"), key=lambda n: f"busy/{n % 5}") for n in range(others)]
         await asyncio.sleep(3)
-        assert await timed(large.spawn(write(large.db, tmp_path))) < factor * alone_s
+        assert await timed(large.spawn(write(large.db, tmp_path))) < 2.5 * alone_s
         await asyncio.sleep(3)
         assert max(map(max, waits)) < 1 + 5 * distance_s
         assert [record.value async for record in await large.db.scan("new/old/29")] == [29, *range(290, 300)]

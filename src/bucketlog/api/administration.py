@@ -107,17 +107,6 @@ class AsyncAdministration(AsyncWrites):
 
         return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
 
-    async def set_wait_for_spares(self, wait: bool) -> Saved:
-        """Commit whether each of the store's writes is saved only once its round is stored outside `head` too.
-
-        Without that, a `head` that is lost or put back can lose saved writes, and grant a lease twice.
-        """
-        from bucketlog.maintenance.spare_wait import set_wait_for_spares
-
-        if not isinstance(wait, bool):
-            raise InvalidInput(f"wait must be True or False, not {wait!r}.")
-        return Saved.of(await set_wait_for_spares(self._checkout, wait, ambient_fences(self._checkout)))
-
     @ordered
     async def set_mirror(self, url: str, *, copies: int = 1) -> Saved:
         """Commit that every checkout is to poll a copy of the newest commits in that directory bucket of S3 Express.
@@ -220,20 +209,15 @@ class AsyncAdministration(AsyncWrites):
         It waits until no lease is held and no job is running, and calls `on_wait` with the holders at each look.
         After `wait` seconds it raises `LeaseHeld`. With `force` it does not wait, and they lose their leases.
         With `same_server` the caller answers for an unlisted endpoint being the store's server, and not a clone.
-        It also makes the store wait for spares, unless `set_wait_for_spares` has turned that off.
         """
         from bucketlog.jobs.schedules.schedules import unapplied_names
-        from bucketlog.maintenance.spare_wait import lacks_wait_unasked, set_wait_for_spares
         from bucketlog.maintenance.upgrade import Upgrader
 
         upgrader, limit_s, tell = Upgrader(self._checkout, same_server), wait_s(wait), on_wait or len
         at = (head := await upgrader.look()).position
-        lacked = await lacks_wait_unasked(self._checkout, head.index)
+        lacked = not head.index.waits_for_spares
         if not dry_run:
             at = await upgrader.run(head, force, limit_s, lambda holders: tell(list(map(LeaseInfo.of, holders))))
-            if lacked:
-                await set_wait_for_spares(self._checkout, True, ambient_fences(self._checkout))
-                at = await self._checkout.sync()
         holders, stopped = list(map(LeaseInfo.of, upgrader.holders)), await self._checkout.read(unapplied_names, None)
         return Upgrade(self._checkout.url, head.format, FORMAT_VERSION, at.commit, holders, stopped, dry_run, lacked)
 

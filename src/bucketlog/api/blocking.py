@@ -210,7 +210,6 @@ class Database(Writes):
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
     gc = _blocking(AsyncDatabase.gc)
-    set_wait_for_spares = _blocking(AsyncDatabase.set_wait_for_spares)
     set_mirror = _blocking(AsyncDatabase.set_mirror)
     remove_mirror = _blocking(AsyncDatabase.remove_mirror)
     set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)

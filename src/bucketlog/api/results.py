@@ -166,7 +166,7 @@ class Upgrade(Struct, frozen=True):
     holders: list[LeaseInfo]  # whom it stopped, or in a dry run, would wait for
     stopped_schedules: list[str]  # the first release's, until `apply`
     dry_run: bool
-    starts_waiting: bool = False  # for spares, which the store did not, though nobody had chosen that
+    starts_waiting: bool = False  # for spares, which the store did not
     waits_needlessly: bool = False  # no store does, but a field of `--json` is never removed
 
 
@@ -185,7 +185,7 @@ class BucketStatus(Struct, frozen=True):
     is_default_budget: bool
     awake_machines: int | None  # roughly; None for a fleet that is too small to need counting
     poll_dollars: float  # what one awake machine's polls cost in a month, at S3's price
-    waits_for_spares: bool  # a write is saved only once its round is stored outside `head` too
+    waits_for_spares: bool  # only a store of format 3 may not
 
     @classmethod
     def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":

@@ -49,24 +49,6 @@ async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s
     return probe.expiration
 
 
-async def require_exact_swaps(bucket: Bucket, env: Environment, timeout_s: float) -> None:
-    """Raises `JoinRefused` unless the server is known never to accept two swaps of one version, and acts so too."""
-    await require_conditional_writes(bucket, env, timeout_s, keep=False)
-    probe = _Probe(bucket, env, timeout_s)
-    try:
-        await probe.swap_deleted()
-    finally:
-        await probe.clean_up(_CLEANUP_TIMEOUT_S)
-    if may_swap_twice(bucket):  # no test shows what it does when its disk stalls
-        raise _must_wait(bucket, "is not known to be Amazon S3, and may accept two swaps of one version")
-
-
-def _must_wait(bucket: Bucket, flaw: str) -> JoinRefused:
-    return JoinRefused(
-        f"The server of {bucket.url} {flaw}, so a store there must wait for its spares. Nothing was changed."
-    )
-
-
 async def require_lasting(client: BucketClient, deadline: Deadline, expiration: str) -> None:
     """`expiration` is what a reply said of an object there. It is all there is to go by if the rules are hidden."""
     bucket = client.bucket
@@ -111,23 +93,6 @@ class _Probe:
         second = await self._race(key, first)
         await self._expect_refusal(key, first.etag, "ignores If-Match: it accepted a write with an outdated ETag")
         await self._check_reads(key, first, second)
-
-    async def swap_deleted(self) -> None:
-        async def attempt(wait_s: float) -> Unknown | None:
-            """A request with no answer may land at any time, so after any failure it starts again, with a new key."""
-            self._keys.append(key := f"{self._folder}/{len(self._keys)}")
-            if isinstance(made := await self._put(key, self._new_body(), CREATE, wait_s), Unknown):
-                return made
-            if isinstance(deleted := await self._bucket.delete([key], timeout_s=wait_s), Unknown):
-                return deleted
-            if isinstance(answer := await self._put(key, self._new_body(), made.etag, wait_s), Stored):
-                raise _must_wait(self._bucket, "accepts If-Match for an object that has been deleted")
-            is_refusal = answer.hint is Hint.MISSING or answer.status == 412
-            # A proxy may have sent it twice, and passed on only the second answer.
-            return None if is_refusal and await self._client.look_up(key) is None else answer
-
-        for _ in range(RACES):  # one refusal may be a passing fault
-            await self._settle(Action.WRITE, attempt)
 
     async def clean_up(self, timeout_s: float) -> None:
         if self._may_have_written:

@@ -402,7 +402,7 @@ class _Mover:
         if last.index.history_round and last.index.floor != self._pruned_floor:
             found = await self._prune_again(last, found)
         id = new_id(at.round, 1, self._env.random)
-        index = replace(index, home=home, floor=at.round + 1, waits_for_spares=True)
+        index = replace(index, home=home, floor=at.round + 1)
         index, (_, made_by) = replace(index, date_lag_s=to.clock.date_lag_s()), to.clock.widest_bounds()
         delay_s = last.delay_s(self._checkout.head_stored_at(), made_by)
         endpoints = [self._old.bucket.endpoint, *(last.index.home.endpoints if last.index.home else ())]
@@ -474,7 +474,7 @@ class _Mover:
         """The closing swap may have been held up while a write was saved, and `head` was then deleted or put back."""
         old, at = self._old, last.position
         mark = closed_head(at.store_id, self._forward_from(at), Handover())
-        is_taken = last.index.waits_for_spares and await old.swap(names.spare_after(at), mark, CREATE)
+        is_taken = await old.swap(names.spare_after(at), mark, CREATE)
         other = await read_end_mark(old, at) if is_taken else b""
         if other and not ((forward := forward_in(other)) and leads_to(old.bucket, forward, self._to.bucket)):
             await self._require_waiting(at.round)

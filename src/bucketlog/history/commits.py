@@ -27,14 +27,13 @@ from bucketlog.protocol.dates import DATES_KEY
 from bucketlog.protocol.expiry import RULES_KEY
 from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
-from bucketlog.protocol.index import WAIT_CHOICE_KEY
 from bucketlog.protocol.outlines import FIRST_KEYS
 from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.records import SYSTEM, Changes, show_key
 
 _LISTED_IMPORTS = 10_000
 # The log shows their commits that have a message.
-_SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY, DATES_KEY, WAIT_CHOICE_KEY}
+_SETTINGS = {HISTORY_KEY, ERASED_KEY, HOME_KEY, DATES_KEY, SYSTEM + b"wait-for-spares"}  # format 3 had the last
 _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says nothing that the job's own keys do not
 
 

@@ -5,7 +5,7 @@
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting and former places among the records, where a recovery finds them.
-5. State in the anchor how far older releases have collected.
+5. State in the anchor how far the log has come, since older releases may have collected spares, or stored none.
 """
 
 import asyncio
@@ -100,9 +100,6 @@ class Upgrader:
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
                     await self._wait_for_holders(left_s(), on_wait)
-            elif head.index.waits_for_spares and len(head.unsealed()) > 1 and not head.frames[-1].follows_spares:
-                await self._checkout.confirm(head)
-                await spare_unsealed(self._client, head)  # an earlier run may have only turned the wait on
             at = await self._checkout.sync()
             grants = await self._checkout.read(open_grants, None)
             await run_each(grants, self._stop_renewals, _HEARTBEATS_AT_ONCE)
@@ -123,7 +120,7 @@ class Upgrader:
 
     async def _state_older_floor(self, head: Head) -> None:
         stated = await read_anchor(self._client, head.position.store_id) or Reached()
-        if stated.round < head.index.floor:
+        if stated.round < max(head.index.floor, head.index.opened_round):
             await require_not_put_back(self._client, head)  # an anchor that could not be read may state more
             await state_floor(self._checkout, head)
 
@@ -203,7 +200,7 @@ class Upgrader:
             if head.unsealed():
                 await spare_unsealed(client, head)
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
-            index = replace(head.index, home=home, waits_for_spares=True)
+            index = replace(head.index, home=home)
             left = moves.writes if (moves := self._recording_moves(view)) else None
             body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning, added=left).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)

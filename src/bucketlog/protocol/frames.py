@@ -46,8 +46,8 @@ _MARKED: Final = 4  # the body holds every change, and the frame ends with a `ke
 _NO_SYSTEM_KEYS: Final = 8
 _CARRIES_ALL: Final = 16
 _SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
-_NO_WAIT: Final = 64  # it leaves the store not waiting for spares
-_FOLLOWS_SPARES: Final = 128  # the store waited, so all before it have spares; if a recovery's, no later one had
+# 64 is taken: format 3 set it where a store did not wait for spares, and set 128 in most other rounds.
+_END_WAS_FREE: Final = 128  # in a recovery's round: no later round of the old log had a spare
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
 _MOST_MARKS: Final = 128  # larger rounds come when links are full, so they have a filter, which is a fifth of the size
@@ -167,17 +167,9 @@ class Frame(Struct, frozen=True, gc=False):
         return bool(self.flags & _HAS_ATTACHMENTS)
 
     @property
-    def waits_for_spare(self) -> bool:
-        """Whether the store waits before it or after it. A recovery that lacks this round goes by the old setting."""
-        return self.follows_spares or self.leaves_wait_on
-
-    @property
-    def leaves_wait_on(self) -> bool:
-        return not self.flags & _NO_WAIT
-
-    @property
-    def follows_spares(self) -> bool:
-        return bool(self.flags & _FOLLOWS_SPARES)
+    def found_end_free(self) -> bool:
+        """Ask it only of a recovery's round."""
+        return bool(self.flags & _END_WAS_FREE)
 
     @property
     def start(self) -> int:
@@ -385,6 +377,7 @@ class Draft(Struct):
     attached_changes: int = 0
     carried: Changes | None = None  # not None in a reset
     carries_all: bool = False
+    found_end_free: bool = False  # only in a recovery's
 
     def decide(self, id: bytes, verdict: Verdict, note: Note) -> None:
         self.ids.append(id)
@@ -392,21 +385,13 @@ class Draft(Struct):
         self.notes.append(note)
         self.commit += verdict is Verdict.COMMITTED
 
-    def frame(
-        self,
-        after: Position,
-        time: float,
-        waits_for_spare: bool = True,
-        follows_spares: bool = False,
-        made_by: float = math.inf,
-        previous_delay_s: float = 0.0,
-    ) -> Frame:
+    def frame(self, after: Position, time: float, made_by: float = math.inf, previous_delay_s: float = 0.0) -> Frame:
         carried = self.carried or Changes()
         has_system = max(self.changes.keys, default=b"") >= SYSTEM
         columns = b"\x93" + pack(self.notes), *_columns(self.changes), pack(carried)
         body = compress_columns(*columns, has_system_records=has_system)
         flags = _RESET * (self.carried is not None) | _HAS_ATTACHMENTS * any(note.attachment for note in self.notes)
-        flags |= _CARRIES_ALL * self.carries_all
+        flags |= _CARRIES_ALL * self.carries_all | _END_WAS_FREE * self.found_end_free
         filter = b""
         if not flags:
             flags = _NO_SYSTEM_KEYS * (not has_system)
@@ -414,7 +399,6 @@ class Draft(Struct):
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
             else:
                 body += (filter := round_filter(set(map(key_mark, self.changes.keys))))
-        flags |= _NO_WAIT * (not waits_for_spare) | _FOLLOWS_SPARES * follows_spares
         split = _split(self.ids)
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)

@@ -119,10 +119,12 @@ class Head(Struct, frozen=True):
         return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror)
 
     def encode(self) -> bytes:
-        ids, index = (self.position.store_id, self.position.lineage), pack(self.index)
+        """A copy of an older store must not pass for one that keeps this format's rules."""
+        ids, index, format = (self.position.store_id, self.position.lineage), pack(self.index), max(3, self.format)
         header = self._header(_front_bytes(index))
-        front = wrap(Kind.FRONT, *ids, pack(header)) + wrap(Kind.INDEX, *ids, index)
-        return b"".join([front.ljust(header.frames_at, b"\0"), *(each.data for each in self.frames), header.trailer()])
+        front = wrap(Kind.FRONT, *ids, pack(header), format) + wrap(Kind.INDEX, *ids, index, format)
+        frames = (each.data for each in self.frames)
+        return b"".join([front.ljust(header.frames_at, b"\0"), *frames, header.trailer(format)])
 
     @property
     def recovered_end(self) -> Position | None:
@@ -133,9 +135,14 @@ class Head(Struct, frozen=True):
         return lineage.fork if lineage.cause == "recover" and lineage.commit == self.position.commit else None
 
     @property
+    def is_opening(self) -> bool:
+        """Whether a move, an upgrade or a recovery made its last round. Earlier ones may then have no spares here."""
+        return bool(self.frames) and (self.index.opened_round == self.position.round or bool(self.recovered_end))
+
+    @property
     def needs_end_mark(self) -> bool:
         """Whether it is a recovery's that counts only if the old log has taken no further round."""
-        return self.recovered_end is not None and self.frames[-1].follows_spares
+        return self.recovered_end is not None and self.frames[-1].found_end_free
 
     def replay_bytes(self, after: SnapshotRef | None = None) -> int:
         """The log after that snapshot, or else the newest, attachments included."""
@@ -205,7 +212,8 @@ class Head(Struct, frozen=True):
         previous_delay_s: float = 0.0,
         added: Writes | None = None,
     ) -> "Head":
-        """The head after a commit that changes no record. Any that are `added` must have new keys, in order."""
+        """The head after the commit of a move or an upgrade. Any records that are `added` must be new, in order."""
+        index = replace(index, waits_for_spares=True, opened_round=self.position.round + 1)
         draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
         draft.decide(id, Verdict.COMMITTED, note)
         if added:
@@ -213,7 +221,7 @@ class Head(Struct, frozen=True):
             records = zip(added.keys, added.values, strict=True)
             hashes = (record_hash(key, value, draft.commit) for key, value in records if value)
             draft.digest = digest_bytes(int.from_bytes(draft.digest) + sum(hashes))
-        frame = draft.frame(self.position, time, index.waits_for_spares, False, made_by, previous_delay_s)
+        frame = draft.frame(self.position, time, made_by, previous_delay_s)
         return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
 
 

@@ -8,7 +8,7 @@ is wrong, and nothing that was deleted before the history is left under one.
 """
 
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
@@ -16,20 +16,12 @@ from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import SYSTEM, State
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.tuning import Tuning
 
-WAIT_CHOICE_KEY = SYSTEM + b"wait-for-spares"  # the record that says what was last chosen, if anything was
 DEFAULT_HISTORY_S = 14 * 86400.0
 _NEWEST_KEPT = 3  # snapshots, so that an upload which builds on one has time to land
 _APPROACHED_BASES = 2  # the layers that lead up to so many stay, for checkouts that are catching up
-
-
-def is_wait_declined(state: State) -> bool:
-    """Only that choice keeps the wait for spares off. An index may just be from before it was turned on."""
-    choice = state.get(WAIT_CHOICE_KEY)
-    return choice is not None and choice[0] == b"false"
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -88,10 +80,11 @@ class Index(Struct, frozen=True, array_like=True):
     attached_bytes: int = 0  # the size of every attachment so far, which `log_bytes` leaves out
     collected: Position | None = None  # where the last collection began
     home: Home | None = None  # only a store of the first release has none, until it is upgraded
-    waits_for_spares: bool = True  # a write is saved only once its round is stored outside `head` too
+    waits_for_spares: bool = True  # only in format 3 may it be false
     layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
     date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
     ahead_since: int = 0  # the bucket's date since which every round's builder has found it ahead of its own
+    opened_round: int = 0  # of the last move or upgrade
 
     @property
     def first_round(self) -> int:
@@ -186,10 +179,9 @@ class RaiseFloor(_Edit, frozen=True, tag="RaiseFloor"):
 
 class Configure(_Edit, frozen=True, tag="Configure"):
     history_s: float | None = None
-    waits_for_spares: bool | None = None
 
     def apply(self, index: Index, at: Position) -> Index | None:
-        return replace(index, **{name: value for name, value in asdict(self).items() if value is not None})
+        return index if self.history_s is None else replace(index, history_s=self.history_s)
 
 
 Edit = AddSnapshot | MergeSegments | RaiseFloor | Configure

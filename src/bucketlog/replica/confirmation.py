@@ -1,12 +1,11 @@
 """Decides when a round that `head` has shown is *confirmed*: only then are its writes called saved.
 
-Each round says whether its store waits for spares, so every process holds it to the same rule. If not, `head` is
-enough. If so, it also takes three facts:
+It takes three facts:
 
 1. **The round owns its spare.** That is named for the round before, so only one successor can have it. This shows up a
    server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
 2. **No rival lacks its spare.** The anchor shows that: it goes with the whole prefix, and says how far the log had come
-   at the last collection, move or recovery, or when the wait began.
+   at the last collection, move, upgrade or recovery.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
    `head` that is sent afterwards must still descend from the round.
@@ -25,8 +24,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from bucketlog.bucket.client import Action, BucketClient, logger
-from bucketlog.bucket.interface import Fetched, Hint, Stored, Unknown
+from bucketlog.bucket.client import HEAD_TIMEOUT_S, Action, BucketClient, logger
+from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Unavailable
@@ -37,18 +36,19 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice, unsaved_notice
+from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
-from bucketlog.stored_log.late_uploads import spare_unsealed, take_back_if_erased
-from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival, seems_absent
+from bucketlog.stored_log.late_uploads import take_back_if_erased
+from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
 
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
-_KEPT_SPARE_S = 60.0  # after which release 0.3.0 may have collected it, without a word in the anchor
+_SLOWEST_BYTES_PER_S = 1000
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
@@ -73,14 +73,13 @@ class Confirmer:
         self._whole_head = whole_head
         self._folder = folder
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
-        self._secured_at = client.env.now()
-        self._stale_spare = ""  # of the round that it builds on, if it has not seen that lately
+        self._put_took_s = 0.0  # the last try to store a spare
 
     def must_wait_for(self, frame: Frame) -> bool:
         known = self._replica.known
         if known.mirror and known.mirror.chain == frame.chain:  # whoever copied it there had confirmed it
             return False
-        return frame.waits_for_spare and frame.chain != self._confirmed and frame.round >= known.round
+        return frame.chain != self._confirmed and frame.round >= known.round
 
     async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
         """For a round of the log that this process has seen."""
@@ -94,36 +93,26 @@ class Confirmer:
 
     async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
         """For a swap that has just succeeded."""
-        if (frame := head.frames[-1]).waits_for_spare:
-            await self._confirm(frame, parent_lineage(head, frame), etag, sent, is_own=True)
-            await self._anchor_earlier_rounds(head)
+        await self._confirm(frame := head.frames[-1], parent_lineage(head, frame), etag, sent, is_own=True)
 
     async def before_swap(self, head: Head) -> None:
         """Whoever made its last round may have died before securing it."""
-        if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
+        if not head.frames:
             return
-        if self.must_wait_for(frame):
+        if self.must_wait_for(frame := head.frames[-1]):
             async with AsyncExitStack() as checks:
                 await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
-        is_stale = self._client.env.now() > self._secured_at + _KEPT_SPARE_S
-        self._stale_spare = names.spare(parent_lineage(head, frame), frame.round, frame.previous) if is_stale else ""
-        if not frame.follows_spares and len(head.unsealed()) > 1:  # a recovery cannot pass a gap
-            await _answered(spare_unsealed(self._client, head))
-        await self._anchor_earlier_rounds(head)
-
-    async def _anchor_earlier_rounds(self, head: Head) -> None:
-        """If they may have left no spares here that would show up their `head`s."""
-        frame, store_id = head.frames[-1], self._replica.store_id
-        if (head.recovered_end or not frame.follows_spares) and frame.chain != self._anchored:
-            await _answered(raise_anchor(self._client, store_id, Reached.by(head), self._current_head))
+        if head.is_opening and frame.chain != self._anchored:  # no spares here would show up an earlier `head`
+            await _answered(raise_anchor(self._client, self._replica.store_id, Reached.by(head), self._current_head))
             self._anchored = frame.chain
 
     async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None) -> None:
         """For a reply that is about to be applied."""
         client, head = self._client, found.head
         frames = head.frames if head and found.step is Step.RESTORE else found.frames
-        if not (frames and (frame := frames[-1]).waits_for_spare and may_swap_twice(client.bucket)):
+        if not (frames and may_swap_twice(client.bucket)):
             return
+        frame = frames[-1]
         if head:
             if not head.names_spares_ahead or head.recovered_end:  # a recovery's numbers are its own
                 return
@@ -172,21 +161,8 @@ class Confirmer:
         client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(read_anchor(client, at.store_id))
-        recheck = asyncio.create_task(seems_absent(client, self._stale_spare)) if is_own and self._stale_spare else None
-
-        async def search() -> None:
-            await self._require_reached(
-                await find_reached(client, at, await anchor), frame, key, etag, is_own, may_stop
-            )
-
-        async def search_if_old() -> None:
-            """Its spare may be absent because it was collected, and storing it again would hide that."""
-            if client.time() > frame.time + _KEPT_SPARE_S:
-                await search()
-
         try:
-            claiming = self._claim_spare(key, frame, checks, makers_until, None if is_own else search_if_old)
-            if other := await _answered(claiming):
+            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, is_own)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
             stated = await anchor
             if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
@@ -194,15 +170,12 @@ class Confirmer:
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-            may_have_other_name = is_own and not frame.follows_spares  # a rival that did not wait
-            if not stated or may_have_other_name or (recheck and await recheck):
-                await _answered(search())
-            else:
-                await self._require_reached(stated, frame, key, etag, is_own, may_stop)
+            reached = stated or await _answered(find_reached(client, at, None))
+            await self._require_reached(reached, frame, key, etag, is_own, may_stop)
         finally:
-            await stop(recheck, anchor)
+            await stop(anchor)
         if stated or role is not _Role.READER:
-            self._secured, self._secured_at = frame.chain, client.env.now()
+            self._secured = frame.chain
 
     async def _require_reached(
         self, reached: Reached, frame: Frame, spare: str, etag: str, is_own: bool, may_stop: bool
@@ -242,20 +215,15 @@ class Confirmer:
             )
 
     async def _claim_spare(
-        self,
-        key: str,
-        frame: Frame,
-        checks: AsyncExitStack,
-        makers_until: float,
-        if_absent: Callable[[], Awaitable[None]] | None,
+        self, key: str, frame: Frame, checks: AsyncExitStack, makers_until: float, is_own: bool
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
-        Given `if_absent`, it looks first, and awaits that before it stores the spare.
+        Any but the round's maker looks before it stores the spare.
         """
-        client, spares, store_id = self._client, self._replica.spares, self._replica.store_id
-        gap_s, may_have_stored, is_absent = _LOOK_GAP_S, False, if_absent is None
-        may_store = is_absent
+        client, store_id = self._client, self._replica.store_id
+        gap_s, may_have_stored = _LOOK_GAP_S, False
+        may_store = is_absent = is_own
 
         async def attempt() -> bool | Unknown | None:
             """False if the spare seems to be another round's. None if it seems absent, and may not be stored yet."""
@@ -264,7 +232,7 @@ class Confirmer:
                 if not isinstance(found := await looks.next(), Unknown):
                     return frame.chain in found.body
                 if found.is_timeout:
-                    spares.note_outage()
+                    self._put_took_s = min(self._put_took_s, HEAD_TIMEOUT_S)  # or it would outlast an outage
                     return found
                 if not found.may_be_missing and await is_spare_listed(client, key, store_id, frame):
                     return True
@@ -274,7 +242,7 @@ class Confirmer:
                     return await attempt()
             if not may_store:
                 return None
-            stored = await spares.put(key, [frame])
+            stored = await self._put_spare(key, frame)
             may_have_stored |= isinstance(stored, Stored) or stored.hint not in (Hint.RACED, Hint.DENIED)
             if isinstance(stored, Stored):
                 return True
@@ -287,14 +255,21 @@ class Confirmer:
                 is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
             if is_ours is not None:
                 rival = b"" if is_ours else await read_rival(client, key, store_id, frame)
-            if rival is None and if_absent:
-                await if_absent()
             may_store = is_absent = True
         if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))
             checks.push_async_callback(stop, check)
             checks.push_async_exit(partial(_wait_unless_cancelled, check))
         return rival
+
+    async def _put_spare(self, key: str, frame: Frame) -> Stored | Unknown:
+        """A slow link may hide an upload's progress, so a try gets longer than the last, if its size needs that."""
+        client, body = self._client, encode_segment(key, self._replica.store_id, [frame])[1]
+        needed_s, began_at = min(3 * self._put_took_s, len(body) / _SLOWEST_BYTES_PER_S), client.env.now()
+        timeout_s = max(client.short_timeout_s(HEAD_TIMEOUT_S), needed_s)
+        reply = await client.bucket.put(key, body, replaces=CREATE, timeout_s=timeout_s)
+        self._put_took_s = client.env.now() - began_at
+        return reply
 
     async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> bool:
         """Older releases would take that `head` for the log. True if it has already been replaced."""

@@ -33,7 +33,6 @@ from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.new_lineages import NewLineages
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
-from bucketlog.replica.spares import Spares
 from bucketlog.replica.state import Known, after_round
 from bucketlog.stored_log.rounds import list_rounds
 from bucketlog.stored_log.shared_objects import SharedObjects
@@ -66,7 +65,6 @@ class Replica:
         self.catch_up = CatchUp(client, local, self.objects)
         self.requests = HeadRequests(client)
         self.residence = Residence(client, local.folder)
-        self.spares = Spares(client, store_id)
         self.changed = Signal()  # a poll or a swap of this process was applied, or the machine's news
         self.advanced = Signal()  # the same, but only now and then for those that brought no round
         self._advance_told_at = -math.inf
@@ -203,14 +201,12 @@ class Replica:
         self, head: Head, replaces: str, attachments: Mapping[str, bytes], may_send: MaySend, confirm: ConfirmSwap
     ) -> Stored | Unknown:
         """Try to make `head` the next round. If applying it here fails, reads wait for a later poll."""
-        self.spares.note_made(head)
         sent, reply = await self.requests.swap(head, replaces, may_send)
         if isinstance(reply, Unknown):
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
             return reply
         await confirm(head, reply.etag, Moment(sent.at, sent.wall))  # so that a rival round never enters the copy
-        self.spares.note_made(head)  # a poll may have passed over its round since
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
         self._see(found, reply.etag)
         self.known = replace(self.known, swapped_round=frame.round)
@@ -384,10 +380,7 @@ class Replica:
             if Verdict.ANNOUNCED in b"".join(map(Frame.verdicts, fresh)):
                 self.announced_round = fresh[-1].round
                 self.announced.notify()
-            if fresh[-1].leaves_wait_on != self.known.waits_for_spares:
-                self.known = replace(self.known, waits_for_spares=fresh[-1].leaves_wait_on)
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
-        self.spares.note_seen(found.header.position, found.frames)
 
     def _confirm(self, sent: Sent, confirmation: Confirmation, frames: list[Frame]) -> None:
         self._client.allowed.add(Action.READ)

@@ -31,7 +31,6 @@ class Known(Struct, frozen=True, gc=False):
     confirmed_by: int = 0  # the number of this process's last request for `head` that confirmed it
     swapped_round: int = 0  # the last that this process made
     shown: Moment = NEVER  # when any process here sent the last request for `head` itself that found nothing newer
-    waits_for_spares: bool = False  # as the last round that was seen says; only for timing
     mirror: MirrorTrust | None = None
 
     @property

@@ -60,8 +60,7 @@ async def _shed(old: BucketClient, opened_at: int) -> None:
         last = HeadBytes(head).whole()
         await old.create(names.new_object("heads", last.position, old.env.random), found.body)
         shed = closed_head(last.position.store_id, found.forward, Handover())
-        if last.index.waits_for_spares:
-            await mark_end(old, last.position, shed)
+        await mark_end(old, last.position, shed)
         await old.swap(names.HEAD, shed, found.replaces)
 
 

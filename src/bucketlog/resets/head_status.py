@@ -118,7 +118,7 @@ def _decode(reply: Fetched) -> HeadStatus:
 
 async def has_spare_after(client: BucketClient, head: Head) -> bool:
     """Whether a spare or an end mark follows it. Either is stored only once `head` has been replaced."""
-    return head.index.waits_for_spares and await client.listed(names.spare_after(head.position)) is not None
+    return await client.listed(names.spare_after(head.position)) is not None
 
 
 async def contradiction_of(client: BucketClient, head: Head) -> bytes:

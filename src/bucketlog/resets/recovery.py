@@ -162,11 +162,7 @@ class _Recovery:
             if (found := await examine(client)).body != backup_head(checkout.store_id):
                 raise occupied(client.bucket, "something new")
         found = await self._stop_if_emptied(found)
-        view, salvage, self._survey.next_writer = (
-            checkout.local.view(),
-            self._survey.salvage,
-            self._survey.writer_after_copy(),
-        )
+        view, salvage = checkout.local.view(), self._survey.salvage
         held = self._survey.held = view.position
         # One more for each millisecond since the checkout's last round, so that lost numbers are never given again.
         gap = RECOVERY_GAP + max(0, int(1000 * (client.clock.proven_bounds()[1] - held.time)))
@@ -206,9 +202,6 @@ class _Recovery:
         anchor = None if found.head else Reached(held.round, -client.clock.fine_time()).encode(held.store_id)
         home = await new_home(client, self._endpoints(), anchor)
         recent, noted = checkout.local.recent_frames(), last_noted_in(view)
-        waited = self._survey.next_writer.may_wait
-        waits = waited or self._survey.is_elsewhere
-
         is_end_free = False
 
         def new_head() -> Head:
@@ -219,15 +212,11 @@ class _Recovery:
             if (purge := self._survey.purge) and self._survey.left_out.commit is None:
                 final = final.with_writes(purge.stating(time, home.id, held.round, start.round), commit)
             draft = Draft(start.lineage, start.commit, final.digest(commit), carried=final.carried())
+            draft.found_end_free = is_end_free
             decide_reset(draft, id, Note(env.author(), message), uploaded)
-            frame, index = (
-                draft.frame(start, time, waits, is_end_free),
-                Index(lineages, [], [], start.round, start.round),
-            )
+            frame, index = draft.frame(start, time), Index(lineages, [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
-            index = replace(
-                index, snapshots=[snapshot], history_s=self._survey.history_s(), home=home, waits_for_spares=waits
-            )
+            index = replace(index, snapshots=[snapshot], history_s=self._survey.history_s(), home=home)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
         earlier_trails = await self._read_earlier_trails()
@@ -249,13 +238,13 @@ class _Recovery:
                     fence.check()
                 if not self._survey.waivers.force:
                     await self._survey.predecessors.finish_closings(
-                        held, waited, self._survey.waivers, self._require_no_late_round
+                        held, self._survey.waivers, self._require_no_late_round
                     )
                 for earlier in reversed(self._survey.to_close):  # the last is the one that may take writes
                     async with aclosing(earlier.client()) as old:
                         await self._require_no_late_round(old, earlier.found, held)
                         await self._survey.predecessors.close(
-                            earlier, held, start.round, self._before_replacing, waited, fences, self._survey.waivers
+                            earlier, held, start.round, self._before_replacing, fences, self._survey.waivers
                         )
                         await self._require_no_late_round(old, earlier.found, held)  # that swap may have been held up
                 if was_here:
@@ -267,7 +256,7 @@ class _Recovery:
                 await _mark_fork(client, landed, self._survey.waivers)
                 await self._survey.stop_if_overtaken(landed)
                 with nullcontext() if was_here else suppress(Unavailable):  # where no write can be under way
-                    await mark_ends(client, held, waited, found, mark, self._survey.waivers)
+                    await mark_ends(client, held, found, mark, self._survey.waivers)
                 try:
                     await raise_anchor(client, held.store_id, Reached.by(landed))
                 except Unavailable as error:  # the next writer must then
@@ -292,12 +281,10 @@ class _Recovery:
     async def _require_no_late_round(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
 
-        True if it found the name of the next round's spare free, and not by a collection, in a store that waits.
+        True if it found the name of the next round's spare free, and not by a collection.
         """
-        by_name = self._survey.next_writer.may_wait and not self._survey.salvage.has_met(
-            client.bucket, names.spare_after(last)
-        )
-        by_listing = not (self._survey.next_writer.must_wait or found.head or found.forward)
+        by_name = not self._survey.salvage.has_met(client.bucket, names.spare_after(last))
+        by_listing = self._survey.was_old_format and not (found.head or found.forward)
         try:
             is_late = by_name and await has_round_after(client, last)
         except Unavailable as error:
@@ -313,10 +300,10 @@ class _Recovery:
         return by_name and stated <= last.round
 
     async def _has_new_remains(self, client: BucketClient, last: Position) -> bool:
-        """Of later rounds, in a store that does not wait: there a spare's name cannot be foretold."""
+        """Of later rounds, in an older format: there a spare's name cannot be foretold."""
         first = names.spare(last.lineage, last.round + 1, b"")
         for entry in await client.listing(first[: first.rindex("/") + 1], first):
-            if self._survey.next_writer.may_wait and entry.key == names.spare_after(last):
+            if entry.key == names.spare_after(last):
                 continue  # it may be an end mark, so it is read by name
             if not self._survey.salvage.has_met(client.bucket, entry.key) and await client.listed(entry.key):
                 return True
@@ -382,7 +369,7 @@ class _Recovery:
             report, head, before = replace(self._survey.report(found), replaced_head=kept), new_head(), found
             if found.body == notice:
                 await self._require_no_late_round(client, found, self._survey.held)
-            if found.replaces == CREATE and not self._survey.next_writer.must_wait:
+            if found.replaces == CREATE and self._survey.was_old_format:
                 # A write may pass an end mark. So the swap names an object, which any write would have replaced.
                 if etag := await send(CREATE, notice):
                     found = HeadStatus(etag, notice)
@@ -405,11 +392,7 @@ class _Recovery:
                 goes_on = before.head and found.head and self._survey.left_out.goes_on_from(before.head, found.head)
                 if found.body == notice:
                     before = found
-                elif (
-                    found.store_id is None
-                    and found.replaces != before.replaces
-                    and not self._survey.next_writer.must_wait
-                ):
+                elif found.store_id is None and found.replaces != before.replaces and self._survey.was_old_format:
                     changed = f"Someone else has just changed {client.bucket.url}"
                     if before.replaces == CREATE:  # so only the notice was sent
                         raise Conflict(f"{changed}, so nothing was recovered.")

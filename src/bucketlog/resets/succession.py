@@ -228,11 +228,10 @@ class Predecessors:
         held: Position,
         round: int,
         before_replacing: Replacing,
-        waits: bool,
         fences: Sequence[Fence],
         waivers: Waivers,
     ) -> None:
-        """Give it a forwarding address. `waits` is the store's setting at `held`."""
+        """Give it a forwarding address."""
         async with aclosing(place.client()) as old:
             forward = forward_between(old.bucket, self._to.bucket, round)
             body, found = closed_head(self._checkout.store_id, forward, Handover()), place.found
@@ -248,14 +247,13 @@ class Predecessors:
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
-            rival = await mark_ends(old, held, waits, found if found.head else place.found, body, waivers)
+            rival = await mark_ends(old, held, found if found.head else place.found, body, waivers)
             await self._yield_to_rival(old, place, rival)
             await _keep_address(old, held, forward)
 
     async def finish_closings(
         self,
         held: Position,
-        waits: bool,
         waivers: Waivers,
         require_no_late_round: Callable[[BucketClient, HeadStatus, Position], Awaitable[object]],
     ) -> None:
@@ -264,7 +262,7 @@ class Predecessors:
             if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
                 async with aclosing(place.client()) as old:
                     mark = closed_head(held.store_id, forward, Handover())
-                    rival = await mark_ends(old, held, waits, place.found, mark, waivers)
+                    rival = await mark_ends(old, held, place.found, mark, waivers)
                     await self._yield_to_rival(old, place, rival)
                     await _keep_address(old, held, forward)
                     await require_no_late_round(old, place.found, held)
@@ -294,19 +292,15 @@ async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> 
     await old.create(names.new_object("heads", held, old.env.random), closed_head(held.store_id, forward, Handover()))
 
 
-async def mark_ends(
-    client: BucketClient, held: Position, waits: bool, replaced: HeadStatus, mark: bytes, waivers: Waivers
-) -> bytes:
+async def mark_ends(client: BucketClient, held: Position, replaced: HeadStatus, mark: bytes, waivers: Waivers) -> bytes:
     """A `head` that was lost was probably at the local copy's round. Gives any other mark that follows that round."""
     others: dict[Position, bytes] = {}
-    ends = {held: waits} | ({head.position: head.index.waits_for_spares} if (head := replaced.head) else {})
-    for last, is_waited_for in ends.items():
-        if is_waited_for:
-            try:
-                if await mark_end(client, last, mark):
-                    others[last] = await read_end_mark(client, last)
-            except Unavailable as error:
-                waivers.do_without(client, names.spare_after(last), error)
+    for last in dict.fromkeys([held, replaced.head.position if replaced.head else held]):
+        try:
+            if await mark_end(client, last, mark):
+                others[last] = await read_end_mark(client, last)
+        except Unavailable as error:
+            waivers.do_without(client, names.spare_after(last), error)
     return others.get(held, b"")
 
 

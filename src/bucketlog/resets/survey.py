@@ -7,13 +7,11 @@ stops a store whose last recovery turns out to lack a commit.
 import asyncio
 import math
 from contextlib import aclosing, nullcontext, suppress
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.bucket.interface import CREATE
-from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
@@ -46,16 +44,6 @@ from bucketlog.stored_log.spares import is_emptied
 from bucketlog.stored_log.trail import read_collected_rounds
 
 
-class _NextWriter(NamedTuple):
-    """Whether whoever makes the next round waits for its spare, and so meets an end mark."""
-
-    may_wait: bool
-    must_wait: bool
-
-
-_ANY_WRITER = _NextWriter(may_wait=True, must_wait=False)
-
-
 class RecoveryOvertaken(Conflict):
     """A recovery's `head` lacked a write, and has been replaced with a stop notice."""
 
@@ -79,13 +67,13 @@ class RecoverySurvey:
         self.left_out = LeftOut(checkout, self.salvage.ancestry)
         self.held = checkout.position  # from before the next look at a place: other processes may advance the copy
         self._findings: list[str] = []
-        self._was_old_format = not ((status := checkout.local.status()) and status.origins)
+        # An older format's writers may not wait for their spares, and then meet no end mark.
+        self.was_old_format = not ((status := checkout.local.status()) and status.origins)
         self.history_round = status.history_round if status else 0
         self.purge: Purge | None = None
         self._on_erasures = ""  # for the report
         self.on_outputs = ""  # likewise
         self._is_dry_run = dry_run
-        self.next_writer = _ANY_WRITER  # after `_held`
         self.old_heads: dict[tuple[str, str], bytes] = {}  # by URL and endpoint: the version that the survey read
         self.emptied: set[tuple[str, str]] = set()  # by URL and endpoint: places that have a `head` and little else
 
@@ -196,13 +184,6 @@ class RecoverySurvey:
             await require_true_copy(checkout, self._origin, to, target.copy_of, self.waivers, self._is_dry_run)
         self._require_heads_read(sources)
         return sources
-
-    def writer_after_copy(self) -> _NextWriter:
-        """Only a round of format 3 states the rule for the next. Before that, each writer chose by its server."""
-        if self._was_old_format or not (frames := self._checkout.local.recent_frames()):
-            return _ANY_WRITER
-        waits = frames[-1].leaves_wait_on  # if not, the next round turns the wait on where the server is not exact
-        return _NextWriter(may_wait=waits or may_swap_twice(self._client.bucket), must_wait=waits)
 
     async def stop_if_overtaken(self, head: Head) -> None:
         """A swap cannot tell that `head` came back, took a write, and was lost again."""
@@ -315,7 +296,7 @@ class RecoverySurvey:
                 f" {url}, which it had left, did not answer: keep writers away."
                 for url in self.predecessors.left_unread
             )
-            + f" It goes on in format {FORMAT_VERSION}, which older releases cannot use." * self._was_old_format
+            + f" It goes on in format {FORMAT_VERSION}, which older releases cannot use." * self.was_old_format
         )
         return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True, effects=self._effects())
 
@@ -342,10 +323,10 @@ class RecoverySurvey:
                 await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
                 snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
             may_lead_on = len(places) > 1 and checkout.position != before
-            if self.writer_after_copy().may_wait and not is_settled:
+            if not is_settled:
                 await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
                 may_lead_on = True
-        if unread_versions and self.writer_after_copy().must_wait:
+        if unread_versions and not self.was_old_format:
             logger.warning("The old versions of head could not be read. But this store waits for every write's spare.")
         elif unread_versions:
             raise unread_versions

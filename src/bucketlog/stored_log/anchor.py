@@ -1,7 +1,7 @@
 """The anchor says how far the log had come when it last had rounds whose spares may be absent.
 
 A `head` that is put back is shown up by the spare of the round that followed it. This does it once that spare is
-collected, and where there never was one: before a move, a recovery or the start of the wait for spares.
+collected, and where there never was one: before a move, a recovery or an upgrade.
 """
 
 import asyncio

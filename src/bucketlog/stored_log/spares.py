@@ -2,7 +2,7 @@
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
-from bucketlog.bucket.interface import Listed, Unknown
+from bucketlog.bucket.interface import Listed
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMATS, Kind, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
@@ -15,11 +15,6 @@ async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame
     entry = await client.look_up(key)
     spares = (wrap(Kind.SEGMENT, store_id, frame.lineage, frame.data, format) for format in reversed(FORMATS))
     return isinstance(entry, Listed) and any(is_etag_of(spare, entry.etag) for spare in spares)
-
-
-async def seems_absent(client: BucketClient, key: str) -> bool:
-    """By one try, so it is only a reason to look further."""
-    return isinstance(reply := await client.get_start(key, 1), Unknown) and reply.may_be_missing
 
 
 async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes | None:
@@ -41,9 +36,9 @@ async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Fra
 
 async def rival_of_last(client: BucketClient, head: Head) -> bytes:
     """The other round or the end mark that has the name of its last round's spare; empty if none. It only reads."""
-    if not (head.frames and (frame := head.frames[-1]).waits_for_spare):
+    if not head.frames:
         return b""
-    key, store_id = _spare_of(head, frame), head.position.store_id
+    key, store_id = _spare_of(head, frame := head.frames[-1]), head.position.store_id
     if await is_spare_listed(client, key, store_id, frame):
         return b""
     return await read_rival(client, key, store_id, frame) or b""

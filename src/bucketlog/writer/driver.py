@@ -157,7 +157,6 @@ class Writer:
             await self._listening.close()
             await self.rounds.syncs.close()
             await self.rounds.builder.close()
-            await self._replica.spares.close()
 
     def _start(self) -> None:
         self._work.set()

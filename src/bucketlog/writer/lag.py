@@ -61,8 +61,7 @@ class Lag:
 
     def note_post(self, writes: Sequence[WaitingWrite], facts: Facts, now: float) -> None:
         self._keep(set(facts.writes).difference(writes))
-        waits = facts.known.waits_for_spares  # and then so does the answer
-        first_ask_s = timing.first_look_s(facts.known.combining) + 1.5 * timing.spare_s(waits) + _ASK_GAP_S
+        first_ask_s = timing.first_look_s(facts.known.combining) + 1.5 * timing.SPARE_S + _ASK_GAP_S
         self._questions.append(_Question(writes, now, now + first_ask_s))
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:

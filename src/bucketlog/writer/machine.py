@@ -305,12 +305,11 @@ class Machine:
             return [Wait(read_by)]
         swap = Swap(self._terms(facts, now), bool(facts.heard.turn), is_racer and not (is_following or self._losses))
         modes = self._overhear(facts) if now - self._heard_at > _FRESH_S or known.is_own else []
-        if known.waits_for_spares:  # its round is a long one, so the next must serve all who are waiting
-            takes_role = swap.info.combiner == self.id
-            if known.is_own and takes_role:
-                modes = [InboxMode.LIST_ONCE]
-            elif facts.latency_s > _SLOW_LINK_S and (takes_role or self._losses or _is_busy(facts)):
-                modes.append(InboxMode.LIST_ONCE)
+        takes_role = swap.info.combiner == self.id  # a round is long, so the next must serve all who are waiting
+        if known.is_own and takes_role:
+            modes = [InboxMode.LIST_ONCE]
+        elif facts.latency_s > _SLOW_LINK_S and (takes_role or self._losses or _is_busy(facts)):
+            modes.append(InboxMode.LIST_ONCE)
         return [*modes, swap]
 
     def _read_by(self, facts: Facts, now: float) -> float:

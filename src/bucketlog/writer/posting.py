@@ -19,7 +19,7 @@ _WAKES_A_LOOK, _WAKES_A_ROUND = 4, 12
 _DEPUTYS_GAP_S: Final = ROUND_S / 2
 _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have died before it copied its last round
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
-_CARRIED_S, _CARRIED_ROUNDS = 0.5, 8  # after both, a post that was left with a carrier is taken for lost
+_CARRIED_S, _CARRIED_ROUNDS = 0.5, 4  # after both, a post that was left with a carrier is taken for lost
 _LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 3.0
 _SMALL_BYTES: Final = 2 << 10
 
@@ -155,10 +155,8 @@ class Posting:
         ]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
-        delays = facts.distance_s, facts.latency_s, facts.known.waits_for_spares
-        resend_s = timing.resend_s(facts.known.combining, *delays) * min(write.sends, 4)
-        rounds = _CARRIED_ROUNDS / (1 + facts.known.waits_for_spares)  # which are then twice as long
-        if write.left_in_round is not None and facts.known.round >= write.left_in_round + rounds:
+        resend_s = timing.resend_s(facts.known.combining, facts.distance_s, facts.latency_s) * min(write.sends, 4)
+        if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
             resend_s = _CARRIED_S
         resend_s += _WAKES_A_ROUND * self._overload_s(facts)
         if write.may_be_at_mirror and not facts.known.combining.hears_mirror:
@@ -190,7 +188,6 @@ class Posting:
             None if self.is_deputy else self.rank,
             facts.distance_s,
             facts.latency_s,
-            known.waits_for_spares,
         )
 
 

@@ -6,13 +6,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.head import CombinerInfo, Head
-from bucketlog.protocol.index import is_wait_declined
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
 from bucketlog.protocol.polling import POLLING_KEY, Polling
@@ -146,14 +144,11 @@ class RoundBuilder:
             draft, index = judge.build(agenda.proposals, recent, index, attached)
             self._note_served(agenda, judge.put_off)
             payloads = {key: prepared.payload for key, prepared in agenda.prepared.items()}
-        if not index.waits_for_spares and (may_swap_twice(self._client.bucket) or not is_wait_declined(view)):
-            index = replace(index, waits_for_spares=True)
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
-        follows_spares = head.index.waits_for_spares  # and then `Confirmer.before_swap` has seen to them
         _, made_by = self._client.clock.widest_bounds()
         time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at(), made_by)
-        frame = draft.frame(after, time, index.waits_for_spares, follows_spares, made_by, delay_s)
+        frame = draft.frame(after, time, made_by, delay_s)
         is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
         self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}

@@ -78,14 +78,12 @@ class Sequencer:
 
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
-        left_s = self._client.env.patience(timeout_s)
         with naming_writes():
             decision = await self._commit_through_outages(
                 partial(OpenCommit, request, lineage, fences, large), timeout_s
             )
             if request.lineage and request.lineage != decision.lineage and (call := current_call()):
                 call.rewound = request.lineage, decision.lineage
-            await self._log.replica.spares.wait_if_exit_will_not(decision.round, left_s())
             return decision
 
     async def behind_earlier_calls(self, timeout_s: float, may_follow: bool = False) -> Sequence[Write]:

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
-from bucketlog.writer.timing import KEEP_ALIVE_S, MOST_EXTRA_MS, ROUND_S, is_calm, spare_s
+from bucketlog.writer.timing import KEEP_ALIVE_S, MOST_EXTRA_MS, ROUND_S, SPARE_S, is_calm
 from bucketlog.writer.vocabulary import Facts, Heard, Swap, Wait
 
 _LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapping
@@ -60,7 +60,7 @@ class Term:
         self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
         # A crowd slows anybody.
         distance_ms = min(round(1000 * facts.serving_distance_s), old.distance_ms + is_calm(crowd))
-        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now, facts.known.waits_for_spares))
+        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now))
         info = replace(info, carried_percent=heard.carried_percent, deputy=self._deputy(heard, crowd, now))
         return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))
 
@@ -72,9 +72,9 @@ class Term:
             self._named = heard.volunteer, now
         return self._named[0]
 
-    def _extra(self, now: float, waits: bool) -> int:
+    def _extra(self, now: float) -> int:
         """An overloaded combiner asks for patience, since a successor would be no quicker."""
-        slow_ms = 1000 * (max(now - self._awaited_since, self._round_s) - KEEP_ALIVE_S - ROUND_S - spare_s(waits))
+        slow_ms = 1000 * (max(now - self._awaited_since, self._round_s) - KEEP_ALIVE_S - ROUND_S - SPARE_S)
         self._extra_ms = min(MOST_EXTRA_MS, int(max(_EXTRA_KEPT * self._extra_ms, 2 * slow_ms)))
         return self._extra_ms
 

@@ -11,6 +11,7 @@ from bucketlog.protocol.head import CombinerInfo
 from bucketlog.tuning import Tuning
 
 ROUND_S: Final = 0.07  # a swap at S3's latency, and the judging before it
+SPARE_S: Final = ROUND_S  # what a second PUT adds to each round
 KEEP_ALIVE_S: Final = 3 * ROUND_S  # a combiner that keeps anyone waiting starts a round at least this often
 FAR_S: Final = 0.1  # from the bucket
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is sent again
@@ -39,11 +40,6 @@ class Pacing(NamedTuple):
 
 STORES_PACING: Final = Pacing(3350, 12_000, ROUND_S, 1.5 * ROUND_S)  # one S3 partition allows 3,500 writes
 MIRRORS_PACING: Final = Pacing(10_000, 36_000, ROUND_S / 3, ROUND_S)  # as many posts as a combiner could read
-
-
-def spare_s(waits_for_spares: bool) -> float:
-    """What a second PUT adds to each round."""
-    return ROUND_S * waits_for_spares
 
 
 def is_calm(crowd: int) -> bool:
@@ -105,17 +101,15 @@ def turnaround_s(crowd: int) -> float:
     return post_gap_s(crowd) + crowd / STORES_PACING.looks_per_s
 
 
-def resend_s(info: CombinerInfo, distance_s: float, latency_s: float, waits: bool) -> float:
+def resend_s(info: CombinerInfo, distance_s: float, latency_s: float) -> float:
     """This long after a post was stored, with no verdict, the combiner has probably missed it."""
     if is_calm(info.crowd):
-        rounds_s = 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + 2 * spare_s(waits)
+        rounds_s = 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + 2 * SPARE_S
         return rounds_s + max(distance_s / 2, latency_s - distance_s)
     return LOOKBACK_S + max(0.5, 8 * latency_s) + 2 * turnaround_s(info.crowd)
 
 
-def patience_s(
-    info: CombinerInfo, rank: float | None, distance_s: float, latency_s: float, waits: bool = False
-) -> float:
+def patience_s(info: CombinerInfo, rank: float | None, distance_s: float, latency_s: float) -> float:
     """How long `head` may stand still before a waiting writer takes over. `rank` is its place in line, from 0 to 1.
 
     The number of challengers starts near one and doubles with each round's time, up to a bound. Near ones go first.
@@ -127,7 +121,7 @@ def patience_s(
     if not (info.combiner or info.guest):
         return stagger_s
     swap_s = max(2 * ROUND_S + 3 * info.distance_ms / 1000, 3 * (latency_s - distance_s))  # it may be as slow as we are
-    return KEEP_ALIVE_S + swap_s * (1 + waits) + info.extra_ms / 1000 + stagger_s
+    return KEEP_ALIVE_S + 2 * swap_s + info.extra_ms / 1000 + stagger_s
 
 
 def successors_extra_ms(old: CombinerInfo) -> int:

@@ -101,7 +101,7 @@ class VirtualBucket:
         self.denies_missing = False  # as S3 does under a narrow policy
         self.refuses_missing_swap_as_raced = False  # with a 412, as SeaweedFS does
         self.is_like_minio = False  # it ignores `If-Match` for a missing key, and is not trusted as S3 is
-        self.is_behind_proxy = False  # which hides its name, so a new store there waits for its spares
+        self.is_behind_proxy = False  # which hides its name, so readers there wait for spares too
         self.has_md5_etags = True  # under KMS they are not
         self.has_checksums = True  # besides the ETags, as S3 has
         self.is_versioned = False

@@ -39,7 +39,6 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     is_rolled_back = rng.random() < 0.6 and HeadBytes(backup[names.HEAD].body).header.position.commit < keeps
     stale_swap = await _hold_a_swap_until_stale(stage) if plan.holds_a_swap else None
     is_rolled_back &= not stale_swap
-    has_second_copies = bucket.is_versioned or HeadBytes(bucket.objects[names.HEAD].body).whole().index.waits_for_spares
     if is_rolled_back:
         stage.note("the bucket is rolled back")
         stage.lost_outputs = {key: bucket.objects[key] for key in bucket.keys(names.OUTPUTS) if key not in backup}
@@ -51,7 +50,7 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
         stage.note("the bucket loses head")
         del bucket.objects[names.HEAD]
     stage.is_bucket_lost = stage.was_bucket_lost = True
-    stage.events.append(BucketLost(at=true_time(), keeps=keeps, keeps_saved=has_second_copies and not is_rolled_back))
+    stage.events.append(BucketLost(at=true_time(), keeps=keeps, keeps_saved=not is_rolled_back))
     lost_at = true_time()
     if stale_swap:
         bucket.heal(stale_swap)

@@ -123,7 +123,6 @@ class Plan:
     backlog: int  # of proposals, beyond which writes wait in line at their writers
     distances_s: list[float]  # of the machines in turn: added to each round trip
     relocates: bool = False  # the store is backed up and moved
-    waits_for_spares: bool = True
     is_behind_proxy: bool = False
     is_versioned: bool = False
     mirror_copies: int = 0  # none if the store has no mirror

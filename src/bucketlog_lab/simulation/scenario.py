@@ -80,7 +80,7 @@ def simulate(
     with (
         _without_cycle_collection(),
         _limiting_cpu(),
-        World(seed, plan.tuning, bucket, plan.waits_for_spares) as world,
+        World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),
     ):

@@ -5,19 +5,14 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Coroutine
-from contextlib import ExitStack, nullcontext, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any, Self, TypeVar
 from unittest import mock
 
-from msgspec.structs import replace
-
 from bucketlog import aio
-from bucketlog.protocol.head import Head, first_head
-from bucketlog.protocol.index import is_wait_declined
-from bucketlog.protocol.records import State
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.environment import Clock, VirtualEnvironment
@@ -28,13 +23,6 @@ T = TypeVar("T")
 _AMPLE_BYTES = 1 << 40
 _flock = fcntl.flock  # the real one, which each world replaces
 _MEMORY_FOLDER = Path("/dev/shm")
-_FIRST_HEAD = "bucketlog.checkout.join.first_head"
-WAIT_CHOICE = "bucketlog.writer.round_builder.is_wait_declined"
-
-
-def _first_head_with_no_wait(*args: Any) -> Head:
-    head = first_head(*args)
-    return replace(head, index=replace(head.index, waits_for_spares=False))
 
 
 class Node(Process):
@@ -55,10 +43,7 @@ class Node(Process):
         return await self.spawn(work)
 
     async def init(self, **options: Any) -> None:
-        with (
-            nullcontext() if self.machine.world.waits_for_spares else mock.patch(_FIRST_HEAD, _first_head_with_no_wait)
-        ):
-            await aio.init(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
+        await aio.init(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
 
     async def join(self, **options: Any) -> None:
         await aio.join(self.bucket.url, self.machine.path, environment=self.env, bucket=self.bucket, **options)
@@ -156,15 +141,7 @@ class Machine:
 class World:
     """Use it in a `with` block, outside or inside `run`."""
 
-    def __init__(
-        self,
-        seed: int = 0,
-        tuning: Tuning | None = None,
-        bucket: VirtualBucket | None = None,
-        waits_for_spares: bool = True,
-    ) -> None:
-        """Without `waits_for_spares`, its store begins with the wait off, and its rounds take that for a choice."""
-        self.waits_for_spares = waits_for_spares
+    def __init__(self, seed: int = 0, tuning: Tuning | None = None, bucket: VirtualBucket | None = None) -> None:
         self.seed = seed
         self.tuning = tuning
         self.bucket = bucket or VirtualBucket(seed)
@@ -179,7 +156,6 @@ class World:
         self.folder = Path(self._cleanup.enter_context(folder))
         self._cleanup.enter_context(mock.patch.object(fcntl, "flock", self._lock_until_crash))
         self._cleanup.enter_context(mock.patch.object(os, "fsync", self._in_place_of_fsync))
-        self._cleanup.enter_context(mock.patch(WAIT_CHOICE, self._is_wait_declined))
         with suppress(RuntimeError):  # in order of entry, so that an inner world's patches are undone first
             running_loop().after_close.append(self._cleanup.close)
         return self
@@ -202,9 +178,6 @@ class World:
             await node.run(node.join() if self.bucket.objects else node.init())
         await node.run(node.open(**open_options))
         return node
-
-    def _is_wait_declined(self, state: State) -> bool:
-        return not self.waits_for_spares or is_wait_declined(state)
 
     def _in_place_of_fsync(self, descriptor: int) -> None:
         if self.on_disk_write is not None:

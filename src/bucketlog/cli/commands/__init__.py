@@ -78,9 +78,6 @@ GROUPS = {
         Command("snapshot", "upkeep.snapshot", "Publish a snapshot now"),
         Command("gc", "upkeep.collect", "Delete expired records, and objects that history does not need"),
         Command("budget", "upkeep.budget", "Set how many polls a second the store's machines may send together"),
-        Command(
-            "wait-for-spares", "upkeep.wait_for_spares", "Set whether a write waits for a second copy in the bucket"
-        ),
         Command("mirror set", "mirror.set_mirror", "Have every checkout poll a copy of the log in S3 Express"),
         Command("mirror remove", "mirror.remove", "Stop using the mirror, and empty it"),
         Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),

@@ -134,7 +134,6 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",
         )
-        yield "wait for spares", "on" if bucket.waits_for_spares else "off"
     if mirror := status.mirror:
         state = f"{mirror.state.upper()}: {mirror.problem}" if mirror.problem else f"polled every {mirror.poll_s:g} s"
         yield "mirror", f"{mirror.url}, {state}"

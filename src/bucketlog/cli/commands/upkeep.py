@@ -1,4 +1,4 @@
-"""`snapshot`, `gc`, `budget`, `wait-for-spares`, `verify` and `rewind`."""
+"""`snapshot`, `gc`, `budget`, `verify` and `rewind`."""
 
 import re
 
@@ -83,23 +83,6 @@ async def budget(session: Session) -> None:
     async with session.open() as db:
         saved = await db.set_poll_budget(None if polls == "default" else int(polls))
         session.console.done(saved, f"The budget is set, as commit {saved.commit}. `bucketlog status` shows its cost.")
-
-
-@takes(
-    Option("SETTING", "`on`, or `off`, which risks saved writes if `head` is lost or put back"),
-    example="bucketlog wait-for-spares on",
-)
-async def wait_for_spares(session: Session) -> None:
-    if (setting := session.args.setting) not in ("on", "off"):
-        raise InvalidInput(f"The setting must be `on` or `off`, not {setting[:40]!r}.")
-    async with session.open() as db:
-        saved = await db.set_wait_for_spares(setting == "on")
-        session.console.done(saved, f"Waiting for spares is {setting}, as of commit {saved.commit}.")
-        if setting == "off":
-            session.console.note(
-                "If `head` is now lost or put back, saved writes may be lost, a lease may be granted twice, and a "
-                "place that the store has left may take writes. `bucketlog wait-for-spares on` prevents that."
-            )
 
 
 @takes(Option("--bucket", "download and check every object in the bucket instead"))
