@@ -6,6 +6,7 @@ from functools import partial
 from hashlib import sha256
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 from hypothesis import given, settings
@@ -156,9 +157,7 @@ def test_an_object_of_another_store_is_refused():
         decode_post(b"x" * 16, POST.encode(START))
 
 
-def test_a_later_format_asks_for_an_upgrade(monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(encoding, "FORMAT_VERSION", encoding.FORMAT_VERSION + 1)
-        data = HEAD.encode()
+def test_a_later_format_asks_for_an_upgrade():
+    data = msgspec.structs.replace(HEAD, format=encoding.FORMAT_VERSION + 1).encode()
     with pytest.raises(Error, match="Upgrade"):
         HeadBytes(data)

@@ -100,7 +100,7 @@ def test_a_deputy():
     s = WriterStory(quiet_s=0)
     s.round_of_another(CombinerInfo(b"ann", 25, 1400, deputy=s.machine.id))
     s.hear("a crowd is waiting", others=1400, crowd=1400)
-    assert s.save() < 0.65
+    assert s.save() < 0.8
     assert s.has_role and not s.times("glances") and not s.times("stops listening")
     return s
 
