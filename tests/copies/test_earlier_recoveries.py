@@ -24,9 +24,7 @@ async def fail_to_recover(world, node):
 @pytest.mark.parametrize("lead, deletes", [(1, False), (1, True), (60, False)])
 @pytest.mark.parametrize("loss", ["head", "everything", "rollback"])
 @virtual
-async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(
-    loss, lead, deletes, waits
-):
+async def test_an_unfinished_recovery_in_a_checkout_that_is_behind_does_not_block_a_better_one(loss, lead, deletes):
     with World(tuning=ON_REQUEST) as world:
         a, behind = await idle(world, "a", "behind")
         earlier = dict(world.bucket.objects)

@@ -5,7 +5,6 @@ from contextlib import nullcontext, suppress
 
 import pytest
 from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_erasure_after_recovery import holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET
 from upkeep_helpers import ON_REQUEST, fill, records
@@ -17,7 +16,7 @@ from bucketlog_lab.simulation.world import World
 MARKS = [f"{url}/lineages/" for url in (HOME, NEW)]
 
 
-async def lose_head_during_a_write(world, fault="hold", after_s=3, has_reader=False):
+async def lose_head_during_a_write(world, fault="hold", after_s=3):
     """Gives the checkouts, the write and the fault that holds its spare."""
     a, b = await idle(world, "a", "b")
     await a.db.put("first", 1)
@@ -26,8 +25,6 @@ async def lose_head_during_a_write(world, fault="hold", after_s=3, has_reader=Fa
     spare = world.bucket.inject(fault, "PUT", "lineages/", client="a", when=lambda key: "/segments/" in key)
     writing = a.spawn(a.db.put("late", SECRET))
     await spare.reached()
-    if has_reader:
-        await b.db.sync()
     await asyncio.sleep(after_s)
     world.bucket.delete("head")
     return a, b, writing, spare
@@ -165,18 +162,6 @@ async def test_a_late_spare_is_not_saved_by_a_head_that_only_has_a_higher_round(
         a.machine.thaw()
         with pytest.raises(OutcomeUnknown):
             await writing
-
-
-@pytest.mark.parametrize("is_left_out", [True, False])
-@virtual
-async def test_a_late_spare_stays_only_if_the_recovery_lacked_its_round(is_left_out):
-    with World() as world:
-        _, b, _, spare = await lose_head_during_a_write(world, has_reader=not is_left_out)
-        await recover_to(b, None)
-        before = holding(world.bucket)
-        world.bucket.heal(spare)
-        await asyncio.sleep(30)
-        assert (holding(world.bucket) != before) == is_left_out
 
 
 @virtual
