@@ -6,6 +6,7 @@ if TYPE_CHECKING:
     from bucketlog import aio as aio
     from bucketlog.api.blocking import Database as Database
     from bucketlog.api.blocking import Lease as Lease
+    from bucketlog.api.blocking import WriteHandle as WriteHandle
     from bucketlog.api.joining import join as join
     from bucketlog.api.names import *  # noqa: F403
     from bucketlog.api.opening import init as init
@@ -19,7 +20,11 @@ else:
             import bucketlog.aio  # noqa: F401
             from bucketlog.api import blocking, joining, names, opening
 
-            own = {blocking: ["Database", "Lease"], joining: ["join"], opening: ["init", "open", "recover"]}
+            own = {
+                blocking: ["Database", "Lease", "WriteHandle"],
+                joining: ["join"],
+                opening: ["init", "open", "recover"],
+            }
             own[names] = names.__all__
             found = {name: getattr(module, name) for module in own for name in own[module]}
             globals().update(found, __all__=[*found, *names.LAZY, "aio"])

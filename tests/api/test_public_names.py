@@ -12,10 +12,11 @@ from bucketlog.api.blocking import JobLedger, ScheduleBook
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.schedules import AsyncScheduleBook
 
-OWN_FORMS = {"Database", "Lease", "init", "join", "open", "recover"}
+OWN_FORMS = {"Database", "Lease", "WriteHandle", "init", "join", "open", "recover"}
 TWINS = [
     (bucketlog.Database, aio.Database, {"run_locked", "is_combining"}),
     (bucketlog.Lease, aio.Lease, {"held", "lost"}),
+    (bucketlog.WriteHandle, aio.WriteHandle, set()),
     (JobLedger, AsyncJobLedger, set()),
     (ScheduleBook, AsyncScheduleBook, set()),
 ]
@@ -63,11 +64,14 @@ assert_type(db.scan("k", limit=1), Scan)
 assert_type(next(db.log(key="k")), Commit)
 assert_type(db.jobs.show("id"), Job | None)
 assert_type(db.work(until_idle=True), WorkReport)
+assert_type(db.write().jobs.submit("j"), Job)
+assert_type(db.write().settle(), Outcome)
 db.scan(limit="one")  # type: ignore[arg-type]
 async def main() -> None:
     async with aio.open() as db:
         assert_type(db, aio.Database)
         assert_type(await db.get("k"), aio.Record)
+        assert_type(await db.write().put("k", 1), aio.Saved)
 """
     (tmp_path / "program.py").write_text(program)
     command = [sys.executable, "-m", "mypy", "--strict", "--follow-imports=silent", "program.py"]

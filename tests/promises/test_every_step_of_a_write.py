@@ -101,7 +101,8 @@ async def test_the_next_write_stands_and_none_that_is_saved_was_called_unwritten
         while step < LAST_STEP:
             key, kind = f"k{step}", chance.choice(["hold", "hold", "hold_reply"])
             held = world.bucket.inject(kind, "PUT", client=node.name, skip=chance.choice([0, 0, 1, 2]))
-            first = node.spawn(ids_that_may_be_saved(WRITES[write](node.db, key)))
+            handle = node.db.write()
+            first = node.spawn(ids_that_may_be_saved(WRITES[write](handle, key)))
             struck += await strike_at(step, node, first, ending == "killed")
             world.bucket.faults.remove(held)
             if node.crashed:
@@ -114,5 +115,8 @@ async def test_the_next_write_stands_and_none_that_is_saved_was_called_unwritten
             if ending == "cancelled" and (ids := await first) is not None:
                 outcomes = [await node.run(node.db.outcome(id)) for id in ids]
                 assert [it.commit for it in outcomes if it.saved] == log[:-1], (step, held)
+            if ending == "cancelled":
+                outcome = await node.run(handle.settle())
+                assert [outcome.commit] * outcome.saved == log[:-1], (step, held)
             step += 1 if os.environ.get("WIDE") else chance.randint(1, 2 + step // 3)
         assert struck >= 5

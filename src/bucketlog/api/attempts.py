@@ -10,7 +10,7 @@ from typing import Any
 from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
-from bucketlog.checkout import Checkout, one_timeout
+from bucketlog.checkout import Checkout, one_timeout, untracked
 from bucketlog.checkout.contention import PlaceInQueue, contended_key
 from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown, Unavailable
 from bucketlog.local.view import LocalView
@@ -104,7 +104,7 @@ class TransactionRuns:
             with (views.pop() if views else await checkout.read(lambda it: it, None)).requiring_all_reads() as view:
                 transaction = Transaction(View(view, checkout.note_damage, checkout.env, checkout.folder), checkout)
                 began_at = checkout.env.work_time()
-                with one_timeout(is_shared=False):  # its own calls have their own
+                with one_timeout(is_shared=False), untracked():  # its own calls are no part of this one
                     if inspect.isawaitable(value := function(transaction)):
                         value = await value
                 self._run_s = checkout.env.work_time() - began_at

@@ -8,15 +8,16 @@ import os
 import sys
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, suppress
 from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
 
-from bucketlog.api.database import AsyncDatabase, when_dropped
+from bucketlog.api.database import AsyncDatabase, AsyncDatabaseHandle, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.leases import AsyncLease, Held, LeaseBlock
 from bucketlog.api.records import KeyList, read_record
-from bucketlog.api.results import Names, Position, Record, Transacted
+from bucketlog.api.results import Names, Outcome, Position, Record, Transacted
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.scans import Scan
 from bucketlog.api.schedules import AsyncScheduleBook
@@ -24,7 +25,7 @@ from bucketlog.api.streams import AsyncStream, AsyncWatch
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import At, PendingRead, View
-from bucketlog.api.writes import AsyncWrites
+from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import Collected
 from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
 from bucketlog.history.events import Event
@@ -105,8 +106,8 @@ class Watch(Stream[Event]):
         return self._inner.commit
 
 
-class Writes(_Blocking):
-    _inner: AsyncWrites
+class _RecordWrites(_Blocking):
+    _inner: AsyncWrites | AsyncWriteHandle
 
     put = _blocking(AsyncWrites.put)
     delete = _blocking(AsyncWrites.delete)
@@ -114,13 +115,37 @@ class Writes(_Blocking):
     patch = _blocking(AsyncWrites.patch)
     add = _blocking(AsyncWrites.add)
     commit = _blocking(AsyncWrites.commit)
-    outcome = _blocking(AsyncWrites.outcome)
 
     @_documented_as(AsyncWrites.transact)
     def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
         return self._thread.run_calling_back(
             partial(self._inner.transact, message=message), partial(call_plainly, function)
         )
+
+
+@_documented_as(AsyncWriteHandle)
+class WriteHandle(_RecordWrites):
+    _inner: AsyncWriteHandle
+
+    @_documented_as(AsyncWriteHandle.settle)
+    def settle(self) -> Outcome:
+        try:
+            return self._thread.run(self._inner.settle())
+        except Error:
+            if not self._inner._is_closed:
+                raise
+        with ThreadPoolExecutor(1) as other:  # the database's loop has gone, and this thread may be running another
+            return other.submit(asyncio.run, self._inner.settle()).result()
+
+
+class Writes(_RecordWrites):
+    _inner: AsyncWrites
+
+    outcome = _blocking(AsyncWrites.outcome)
+
+    @_documented_as(AsyncWrites.write)
+    def write(self) -> WriteHandle:
+        return WriteHandle(self._inner.write(), self._thread)
 
 
 class Lease(Held, Writes):
@@ -177,7 +202,44 @@ class ScheduleBook(_Blocking):
     resume = _blocking(AsyncScheduleBook.resume)
 
 
-class Database(Writes):
+class _StoreWrites(_Blocking):
+    revert = _blocking(AsyncDatabase.revert)
+    rewind = _blocking(AsyncDatabase.rewind)
+    import_file = _blocking(AsyncDatabase.import_file)
+    set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
+    set_mirror = _blocking(AsyncDatabase.set_mirror)
+    remove_mirror = _blocking(AsyncDatabase.remove_mirror)
+    break_lease = _blocking(AsyncDatabase.break_lease)
+    apply = _blocking(AsyncDatabase.apply)
+    gc = _blocking(AsyncDatabase.gc)
+
+    @property
+    @_documented_as(AsyncDatabase.jobs)
+    def jobs(self) -> JobLedger:
+        return JobLedger(self._inner.jobs, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.schedules)
+    def schedules(self) -> ScheduleBook:
+        return ScheduleBook(self._inner.schedules, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.runners)
+    def runners(self) -> Runners:
+        return Runners(self._inner.runners, self._thread)
+
+    @property
+    @_documented_as(AsyncDatabase.queues)
+    def queues(self) -> Queues:
+        return Queues(self._inner.queues, self._thread)
+
+
+@_documented_as(AsyncDatabaseHandle)
+class DatabaseHandle(WriteHandle, _StoreWrites):
+    pass
+
+
+class Database(Writes, _StoreWrites):
     """An open checkout. `None`, `False` and empty results are confirmed answers: a failed read raises.
 
     Any number of threads may share it.
@@ -200,26 +262,21 @@ class Database(Writes):
     sync = _blocking(AsyncDatabase.sync)
     status = _blocking(AsyncDatabase.status)
     show = _blocking(AsyncDatabase.show)
-    revert = _blocking(AsyncDatabase.revert)
     get_at = _blocking(AsyncDatabase.get_at)
     leases = _blocking(AsyncDatabase.leases)
-    break_lease = _blocking(AsyncDatabase.break_lease)
     work = running_jobs()(_blocking(AsyncDatabase.work))  # in the caller's own context
-    apply = _blocking(AsyncDatabase.apply)
-    import_file = _blocking(AsyncDatabase.import_file)
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
-    gc = _blocking(AsyncDatabase.gc)
-    set_mirror = _blocking(AsyncDatabase.set_mirror)
-    remove_mirror = _blocking(AsyncDatabase.remove_mirror)
-    set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
     verify = _blocking(AsyncDatabase.verify)
-    rewind = _blocking(AsyncDatabase.rewind)
     backup = _blocking(AsyncDatabase.backup)
     move = _blocking(AsyncDatabase.move)
     endpoints = _blocking(AsyncDatabase.endpoints)
     upgrade = _blocking(AsyncDatabase.upgrade)
     keep_up = _blocking(AsyncDatabase.keep_up)
+
+    @_documented_as(AsyncDatabase.write)
+    def write(self) -> DatabaseHandle:
+        return DatabaseHandle(self._inner.write(), self._thread)
 
     @_documented_as(AsyncDatabase.close)
     def close(self) -> None:
@@ -302,26 +359,6 @@ class Database(Writes):
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:
         return self._inner.unfenced()
-
-    @property
-    @_documented_as(AsyncDatabase.jobs)
-    def jobs(self) -> JobLedger:
-        return JobLedger(self._inner.jobs, self._thread)
-
-    @property
-    @_documented_as(AsyncDatabase.schedules)
-    def schedules(self) -> ScheduleBook:
-        return ScheduleBook(self._inner.schedules, self._thread)
-
-    @property
-    @_documented_as(AsyncDatabase.runners)
-    def runners(self) -> Runners:
-        return Runners(self._inner.runners, self._thread)
-
-    @property
-    @_documented_as(AsyncDatabase.queues)
-    def queues(self) -> Queues:
-        return Queues(self._inner.queues, self._thread)
 
     def _read(self, reader: Callable[[LocalView], T]) -> T:
         """On the caller's thread when the copy is fresh, since crossing threads costs more than the read."""

@@ -19,7 +19,8 @@ from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.administration import AsyncAdministration, erase_late_output, keep_up_if_overdue
 from bucketlog.api.guards import guard_methods
-from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.handles import tracked
+from bucketlog.api.jobs import AsyncJobLedger, JobWrites
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
 from bucketlog.api.records import KeyList, read_record
@@ -36,13 +37,13 @@ from bucketlog.api.results import (
     SyncState,
     epoch_seconds,
 )
-from bucketlog.api.runners import AsyncQueues, AsyncRunners
+from bucketlog.api.runners import AsyncQueues, AsyncRunners, QueueWrites, RunnerWrites
 from bucketlog.api.scans import Scan
-from bucketlog.api.schedules import AsyncScheduleBook
+from bucketlog.api.schedules import AsyncScheduleBook, ScheduleWrites
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
-from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import Checkout, internal_writes, naming_writes
+from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
+from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
@@ -127,6 +128,10 @@ class AsyncDatabase(AsyncAdministration):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def write(self) -> AsyncDatabaseHandle:
+        """A handle for one call that may be interrupted, of any kind. Its `settle` then tells whether that is saved."""
+        return AsyncDatabaseHandle(self, TrackedCall())
 
     # Reading
 
@@ -659,6 +664,25 @@ class AsyncDatabase(AsyncAdministration):
             return write_to(file, stop)
 
         return Exported(scan.commit, scan.lineage, await in_thread(checkout, write, file))
+
+
+class AsyncDatabaseHandle(AsyncWriteHandle):
+    """A write handle with the calls that a lease lacks."""
+
+    revert = tracked(AsyncDatabase.revert)
+    rewind = tracked(AsyncDatabase.rewind)
+    import_file = tracked(AsyncDatabase.import_file)
+    set_poll_budget = tracked(AsyncDatabase.set_poll_budget)
+    set_mirror = tracked(AsyncDatabase.set_mirror, is_in_steps=True)
+    remove_mirror = tracked(AsyncDatabase.remove_mirror, is_in_steps=True)
+    break_lease = tracked(AsyncDatabase.break_lease, is_in_steps=True)
+    apply = tracked(AsyncDatabase.apply, is_in_steps=True)
+    gc = tracked(AsyncDatabase.gc, is_in_steps=True)
+
+    def __init__(self, database: AsyncDatabase, call: TrackedCall) -> None:
+        super().__init__(database, call)
+        self.jobs, self.schedules = JobWrites(database.jobs, call), ScheduleWrites(database.schedules, call)
+        self.queues, self.runners = QueueWrites(database.queues, call), RunnerWrites(database.runners, call)
 
 
 guard_methods(AsyncDatabase, AsyncAdministration, AsyncWrites, AsyncStream, View, Scan)

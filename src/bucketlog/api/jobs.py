@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered
 from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
@@ -325,6 +326,15 @@ class AsyncJobLedger:
             await undo_left_ties(checkout, changed)
             with reading_back(f"It changed the job {id!r}", "`bucketlog job show` shows it.", is_saved=bool(saved)):
                 return await self._load(id, max_staleness=None)
+
+
+class JobWrites(Through):
+    submit = tracked(AsyncJobLedger.submit)
+    cancel = tracked(AsyncJobLedger.cancel)
+    retry = tracked(AsyncJobLedger.retry)
+    delete = tracked(AsyncJobLedger.delete, is_in_steps=True)
+    cancel_many = tracked(AsyncJobLedger.cancel_many, is_in_steps=True)
+    retry_many = tracked(AsyncJobLedger.retry_many, is_in_steps=True)
 
 
 def _is_stopping(job: Job) -> bool:

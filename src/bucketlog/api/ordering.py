@@ -4,7 +4,7 @@ from collections.abc import Callable, Coroutine
 from functools import wraps
 from typing import Any, TypeVar, cast
 
-from bucketlog.checkout import as_one_call
+from bucketlog.checkout import as_one_call, untracked_if_inherited
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 
@@ -15,7 +15,7 @@ def ordered(method: Method) -> Method:
     @wraps(method)
     async def call(self: Any, /, *args: Any, **kwargs: Any) -> Any:
         checkout = getattr(self, "_database", self)._checkout
-        with as_one_call(checkout.folder, checkout.begin_lineage()):
+        with as_one_call(checkout.folder, checkout.begin_lineage()), untracked_if_inherited():
             return await method(self, *args, **kwargs)
 
     return cast(Method, call)

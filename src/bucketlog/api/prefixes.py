@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, note_whether_in_steps
 from bucketlog.errors import Conflict, Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import documents
@@ -34,12 +34,14 @@ async def delete_in_steps(
     if not _seems_too_large(checkout, next_step):
         with suppress(InvalidInput):  # it is too large after all
             return await save(whole)
+    note_whether_in_steps(True)
     try:
         while keys := await checkout.read(next_step, 0):
             saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
             start, deleted = keys[-1] + b"\0", deleted + len(keys)
             if on_step:
                 on_step(replace(saved, deleted=deleted))
+        note_whether_in_steps(False)
         saved = await save(whole)
     except Error as error:
         in_doubt = len(keys) if isinstance(error, OutcomeUnknown) else 0

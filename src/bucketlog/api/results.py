@@ -10,7 +10,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.leases.grants import Grant
 from bucketlog.protocol import position as log_position
 from bucketlog.protocol.documents import decode_value, is_number
-from bucketlog.protocol.frames import Decision
+from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.records import SYSTEM
@@ -112,6 +112,13 @@ class Outcome(Struct, frozen=True):
     commit: int | None = None
     lineage: str | None = None
     reason: str | None = None  # why it was not saved
+
+    @classmethod
+    def of(cls, decision: Decision | None) -> "Outcome":
+        """None stands for a write that was never decided, and never can be."""
+        if decision and decision.verdict <= Verdict.EDITED:
+            return cls(True, decision.commit, decision.lineage.hex())
+        return cls(False, reason=decision.verdict.name.lower().replace("_", " ") if decision else "cancelled")
 
     def __bool__(self) -> bool:
         return self.saved

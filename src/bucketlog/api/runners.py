@@ -6,6 +6,7 @@ import builtins
 from functools import partial
 from typing import TYPE_CHECKING
 
+from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout.long_reads import read_off_the_loop
@@ -71,3 +72,12 @@ class AsyncQueues:
 
         checkout, plan = self._database._checkout, partial(pausing, require_label(name, "queue"), is_paused)
         return await checkout.update(plan, ambient_fences(checkout)) is not None
+
+
+class QueueWrites(Through):
+    pause = tracked(AsyncQueues.pause)
+    resume = tracked(AsyncQueues.resume)
+
+
+class RunnerWrites(Through):
+    drain = tracked(AsyncRunners.drain)

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.errors import InvalidInput
@@ -77,3 +78,9 @@ class AsyncScheduleBook:
         message = f"resume schedule {name}"
         changes = await change(self._database._checkout, lambda plan: plan.switching(name, "active"), message, dry_run)
         return next(iter(changes), None)
+
+
+class ScheduleWrites(Through):
+    apply = tracked(AsyncScheduleBook.apply)
+    pause = tracked(AsyncScheduleBook.pause)
+    resume = tracked(AsyncScheduleBook.resume)

@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
+from bucketlog.api.handles import Handle, tracked
 from bucketlog.api.ordering import ordered
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
@@ -16,6 +17,7 @@ from bucketlog.checkout import (
     BorrowedFence,
     Checkout,
     Fence,
+    TrackedCall,
     naming_writes,
     note_callers_code,
     note_only_commit,
@@ -25,7 +27,6 @@ from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import build_request, encode_key
-from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request, parse_id
 
 if TYPE_CHECKING:
@@ -149,16 +150,29 @@ class AsyncWrites:
 
     async def outcome(self, id: str) -> Outcome:
         """Settle a write whose outcome was unknown. If it is still undecided, this cancels it."""
-        decision = await self._checkout.outcome(parse_id(id))
-        if decision and decision.verdict <= Verdict.EDITED:
-            return Outcome(True, decision.commit, decision.lineage.hex())
-        return Outcome(False, reason=decision.verdict.name.lower().replace("_", " ") if decision else "cancelled")
+        return Outcome.of(await self._checkout.outcome(parse_id(id)))
+
+    def write(self) -> "AsyncWriteHandle":
+        """A handle for one call that may be interrupted. Its `settle` then tells whether that is saved."""
+        return AsyncWriteHandle(self, TrackedCall())
 
     def _fences(self) -> Sequence[Fence]:
         return ambient_fences(self._checkout)
 
     async def _save(self, request: Request) -> Saved:
         return Saved.of(await self._checkout.commit(request, self._fences()), bool(request.prefixes))
+
+
+class AsyncWriteHandle(Handle):
+    """Makes one call, of which `settle` tells the outcome however it was interrupted."""
+
+    put = tracked(AsyncWrites.put)
+    delete = tracked(AsyncWrites.delete)
+    delete_prefix = tracked(AsyncWrites.delete_prefix)
+    patch = tracked(AsyncWrites.patch)
+    add = tracked(AsyncWrites.add)
+    commit = tracked(AsyncWrites.commit)
+    transact = tracked(AsyncWrites.transact)
 
 
 def _expect(key: str, version: int | None) -> dict[str, int] | None:

@@ -30,4 +30,8 @@ from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.order import blocked_loop as blocked_loop
 from bucketlog.writer.pending import CLOSED as CLOSED
 from bucketlog.writer.timing import turnaround_s as turnaround_s
+from bucketlog.writer.tracking import TrackedCall as TrackedCall
+from bucketlog.writer.tracking import note_whether_in_steps as note_whether_in_steps
+from bucketlog.writer.tracking import untracked as untracked
+from bucketlog.writer.tracking import untracked_if_inherited as untracked_if_inherited
 from bucketlog.writer.verdicts import lineage_ended as lineage_ended

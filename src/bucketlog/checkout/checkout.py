@@ -46,6 +46,7 @@ from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import behind_interrupted
 from bucketlog.writer.pending import CLOSED
+from bucketlog.writer.tracking import tracked_call
 from bucketlog.writer.unsettled import UnsettledWrites
 
 if TYPE_CHECKING:
@@ -476,7 +477,10 @@ class Checkout:
             with on_clock(slowest(clocks)), step(self.client, timeout_s) as timeout_s:
                 if self._marks:
                     await self._after_marks(timeout_s)
-                return self._noted(await self._sequencer.commit(request, lineage, fences, timeout_s, large))
+                saved = self._noted(await self._sequencer.commit(request, lineage, fences, timeout_s, large))
+            if call := tracked_call():
+                call.note_saved(saved)
+            return saved
         except OutcomeUnknown:
             if self.client.was_denied:
                 with suppress(DiskError):
@@ -613,6 +617,10 @@ class Checkout:
         """Give up the combiner's role, and stay open."""
         if self._writer:
             await self._writer.retire()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._is_closing
 
     async def close(self) -> None:
         try:

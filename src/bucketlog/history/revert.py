@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from bucketlog.checkout import Checkout, Fence, Untouched, lineage_ended
+from bucketlog.checkout import Checkout, Fence, Untouched, lineage_ended, note_whether_in_steps
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
@@ -145,6 +145,7 @@ class Revert:
                 count = max(int(count / 2 / math.sqrt(plan.rivals or 1)), _SMALLEST_PIECE)
                 plan, left_s = await plan_piece(), checkout.env.patience(checkout.timeout_s)
             self._is_in_steps |= count < len(batch.keys)
+            note_whether_in_steps(self._is_in_steps)
             await self._require_calls_lineage(plan)
             self._require_unchanged([key.decode() for key in plan.changed])
             try:

@@ -19,7 +19,7 @@ from collections.abc import Callable
 from typing import Final
 
 from bucketlog.errors import Error, OutcomeUnknown
-from bucketlog.protocol.frames import Decision, Frame
+from bucketlog.protocol.frames import Decision, Frame, Verdict
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import window_of
 
@@ -93,6 +93,12 @@ class WriteState:
     def may_land(self) -> bool:
         """Whether it is waiting for the log to tell."""
         return self.stage is Stage.IN_DOUBT or self.stage is Stage.WITHDRAWING
+
+    @property
+    def may_be_saved(self) -> bool:
+        if self.decision:
+            return self.decision.verdict <= Verdict.EDITED
+        return self.may_land or self.stage is Stage.UNKNOWN
 
     @property
     def exposed_through(self) -> int:

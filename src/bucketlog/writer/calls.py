@@ -27,6 +27,7 @@ from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import stands_still
 from bucketlog.writer.pending import Write
+from bucketlog.writer.tracking import tracked_call
 
 _WITHDRAWN: Final = "Nothing was written. The write was interrupted, and has been withdrawn."
 _OVERTAKEN: Final = (
@@ -113,11 +114,15 @@ class Claim(NamedTuple):
 
     def attach(self, write: Write) -> None:
         self.sender.write, write.check, write.follows = write, self.check, self.sender.follows
+        if self.commit.tracked:
+            self.commit.tracked.enlist(write)
 
     def check(self) -> None:
         """Raises unless it may send a write."""
         if call := self.commit.call:
             call.check()
+        if self.commit.tracked:
+            self.commit.tracked.check()
         if self.number + 1 in self.commit.history:
             raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
 
@@ -133,7 +138,7 @@ class OpenCommit:
         self, request: Request, lineage: CallLineage, fences: Sequence[Fence], large: LargeWrite | Untouched | None
     ) -> None:
         self.request, self.lineage, self.fences, self.large = request, lineage, fences, large
-        self.call = current_call()
+        self.call, self.tracked = current_call(), tracked_call()
         self._task = asyncio.current_task()
         self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
         # Each entry is added with `setdefault`, which is atomic, so of two rivals for a number only one gets it.

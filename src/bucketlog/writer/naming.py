@@ -9,11 +9,11 @@ from contextvars import ContextVar
 
 from bucketlog.errors import Error, OutcomeUnknown, Unfinished
 from bucketlog.local.descriptors import NoDescriptor
-from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.write_state import Stage, WriteState, in_doubt
+from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.writer.calls import Call, current_call, outside_any_call
 from bucketlog.writer.pending import Write
+from bucketlog.writer.tracking import untracked
 
 _NAMED_WRITES = 16  # past which those of calls that have ended are dropped, since a block may be a runner's whole life
 _IDS = "bucketlog_noted_ids"  # an attribute of exceptions
@@ -85,7 +85,7 @@ def internal_writes() -> Iterator[None]:
     """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
     token, internal_token = _calls.set(()), _is_internal.set(True)
     try:
-        with outside_any_call():
+        with outside_any_call(), untracked():
             yield
     except BaseException as error:
         vars(error).pop(_IDS, None)
@@ -116,7 +116,7 @@ def witnessed_by(tell: Callable[[bytes], bool], only: Callable[[Request], bool] 
         yield
     finally:
         _witness.reset(token)
-        if writes and not any(map(_may_be_saved, writes)):
+        if writes and not any(write.may_be_saved for write in writes):
             tell(b"")
 
 
@@ -127,7 +127,7 @@ def left_in_doubt(id: bytes) -> Iterator[WriteState]:
         try:
             yield write
         except Error as error:
-            if _may_be_saved(write) and not isinstance(error, OutcomeUnknown):
+            if write.may_be_saved and not isinstance(error, OutcomeUnknown):
                 raise in_doubt(id, Error(error.problem.replace("Nothing was written", "").strip(". ") + ".")) from error
             raise
 
@@ -137,19 +137,13 @@ def noted_ids(error: BaseException) -> list[str]:
     return list(getattr(error, _IDS, ()))
 
 
-def _may_be_saved(write: WriteState) -> bool:
-    if write.decision:
-        return write.decision.verdict <= Verdict.EDITED
-    return write.may_land or write.stage is Stage.UNKNOWN
-
-
 def name_in(error: BaseException, writes: Iterable[WriteState]) -> None:
     """Those that are saved or may be, if the error is an interruption or `Unfinished`."""
     if isinstance(error, Error) and not isinstance(error, Unfinished | NoDescriptor):
         return
     named: list[str] = vars(error).setdefault(_IDS, [])
-    for write in filter(_may_be_saved, writes):
-        if (id := write.id.hex()) not in named:
+    for write in writes:
+        if write.may_be_saved and (id := write.id.hex()) not in named:
             named.append(id)
             if write.decision:
                 error.add_note(f"A write was saved first, as commit {write.decision.commit}.")

@@ -70,7 +70,6 @@ from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
 from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log.shared_objects import SharedObjects
-from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.mailbox import OutgoingPost
@@ -79,7 +78,7 @@ from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog_lab.simulation import BucketClient
+from bucketlog_lab.simulation import BucketClient, client
 from bucketlog_lab.simulation.plan import RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate
 
@@ -578,9 +577,9 @@ def a_timeout_is_reported_as_not_written(give_up, write, cause):
     give_up(write, cause)
 
 
-@plant(naming, "_may_be_saved", breaks=["refused write applied"], needs=["impatient reset"])
-def an_interruption_names_no_write(may_be_saved, write):
-    return False
+@plant(client, "noted_ids", breaks=["refused write applied"], needs=["impatient reset"])
+def an_interruption_names_no_write(noted_ids, error):
+    return []
 
 
 @plant(UnsettledWrites, "ids", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
