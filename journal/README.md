@@ -35,6 +35,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Where a crowd's time goes](a-crowds-cycle.md) | What binds 1,400 writers on separate machines, why a carrier looks more often, and what gained too little | |
 | [A round's budget](round-budget.md) | How one write is kept from harming others | Large commits now [share rounds](large-commits.md). |
 | [Large commits](large-commits.md) | How they share a round, and how a long turn is renewed | |
+| [What the judge checks](what-the-judge-checks.md) | How a commit relies on a job or an endpoint, and what becomes of an unknown term | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |

@@ -970,7 +970,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loch-02](loch-02-since-misses-a-cancel.md) | since` missed a job that was cancelled between its attempts | fixed |
 | [loch-03](loch-03-saved-cancel-is-unavailable.md) | a saved `cancel` or `retry` raised `Unavailable` | fixed |
 | [loch-04](loch-04-jobs-are-dated-early.md) | jobs are dated up to 2 s early, so `--since` misses them | fixed |
-| [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | open |
+| [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | fixed |
 | [loch-06](loch-06-reading-back-fills-the-link.md) | a runner filled its own link with copies of its result, so a finished job ran again | fixed |
 | [mend-01](mend-01-late-swap-of-a-killed-recovery.md) | the late swap of a killed recovery hides the writes of the one that won | partly fixed |
 | [mere-01](mere-01-typed-read-undoes-rounding.md) | a typed read undoes the type's own rounding, and passes its bounds | fixed |
@@ -1027,9 +1027,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [hazel-02](hazel-02-rewind-restarts-every-keep.md) | a rewind over a new base restarted the `keep` of every record | fixed |
 | [juniper-01](juniper-01-rewind-says-no-changes.md) | a rewind that undoes another said that it would change nothing | fixed |
-| [juniper-02](juniper-02-rewind-to-a-rewind-leaves-a-job.md) | a rewind to an earlier rewind left a job whose records it undid | partly fixed |
+| [juniper-02](juniper-02-rewind-to-a-rewind-leaves-a-job.md) | a rewind to an earlier rewind left a job whose records it undid | fixed |
 | [juniper-03](juniper-03-gc-deletes-a-recoverys-remains-unasked.md) | gc --keep-history` deleted a recovery's remains without asking | fixed |
-| [elm-01](elm-01-post-through-a-removed-endpoint.md) | a write lands through an endpoint that has been removed | open |
+| [elm-01](elm-01-post-through-a-removed-endpoint.md) | a write lands through an endpoint that has been removed | fixed |
 | [fir-04](fir-04-advice-to-move-leads-in-a-circle.md) | put` advises a `move` that only says to finish the move | fixed |
 | [hazel-04](hazel-04-later-rules-are-never-swept.md) | brief programs swept the same first prefixes every time | fixed |
 | [ivy-01](ivy-01-broken-download-is-imported.md) | a download that broke off was imported in part | fixed |

@@ -1,6 +1,6 @@
 # elm-01: a write lands through an endpoint that has been removed
 
-State: open
+State: fixed
 
 Found by: the tester `elm`, a model. 0.3.0 has it too.
 
@@ -11,7 +11,7 @@ Cause: A writer looks at the endpoints only before a round of its own, or when i
 instead, and a post does not say through which endpoint it came. Only the store's own server has a combiner, so a clone takes no
 such write.
 
-Tried: No fix. A fresher look before each post would leave a race. To close that, every write would need a precondition on the
-endpoints, which is too wide a change for a bug that loses nothing.
+Fix: A post names its writer's endpoint, and the judge refuses its writes unless the store lists that. A fresher look before
+each post would have left a race.
 
-Test: In `tests/known_issues/test_open_bugs_of_copies.py`.
+Test: `test_a_busy_store_takes_no_write_through_a_removed_endpoint`, in `tests/copies/test_endpoints.py`.

@@ -1,6 +1,6 @@
 # juniper-02: a rewind to an earlier rewind left a job whose records it undid
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `juniper`, a model. 0.3.0 has it too.
 
@@ -12,5 +12,5 @@ Fix: So do those that a rewind had taken back at the target, unless that rewind 
 
 Test: `test_a_rewind_to_an_earlier_rewind_cancels_a_job_whose_records_it_undoes_again`, in `tests/jobs/test_job_rewinds.py`.
 
-Still open: Those jobs are read from the log. The tester `larch` showed that one still runs if a collection has dropped its
-submission and kept the target. The test of that is in `tests/known_issues/test_open_submissions.py`.
+Later: Those jobs are read from the log. The tester `larch` showed that one still ran if a collection had dropped its
+submission and kept the target. Such a rewind now raises `HistoryGone`, which the same file tests.

@@ -1,6 +1,6 @@
 # loch-05: a commit that submits a pending id is saved with no job, if that one is deleted first
 
-State: open
+State: fixed
 
 Found by: the tester `loch`, a model. 0.3.0 has it too.
 
@@ -17,7 +17,6 @@ Tried: The same for up to 20 ids (5f3412e). It closed the finder's case, but mad
 ([pine-01](pine-01-numbered-jobs-starve-a-transaction.md)). And a far writer that submitted the ids of jobs that kept failing was
 still trying after 50 s, with a timeout of 5. Those take only plain use, where this takes a deletion within one commit. So all of it was undone.
 
-Left to try: A precondition of presence, which older judges would not know. Or one key that each removal of a job
-writes, and that such a commit expects. A steady run of deletions would starve it, and 0.3.0 would not write it.
+Fix: The commit expects the job's record to start with its name and date, which no change of its state alters.
 
-Test: In `tests/known_issues/test_open_submissions.py`. `tests/jobs/test_job_resubmission.py` has what a fix must not break.
+Test: `tests/jobs/test_job_resubmission.py`, which also has what the earlier tries broke.

@@ -305,3 +305,29 @@ async def test_a_runner_that_only_posts_claims_no_job_at_a_removed_name(is_in_to
         await db.jobs.submit("job", "one")
         await asyncio.wait([working], timeout=20)
         assert not starts and isinstance(working.exception(), NotLive)
+
+
+@virtual
+async def test_a_busy_store_takes_no_write_through_a_removed_endpoint():
+    with World() as world:
+
+        async def keep_writing(node):
+            while True:
+                await node.db.put(node.name, 1)
+                await asyncio.sleep(0.05)
+
+        a, b = await world.start("a"), await world.start("b")
+        alias(world)
+        await a.db.endpoints(add=[FAR])
+        far = await start_at(world, "far", HOME, FAR)
+        writers = [node.spawn(keep_writing(node)) for node in (a, b)]
+        await asyncio.sleep(3)
+        await far.db.put("listed", 1)
+        await a.db.endpoints(remove=[FAR])
+        for _ in range(3):
+            with pytest.raises(NotLive):
+                await far.db.put("unlisted", 1)
+        for writer in writers:
+            writer.cancel()
+        await a.db.sync()
+        assert not (await a.db.get("unlisted")).exists

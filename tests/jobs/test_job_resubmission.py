@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from job_world import start_runner, until
 
+from bucketlog import Conflict
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -81,3 +82,40 @@ async def test_transactions_that_number_their_jobs_from_a_counter_take_turns(wor
     for _ in range(3):
         await order(slow.db, 0.5)
     assert true_time() - began_at < 20
+
+
+@virtual
+async def test_a_transaction_submits_a_pending_job_anew_if_that_is_deleted_first(world):
+    db, other = (await world.start("a")).db, (await world.start("b")).db
+    await db.jobs.submit("job", "reindex")
+    held = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+
+    def submit(tx):
+        tx.put("input", 2)
+        tx.submit("job", "reindex")
+
+    saving = asyncio.create_task(db.transact(submit))
+    await held.reached()
+    await other.jobs.cancel("reindex")
+    await other.jobs.delete("reindex")
+    held.release()
+    await saving
+    assert await db.jobs.show("reindex")
+
+
+@pytest.mark.parametrize("keys", [1, 3000])
+@virtual
+async def test_a_commit_conflicts_if_another_job_has_taken_its_pending_id(world, keys):
+    db, other = (await world.start("a")).db, (await world.start("b")).db
+    await db.jobs.submit("job", "reindex")
+    held = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+    put = {f"input/{n}": n for n in range(keys)}
+    saving = asyncio.create_task(db.commit(put=put, submit=[{"name": "job", "id": "reindex"}]))
+    await held.reached()
+    await other.jobs.cancel("reindex")
+    await other.jobs.delete("reindex")
+    await other.jobs.submit("job", "reindex", args={"other": True})
+    held.release()
+    with pytest.raises(Conflict, match="other arguments"):
+        await saving
+    assert not (await db.get("input/0")).exists

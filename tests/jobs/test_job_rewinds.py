@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from bucketlog import HistoryGone
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.listing import submitted_in
 from bucketlog.protocol.records import Changes
@@ -98,3 +99,21 @@ async def test_a_rewind_to_an_earlier_rewind_cancels_a_job_whose_records_it_undo
     await db.jobs.retry("1")
     await db.rewind(first.commit)
     assert await states(db) == {"1": state}
+
+
+@virtual
+async def test_a_rewind_to_an_earlier_rewind_is_refused_if_the_submissions_are_collected(world):
+    db = (await world.start("a")).db
+    before = await db.put("k", 1)
+    ordered = await db.commit(put={"order": 1}, submit=[{"name": "ship", "id": "ship"}])
+    await db.rewind(before.commit)
+    target = await db.put("k", 2)
+    await db.snapshot(full=True)
+    await asyncio.sleep(1000)
+    await db.rewind(ordered.commit)
+    await db.jobs.retry("ship")
+    assert ordered.commit < (await db.gc(keep_history=500)).oldest_commit <= target.commit
+    with pytest.raises(HistoryGone, match="jobs could not be cancelled"):
+        await db.rewind(target.commit)
+    assert await db.get("order")
+    assert (await db.jobs.show("ship")).state == "pending"

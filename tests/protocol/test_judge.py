@@ -1,8 +1,11 @@
 from random import Random
 
 import pytest
+from msgspec.structs import astuple
 
+from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import pack, unpack
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.index import AddSnapshot, RaiseFloor
@@ -157,3 +160,23 @@ def test_a_new_combiner_knows_the_ids_of_the_rounds_that_it_was_given(log):
     frame = draft.frame(log.position, 0.0)
     recent = RecentRounds.of([frame], frame.position(log.position.store_id))
     assert recent.proves_undecided(waiting) and not recent.proves_undecided(decided)
+
+
+def test_an_expectation_of_leading_bytes_holds_through_other_changes_of_its_record():
+    log = Log()
+
+    def relying():
+        return log.proposal({b"other": b"1"}, expect=[(b"k", b"[1,")])
+
+    assert log.round(relying(), log.proposal({b"k": b"[1,2]"}), relying()) == [Verdict.CONFLICT, 0, 0]
+    assert log.round(log.proposal({b"k": b"[1,3]"}), relying()) == [0, 0]
+    assert log.round(log.proposal({b"k": b"[2,3]"}), relying()) == [0, Verdict.CONFLICT]
+
+
+def test_a_term_of_a_later_release_is_refused():
+    log = Log()
+    later, plain = log.proposal({b"k": b"1"}, later_terms={"has": [b"k", b"field"]}), log.proposal({b"other": b"1"})
+    assert log.round(unpack(pack(later), Proposal), plain) == [Verdict.UNKNOWN_TERM, Verdict.COMMITTED]
+    assert list(log.records) == [b"other"]
+    with pytest.raises(Corrupt):
+        unpack(pack([*astuple(plain.request), [[b"k", b"field"]]]), Request)

@@ -78,9 +78,7 @@ class TransactionRuns:
                 return None
             if place is None:
                 await self._queue_for(conflict.key.encode())
-            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and (
-                request.expect or request.ranges
-            ):  # beaten at the front
+            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and request.is_guarded():  # beaten at the front
                 seconds = 2 * self._run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
                 with self._queueing():
                     await place.claim_right_of_way(request, seconds)

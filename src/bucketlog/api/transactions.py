@@ -205,8 +205,8 @@ class Transaction:
             stored = self._view._scan_of(self._view._search((low, high), False, None, None, None))
             [total] = await stored._group_by_aside((), ())
             self._depend_on(RangeCheck(low, high, total.count, self.commit), reverse)
-        expect, lineage = list(self._expect.items()), bytes.fromhex(self.lineage)
-        request = Request(writes, expect=expect, ranges=list(self._ranges.values()), message=message, lineage=lineage)
+        ranges, lineage = list(self._ranges.values()), bytes.fromhex(self.lineage)
+        request = Request(writes, [*self._expect.items()], ranges=ranges, message=message, lineage=lineage)
         if not self._jobs:
             return request
         from bucketlog.jobs.ledger import ledger

@@ -209,7 +209,7 @@ class Revert:
                 rivals += version > since
         writes.keys.append(self._marker)
         writes.values.append(None)
-        request = Request(writes, expect, message=self._message, lineage=view.position.lineage)
+        request = Request(writes, [*expect], message=self._message, lineage=view.position.lineage)
         absent = frozenset(key for key, version in expect if not version)
         return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals, no_erasure)
 

@@ -7,7 +7,7 @@ from typing import Final
 
 from msgspec import Struct, json
 
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, version_of
 
 SECOND_PASSES: Final = SYSTEM + b"second-pass/"
@@ -48,7 +48,7 @@ def due_passes(state: State, now: float) -> dict[bytes, int]:
 
 def finishing(state: State, passes: dict[bytes, int]) -> Request | None:
     keys = [key for key, version in passes.items() if version_of(state, key) == version]
-    expect = [(key, passes[key]) for key in keys]
+    expect: list[Expectation] = [(key, passes[key]) for key in keys]
     return Request(Writes(keys, [None] * len(keys)), expect, message="gc: finish a second pass") if keys else None
 
 

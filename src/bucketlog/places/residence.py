@@ -100,6 +100,13 @@ class Residence:
         self._shown: Bucket | None = None  # that this process has found to be an alias
         self._noticed: Home | None = None
         self._is_vouched_for = False
+        self._alias_of: str | None = None  # the listed name that an unlisted endpoint was shown to stand for
+
+    @property
+    def endpoints(self) -> tuple[str, ...]:
+        """What a post gives as its server's names, so that its judge can refuse it once they are removed."""
+        own = self._client.bucket.endpoint
+        return (own,) if self._alias_of is None else (own, self._alias_of)
 
     async def require(self, whole_head: Callable[[], Awaitable[Head]]) -> None:
         """Raises `NotLive` at a copy, before anything is sent. A place that has become one is caught by `examine`."""
@@ -156,7 +163,7 @@ class Residence:
             listed.patience_s /= 3
             if is_shown := await is_alias(client, listed):
                 note_whereabouts(client, self._folder, home, alias_of=name)
-                self._shown = bucket
+                self._shown, self._alias_of = bucket, name
             elif is_shown is False:
                 forget_alias(client, self._folder)
         return is_shown

@@ -127,7 +127,7 @@ def build_request(
         _require_distinct(writes.keys + [key for key, _ in adds + patches])
     message = require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
-    request = Request(writes, expect=expectations, adds=adds, message=message, patches=patches, prefixes=prefixes)
+    request = Request(writes, [*expectations], adds=adds, message=message, patches=patches, prefixes=prefixes)
     request.at_least, request.at_most = _amounts(at_least), _amounts(at_most)
     require_commit_size(0, size + request.operand_size())
     return request

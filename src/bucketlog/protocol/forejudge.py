@@ -18,15 +18,13 @@ from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.judge import Judge, Prefixes, Refusal, Remainder, Settled, derive
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import KEYED_TERMS, TERMS, Request, is_met
 from bucketlog.protocol.records import END, Entry, State, Writes, content_hash, digest_bytes, prefix_end, record_hash
 
 GetMany = Callable[[list[bytes]], list[Entry | None]]  # of sorted keys
 
 _HASH_BYTES: Final = 16
 _NO_RECORD: Final = bytes(_HASH_BYTES)
-_KEYED_TERMS: Final = "expect", "adds", "patches", "at_least", "at_most"
-_TERMS: Final = *_KEYED_TERMS, "ranges", "prefixes"  # the fields of a request that make its judge read records
 
 
 class Findings(Struct, array_like=True):
@@ -53,7 +51,7 @@ class Findings(Struct, array_like=True):
 
 def without_terms(request: Request) -> Request:
     """What its findings do not hold."""
-    return replace(request, **{name: [] for name in _TERMS})
+    return replace(request, **{name: [] for name in TERMS})
 
 
 def forejudge(
@@ -71,19 +69,19 @@ def forejudge(
     """
     results = _by_key(attached)
     results.update(dict.fromkeys(doomed))
-    read = {key for name in _KEYED_TERMS for key, _ in getattr(request, name) if key not in results}
+    read = {key for name in KEYED_TERMS for key, _ in getattr(request, name) if key not in results}
     keys = sorted([*results, *read])  # most are in order already, which a set would lose
     found = {key: entry for key, entry in zip(keys, get_many(keys), strict=True) if entry}
     written, prefixes, judge = results or _by_key(request.writes), Prefixes(request.prefixes), Judge(state, at)
     derived, failures = derive(request, lambda key: found[key][0] if key in found else None, written)
-    unmet = [key for key, version in request.expect if (found[key][1] if key in found else 0) != version]
+    unmet = [key for key, expected in request.expect if not is_met(expected, found.get(key))]
     broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
     lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
     results.update(derived)
     replaced = [record_hash(key, *found[key]) if key in found else 0 for key in keys if key in results]
     deletions = (key for key, value in zip(attached.keys, attached.values, strict=True) if value is None)
     return Findings(
-        terms=Request(**{name: getattr(request, name) for name in _TERMS}),
+        terms=Request(**{name: getattr(request, name) for name in TERMS}),
         untouched=sorted(untouched),
         open=sorted({*unmet, *(key for _, key in failures if key), *request.writes.keys}),
         refusal=(Verdict.CONFLICT, broken.start) if broken else lasting,
@@ -106,7 +104,7 @@ class Forejudgement:
         self.results = _by_key(uploaded)
         self.results.update(self._derived)
         self._result_keys = sorted(self.results)
-        self._terms = {name: _grouped(getattr(findings.terms, name)) for name in _KEYED_TERMS}
+        self._terms = {name: _grouped(getattr(findings.terms, name)) for name in KEYED_TERMS}
         self._prefixes = Prefixes(findings.terms.prefixes)
         self._untouched = frozenset(findings.untouched)
         self._other_keys = self._untouched.union(*self._terms.values())
@@ -121,6 +119,8 @@ class Forejudgement:
         self._rewritten = {key for key in self._named if self._replaced_term(key)}  # at the findings' position
         is_malformed = b"" in self.results.values() or self._result_keys[-1:] >= [END]
         self._refusal = (Verdict.MALFORMED, None) if is_malformed else findings.refusal
+        if findings.terms.later_terms:
+            self._refusal = Verdict.UNKNOWN_TERM, None
 
     def note_changes(self, keys: Collection[bytes]) -> None:
         """It must be told of every key that is changed between the findings' position and the round."""

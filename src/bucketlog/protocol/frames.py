@@ -71,6 +71,8 @@ class Verdict(enum.IntEnum):
     TOO_COSTLY = 9  # to judge beside others: its writer must judge it ahead or, if it has, make a round for it
     MALFORMED = 10
     ANNOUNCED = 11  # it only names an attachment or manifest that is about to be proposed
+    UNLISTED = 12  # it came through an endpoint that the store does not list
+    UNKNOWN_TERM = 13  # it is a later release's, and asks for something that this judge cannot check
 
 
 class Note(Struct, array_like=True, gc=False, omit_defaults=True):

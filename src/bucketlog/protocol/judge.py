@@ -13,7 +13,7 @@ from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers, compare_numbers
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, Turn, window_of
+from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, Turn, is_met, window_of
 from bucketlog.protocol.records import (
     END,
     MAX_VALUE_BYTES,
@@ -196,6 +196,8 @@ class Judge:
 
     def refusal(self, request: Request) -> Refusal | None:
         """Why the request's preconditions fail now, if they do."""
+        if request.later_terms:
+            return Verdict.UNKNOWN_TERM, None
         if request.fences and (key := self._first_unmet(request.fences)) is not None:
             return Verdict.LEASE_LOST, key
         if request.expect and (key := self._first_unmet(request.expect)) is not None:
@@ -264,6 +266,8 @@ class Judge:
             request = remainder.request
         if request is None:
             draft.decide(proposal.id, Verdict.CANCELLED, Note())
+        elif proposal.endpoints and index.home and not any(map(index.home.lists, proposal.endpoints)):
+            draft.decide(proposal.id, Verdict.UNLISTED, Note())
         elif refusal := self.refusal(request) or (remainder.refusal if remainder else None):
             self._refuse(draft, proposal, *refusal)
         elif request.announces:
@@ -405,9 +409,9 @@ class Judge:
                 yield keys[at]
 
     def _first_unmet(self, expectations: list[Expectation]) -> bytes | None:
-        for key, version in expectations:
+        for key, expected in expectations:
             entry = self._expected[key] = self._get(key)
-            if (entry[1] if entry else 0) != version:
+            if not is_met(expected, entry):
                 return key
         return None
 

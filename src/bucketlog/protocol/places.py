@@ -50,7 +50,7 @@ class Home(Struct, frozen=True, omit_defaults=True):
         return _SEPARATOR.join(map(show_endpoint, self.endpoints))
 
     def lists(self, endpoint: str) -> bool:
-        return any(is_same_endpoint(endpoint, name) for name in self.endpoints)
+        return endpoint == self.joined_endpoints or any(is_same_endpoint(endpoint, name) for name in self.endpoints)
 
     def listing(self, endpoints: Sequence[str]) -> "Home":
         """With these endpoints, of which there is at least one, in place of its own."""

@@ -1,7 +1,7 @@
 """What a writer asks of the log, and the id under which it is decided at most once."""
 
 from random import Random
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
 from msgspec import Meta, Struct, field
 
@@ -19,14 +19,23 @@ from bucketlog.protocol.encoding import (
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.records import Entry, Writes
 from bucketlog.protocol.tables import POINTER
 
-Expectation = tuple[bytes, int]  # a key and its version; 0 for absent
+Expectation = tuple[bytes, int | bytes]  # a key, with its version (0 for absent) or what its value starts with
+
+KEYED_TERMS: Final = "expect", "adds", "patches", "at_least", "at_most"  # a request's lists of a key and an operand
+TERMS: Final = *KEYED_TERMS, "ranges", "prefixes"  # its lists that make a judge read records, fences apart
 
 TAG_BYTES: Final = 5
 LONGEST_WAIT_MS: Final = 20_000
 _Wait = Annotated[int, Meta(ge=0, le=LONGEST_WAIT_MS)]  # `head` passes it on, and every writer then waits so long
+
+
+def is_met(expected: int | bytes, entry: Entry | None) -> bool:
+    if isinstance(expected, int):
+        return expected == (entry[1] if entry else 0)
+    return entry is not None and entry[0].startswith(expected)
 
 
 class RangeCheck(Struct, frozen=True, array_like=True):
@@ -47,7 +56,7 @@ class Forejudged(Struct, frozen=True, array_like=True):
     key: str = ""  # this object holds them
 
 
-class Request(Struct, array_like=True, gc=False):
+class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """Changes and their preconditions, which are accepted or refused together."""
 
     writes: Writes = field(default_factory=Writes)
@@ -67,6 +76,17 @@ class Request(Struct, array_like=True, gc=False):
     announces: str = ""  # an object that followers may fetch ahead, instead of any change
     attachment_index: Annotated[bytes, Meta(max_length=POINTER.size)] = b""  # for its outline
     forejudged: Forejudged | None = None  # set by the writer, in place of the terms that make a judge read records
+    later_terms: dict[str, Any] | None = None  # where a later release of this format adds its own, by name
+
+    def changes(self) -> list[bytes]:
+        """The keys that it changes, apart from its attachment's and those under its prefixes."""
+        if not (self.adds or self.patches):
+            return self.writes.keys
+        return [*self.writes.keys, *(key for key, _ in self.adds + self.patches)]
+
+    def reads(self) -> set[bytes]:
+        """The keys that its judge reads, apart from its attachment's and those in its ranges or under its prefixes."""
+        return {*self.writes.keys, *(key for name in ("fences", *KEYED_TERMS) for key, _ in getattr(self, name))}
 
     def objects(self) -> list[str]:
         """Those that its judge must fetch."""
@@ -90,8 +110,12 @@ class Request(Struct, array_like=True, gc=False):
             count += 1 + check.count
         return count + len(self.at_least) + len(self.at_most) + len(self.prefixes)
 
+    def is_guarded(self) -> bool:
+        """Whether another's commit can make it a conflict."""
+        return bool(self.expect or self.ranges)
+
     def has_preconditions(self) -> bool:
-        return bool(self.expect or self.fences or self.ranges)
+        return bool(self.fences) or self.is_guarded()
 
     def derives_changes(self) -> bool:
         """Whether its effect depends on the records at its place in the order."""
@@ -108,6 +132,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
     follows: tuple[bytes, ...] = ()  # it is not decided until these ids are committed
     ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
+    endpoints: tuple[str, ...] = ()  # of the post that it came in
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:
@@ -132,6 +157,7 @@ class Post(Struct, array_like=True, gc=False):
     key: str = ""  # in the bell: the post that this copies, or only names if that is large
     wants_answer: bool = False  # its writer's copy is behind
     can_deputise: bool = False  # its writer is staying, and is about as near the bucket as the combiner
+    endpoints: tuple[str, ...] = ()  # its writer's names for the server. The store must list one, if there are any
 
     def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)
@@ -162,7 +188,7 @@ def unpack_post(payload: bytes) -> Post:
         raise Corrupt("a post holds no proposal")
     for entry in post.entries:
         if isinstance(entry, Proposal):
-            entry.writer = post.writer
+            entry.writer, entry.endpoints = post.writer, post.endpoints
     return post
 
 

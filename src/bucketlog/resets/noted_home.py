@@ -1,8 +1,6 @@
 """A copy among the records of the store's home, made when its endpoints change: followers seldom read the index."""
 
 from collections.abc import Sequence
-from typing import Final
-from weakref import WeakKeyDictionary
 
 from msgspec import json
 from msgspec.structs import asdict
@@ -10,10 +8,7 @@ from msgspec.structs import asdict
 from bucketlog.checkout import Checkout
 from bucketlog.places.whereabouts import recall_whereabouts
 from bucketlog.protocol.places import HOME_KEY, Home
-from bucketlog.protocol.proposals import Expectation
-from bucketlog.protocol.records import Entry, State, Writes
-
-_examined: Final = WeakKeyDictionary[Checkout, Entry | None]()  # the copy as each last compared it with `head`
+from bucketlog.protocol.records import State, Writes
 
 
 class _NotedHome(Home, frozen=True):
@@ -31,18 +26,6 @@ def noting(state: State, before: Home, home: Home) -> Writes:
     earlier = noted.removed if (noted := _noted_in(state)) and noted.shares_a_name(before) else []
     removed = [name for name in dict.fromkeys([*earlier, *before.endpoints]) if not home.lists(name)]
     return Writes([HOME_KEY], [json.encode(_NotedHome(**asdict(home), removed=removed))])
-
-
-async def require_listed(checkout: Checkout) -> Expectation:
-    """Raises `NotLive` if the checkout's endpoint was removed. Gives what a commit must expect for that to stay so.
-
-    A process that only posts its writes makes no round, and so would not find out.
-    """
-    entry = await checkout.read(lambda view: view.get(HOME_KEY), None)
-    if entry != _examined.get(checkout):  # the copy may be from before a move, so only `head` can tell
-        await checkout.residence.examine((await checkout.head()).index)
-        _examined[checkout] = entry
-    return HOME_KEY, entry[1] if entry else 0
 
 
 def remembered_home(checkout: Checkout) -> Home | None:

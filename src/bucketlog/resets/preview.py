@@ -15,6 +15,7 @@ from bucketlog.local.workers import until
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.resets.differences import differences
+from bucketlog.resets.rewind import undone_again
 from bucketlog.resets.undoing import Undoing
 from bucketlog.snapshots.folding import current_in_full, in_thread
 
@@ -30,7 +31,8 @@ class Undone(Struct):
 
 async def undone_by_rewind(checkout: Checkout, to: int) -> Undone:
     archive, log = Archive(checkout, keeps=False), CommitLog(checkout, Query(after=to, is_forwards=True, brief=True))
-    snapshot_for(await archive.refresh(), to)
+    snapshot_for(head := await archive.refresh(), to)
+    undone_again(head, to)
     undone, authors, passes_a_lineage = Undone(to, 0, 0, 0), set(), False
     while commits := await log.next_batch():
         for commit in commits:

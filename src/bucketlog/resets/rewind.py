@@ -6,6 +6,7 @@ from contextlib import aclosing
 from functools import partial
 
 from bucketlog.checkout import Checkout, Fence, lineage_ended
+from bucketlog.errors import HistoryGone
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, require_made, round_before
 from bucketlog.local.fold import with_tail_as_run
@@ -56,13 +57,25 @@ async def rewind(
     return await until_not_overtaken(checkout, attempt)
 
 
+def undone_again(head: Head, to: int) -> set[range]:
+    """The commits before `to` that a rewind to it undoes too. Raises unless the history shows which jobs they had."""
+    spans = set(filter(None, _undone_as_of(head, to) - _undone_as_of(head, head.position.commit)))
+    if gone := [span.start for span in spans if span.start <= head.index.snapshots[0].commit]:
+        raise HistoryGone(
+            f"An earlier rewind had undone commit {min(gone)} at commit {to}, and the bucket no longer keeps it. So "
+            "its jobs could not be cancelled, and nothing was changed. Rewind to another commit, or take the records "
+            f"with `export --at {to}`."
+        )
+    return spans
+
+
 async def _note_undone(checkout: Checkout, dependents: Dependents, to: int, head: Head) -> None:
-    undone_again = _undone_as_of(head, to) - _undone_as_of(head, head.position.commit)
-    first = min([to + 1, *(span.start for span in undone_again)])
+    earlier = undone_again(head, to)
+    first = min([to + 1, *(span.start for span in earlier)])
     after = min(round_before(head, to + 1), max(round_before(head, first), head.index.history_round))
 
     def is_undone(commit: int) -> bool:
-        return commit > to or any(commit in span for span in undone_again)
+        return commit > to or any(commit in span for span in earlier)
 
     async with aclosing(read_rounds(checkout.client, head, after)) as batches:
         async for frames in batches:

@@ -356,9 +356,8 @@ class Writer:
             return
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None, self.machine.is_staying(self._env.now())
-        outgoing = OutgoingPost(
-            self._client, self._inbox_for(writes, header.combining), self._pending, writes, known, header, *terms
-        )
+        inbox, endpoints = self._inbox_for(writes, header.combining), self._replica.residence.endpoints
+        outgoing = OutgoingPost(self._client, inbox, self._pending, writes, known, header, *terms, endpoints)
         moved_at = self._client.moved_at
         await outgoing.send_guard.wait_for_notes(self._sync_notes)
         outbox = None if ahead else self._outbox_for(writes, header)

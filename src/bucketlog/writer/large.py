@@ -141,7 +141,7 @@ def keys_under(request: Request, view: LocalView) -> list[bytes]:
                     "deleted: use `del --prefix` or `db.delete_prefix`, which go in steps."
                 )
         require_deletable(len(doomed), show_key(prefix))
-    named = {*request.writes.keys, *(key for key, _ in request.adds + request.patches)} if doomed else ()
+    named = set(request.changes()) if doomed else ()
     return [key for key in doomed if key not in named]
 
 

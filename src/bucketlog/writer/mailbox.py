@@ -59,6 +59,7 @@ class OutgoingPost:
         name_key: bytes,
         wants_answer: bool,
         is_staying: bool,
+        endpoints: tuple[str, ...],
     ) -> None:
         self._inbox, self._env = inbox, client.env
         self._made_at, self._send_by = client.env.now(), math.inf
@@ -66,7 +67,7 @@ class OutgoingPost:
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.posted(write, at) for write in posted], wants_answer=wants_answer)
         is_near = not timing.is_clearly_nearer(header.combining.distance_ms / 1000, round(1000 * client.distance_s))
-        post.can_deputise = is_staying and is_near and not wants_answer
+        post.can_deputise, post.endpoints = is_staying and is_near and not wants_answer, endpoints
         if large_write := next((write for write in writes if write.is_large), None):
             turn_s = timing.turn_s(client.distance_s, client.latency_s, large_round_s)
             seen = large_write.seen or at

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Collection
-from itertools import chain, islice
+from itertools import islice
 from typing import Final
 
 from bucketlog.bucket.client import logger
@@ -39,8 +39,7 @@ class OldRecords:
 
     def are_held(self, view: LocalView, request: Request, more_keys: Collection[bytes] = ()) -> bool:
         """If not, it starts to fetch them."""
-        terms = chain(request.expect, request.fences, request.adds, request.patches, request.at_least, request.at_most)
-        keys = sorted({*request.writes.keys, *more_keys, *(key for key, _ in terms)})
+        keys = sorted(request.reads().union(more_keys))
         ranges: list[tuple[bytes, bytes, float]] = [
             (check.start, check.end, check.count + 1) for check in request.ranges
         ]

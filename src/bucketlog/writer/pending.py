@@ -69,7 +69,7 @@ class Write(WriteState, WaitingWrite):
 
     @property
     def is_guarded(self) -> bool:
-        return self.request is not None and bool(self.request.expect or self.request.ranges)
+        return self.request is not None and self.request.is_guarded()
 
     @property
     def is_urgent(self) -> bool:

@@ -6,7 +6,6 @@ a round leaves out the writes to that range until then. Each write gives way onl
 
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
-from itertools import chain
 
 import msgspec
 from xxhash import xxh3_64_digest
@@ -29,7 +28,7 @@ class Claimed(msgspec.Struct, frozen=True, array_like=True):
         return _CLAIMS + xxh3_64_digest(self.start).hex().encode()
 
     def stands_before(self, request: Request, attached: Collection[bytes]) -> bool:
-        keys = [*request.writes.keys, *attached, *(key for key, _ in chain(request.adds, request.patches))]
+        keys = [*request.changes(), *attached]
         # Two claimants could otherwise wait for each other.
         return not is_claimant(keys) and any(self.start <= key < self.end for key in keys)
 

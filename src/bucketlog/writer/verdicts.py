@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, Unavailable
+from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, NotLive, Unavailable
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, show_key
@@ -32,6 +32,16 @@ def refusal(decision: Decision, request: Request) -> Error:
             return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
+        case Verdict.UNLISTED:
+            return NotLive(
+                "This checkout's endpoint is no longer among the store's, so nothing was written",
+                advice="Point the AWS settings at one that `bucketlog endpoints` lists.",
+            )
+        case Verdict.UNKNOWN_TERM:
+            return Unavailable(
+                "A writer of an earlier release could not check this write, so nothing was written",
+                advice="Upgrade bucketlog in every checkout that writes.",
+            )
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
 

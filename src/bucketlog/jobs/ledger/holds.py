@@ -16,7 +16,7 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from decimal import Decimal
 from heapq import merge
-from itertools import chain, islice
+from itertools import islice
 from typing import Final
 
 import msgspec
@@ -66,7 +66,7 @@ class HoldsEdit:
         self._view, self._now = view, now
         self._assumed: dict[bytes, bytes | None] = {}
         self._changes: dict[bytes, bytes | None] = {}
-        self._expect: dict[bytes, int] = {}
+        self._expect: dict[bytes, int | bytes] = {}
         self._adds: Counter[bytes] = Counter()
         self._at_least: dict[bytes, int] = {}
         self._at_most: dict[bytes, int] = {}
@@ -95,6 +95,11 @@ class HoldsEdit:
 
     def find(self, id: str) -> JobRecord | None:
         return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
+
+    def rely_on(self, id: str) -> None:
+        """The ledger must still hold the job that now has that id, in whatever state."""
+        if found := self._view.get(key := keys.job_key(id)):
+            self._expect.setdefault(key, ledger.identity(found[0]))
 
     def add(self, id: str, job: JobRecord, sequence: int) -> None:
         """A job that the ledger does not hold, after dependencies that it does."""
@@ -493,6 +498,4 @@ def is_contention(conflict: Conflict, request: Request) -> bool:
     """Another commit took or released a hold first. A new plan may look the same, and yet succeed."""
     if not (conflict.key and conflict.key.startswith(show_key(keys.HOLDS))):
         return False
-    # A user's key may be shown just as one of ours is.
-    rules = chain(request.expect, request.adds, request.patches, request.at_least, request.at_most)
-    return conflict.key.encode() not in (key for key, _ in rules)
+    return conflict.key.encode() not in request.reads()  # a user's key may be shown just as one of ours is

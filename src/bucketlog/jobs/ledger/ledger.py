@@ -1,9 +1,10 @@
 """A job's records, and the commit that takes it from one state to the next. No I/O."""
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
 from operator import attrgetter
-from typing import Any, Final, TypeVar
+from typing import Any, Final, TypeVar, cast
 
 import msgspec
 from msgspec import Struct
@@ -19,7 +20,7 @@ from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outc
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import records
 from bucketlog.protocol.documents import decode_value, require_commit_size
-from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.proposals import TERMS, Expectation, Request
 from bucketlog.protocol.records import Writes
 
 T = TypeVar("T")
@@ -183,6 +184,11 @@ class JobEntry(Struct, frozen=True):
         return Job(self.id, job.name, args, state, *terms, commit, attempts, False, job.after, job.when, job.reason)
 
 
+def identity(record: bytes) -> bytes:
+    """A job's name and date, with which its record starts through every change of its state."""
+    return cast(re.Match[bytes], re.match(rb'.*?"submitted_at":[^,}]+', record))[0]
+
+
 def encode(value: object) -> bytes:
     return msgspec.json.encode(value)
 
@@ -250,12 +256,12 @@ def writes_of(changes: Mapping[bytes, bytes | None]) -> Writes:
 
 
 def joined(*requests: Request) -> Request:
-    """All in one commit. They must change different keys, and only the first may do more than write, expect and add."""
+    """All in one commit. They must change different keys, and only the first may have more than writes and terms."""
 
     def every(field: str) -> list[Any]:
         return [item for each in requests for item in attrgetter(field)(each)]
 
-    lists = {field: every(field) for field in ("expect", "adds", "at_least", "at_most")}
+    lists = {field: every(field) for field in TERMS}
     message = next((each.message for each in requests if each.message), "")
     return replace(requests[0], writes=Writes(every("writes.keys"), every("writes.values")), message=message, **lists)
 

@@ -87,8 +87,8 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 f"The job {id!r} exists with another name, other arguments or other dependencies, "
                 "so nothing was written. Use a new id."
             )
-        elif existing.stored.state != "pending":
-            edit.find(id)  # so that the commit is planned again if it is pruned first
+        else:
+            edit.rely_on(id)
     needs = {id: jobs[id].after for id in sequences if jobs[id].after}
     try:
         in_order = list(TopologicalSorter(needs).static_order())

@@ -53,7 +53,6 @@ from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
-from bucketlog.resets.noted_home import require_listed
 from bucketlog.tasks import race, start_lazily, stop
 
 T = TypeVar("T")
@@ -141,7 +140,6 @@ class LiveAttempt:
         offer = self._offer
         writes = ledger.writes_of(dict.fromkeys([offer.job, *offer.evicts]) | self._place_in_line(self._is_in_line))
         try:
-            self._expect.append(await require_listed(self._checkout))
             request = Request(writes, expect=self._expect, message=f"start job {self.id}")
             if after is None:
                 await self._unless_stopped(self._custody.take(request))

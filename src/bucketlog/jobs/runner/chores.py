@@ -191,7 +191,9 @@ def _expired(view: LocalView, now: float) -> list[Expectation]:
     old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
     ids = (key.removeprefix(keys.JOB).decode() for key, _ in old)
     in_line = {keys.waiting_id(key) for key, _, _ in view.scan(keys.LINES, prefix_end(keys.LINES))}
-    jobs = [job for job, id in zip(old, ids, strict=True) if not (id in in_line or _is_entangled(view, id))]
+    jobs: list[Expectation] = [
+        job for job, id in zip(old, ids, strict=True) if not (id in in_line or _is_entangled(view, id))
+    ]
     counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
     unused = [(key, version) for key, count, version in counts if count == b"0"]
     return (

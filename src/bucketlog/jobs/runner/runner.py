@@ -568,7 +568,7 @@ class Runner:
         changes |= self._chores.first_mark()
         self._joining = absent
         with suppress(Conflict):
-            await self._checkout.commit(Request(ledger.writes_of(changes), expect=expect, message="runner is free"))
+            await self._checkout.commit(Request(ledger.writes_of(changes), [*expect], message="runner is free"))
         if not self._checkout.fresh_view(None):  # a copy that is behind that commit would show them absent still
             await self._checkout.sync()
         self._joining = []
