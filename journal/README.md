@@ -86,7 +86,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Jobs through an outage](jobs-through-an-outage.md) | Why an outage reruns nothing | |
 | [Writes after a lapse](writes-after-a-lapse.md) | How a job writes while it blocks the loop that would regain its lease | |
 | [Jobs at scale](jobs-at-scale.md) | How a completion carries the next claim, and what a job costs the fleet | |
-| [Schedules](schedules.md) | Whose schedule and whose clock count | Only `apply` [starts one](steering.md). |
+| [Schedules](schedules.md) | Whose schedule and whose clock count | Only `apply` [starts one](steering.md). Delays [go by both dates](delays-between-two-dates.md). |
+| [Delays between two dates](delays-between-two-dates.md) | When a delay begins and ends, if a date is wrong | |
 | [Who steers the fleet](steering.md) | What a runner's files may change, and a runner whose code is replaced | |
 | [Jobs that wait for jobs](pipelines.md) | Dependencies, limits, the table of states, the roll call and logs | |
 | [On call](on-call.md) | How a lease is broken, hung work shows, and places in line are cleared | |

@@ -381,7 +381,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-14](apis-14-python-314-falls-to-outer-checkout.md) | on Python 3.14, a checkout that cannot be entered is passed over | fixed |
 | [dates-01](dates-01-cached-part-shuts-out-the-group.md) | a part from a member's cache shuts the group out of a shared checkout | fixed |
 | [dates-02](dates-02-write-ids-under-nested-helpers.md) | `write_ids` misses a write that was saved under two of asyncio's helpers | fixed |
-| [dates-03](dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | partly fixed |
+| [dates-03](dates-03-submitted-delay-under-a-date-behind.md) | a delay that is submitted while the bucket's date is behind is cut short | fixed |
 | [standin-01](standin-01-series-of-gil-calls.md) | a series of calls that keep the GIL starts a job twice | fixed |
 | [standin-02](standin-02-retry-after-work-returns.md) | a retry starts beside its timed-out thread once `db.work` has returned | partly fixed |
 | [standin-03](standin-03-mark-dropped-when-runner-wakes.md) | a job that keeps the GIL past its timeout starts beside itself | fixed |
@@ -871,7 +871,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [cove-05](cove-05-retry-passes-a-rewind.md) | `jobs.retry` passes a rewind | fixed |
 | [cove-06](cove-06-timestamp-taken-for-a-slot.md) | a lost job whose id is a timestamp is killed half done | fixed |
 | [cove-07](cove-07-broken-job-is-resumed.md) | a runner takes back a job's lease that has just been broken | fixed |
-| [cove-08](cove-08-wrong-date-vouches-for-itself.md) | the bucket's wrong date starts a delayed job early, once it has dated some commits | partly fixed |
+| [cove-08](cove-08-wrong-date-vouches-for-itself.md) | the bucket's wrong date starts a delayed job early, once it has dated some commits | fixed |
 | [cove-09](cove-09-work-returns-and-ends-a-mark.md) | a limit is exceeded once `db.work` returns beside a thread that the renewer timed out | fixed |
 | [cove-10](cove-10-runners-evict-one-another.md) | healthy runners evict one another after a recovery, or if they are far | fixed |
 | [cove-11](cove-11-deleted-slot-hides-its-code.md) | a slot starts beside the thread of one that was deleted | fixed |
@@ -1004,7 +1004,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | open |
 | [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
 | [sieve-02](sieve-02-overtaken-mover-stops-the-store.md) | a second run of a move back stopped a healthy store | fixed |
-| [sound-01](sound-01-only-writers-date-is-behind.md) | jobs start late if the only writing machine's date is behind | open |
+| [sound-01](sound-01-only-writers-date-is-behind.md) | jobs start late if the only writing machine's date is behind | partly fixed |
 | [sound-02](sound-02-open-database-clears-the-doubt.md) | a database that has just seen the bucket's date jump lets a delayed job start early | fixed |
 | [sound-03](sound-03-denial-hides-a-deleted-heartbeat.md) | where a missing key gives 403, a blocked job's write hangs after a takeover | fixed |
 | [sound-04](sound-04-import-forgets-a-leap.md) | an import makes a checkout forget that both dates leapt | fixed |

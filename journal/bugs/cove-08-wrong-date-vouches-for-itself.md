@@ -1,6 +1,6 @@
 # cove-08: the bucket's wrong date starts a delayed job early, once it has dated some commits
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `cove`, a model.
 
@@ -23,5 +23,7 @@ still count as proof.
 Test: `test_a_date_that_is_ahead_shortens_no_delay_though_it_has_dated_commits` and the next, in
 `tests/jobs/test_job_clocks.py`.
 
-Still open: One put by 0.3.0 drops the field, and a delay of 120 s then ended after 65. The test of this is in
-`tests/known_issues/test_open_wrong_dates.py`. The late starts are [sound-01](sound-01-only-writers-date-is-behind.md).
+Left at first: One put by 0.3.0 drops the field, and a delay of 120 s then ended after 65. The late starts are [sound-01](sound-01-only-writers-date-is-behind.md).
+
+Last fix: A delay ends by the earlier of the two dates, whatever the log says, and `ahead_since` is deleted. See
+[Delays between two dates](../delays-between-two-dates.md).

@@ -1,6 +1,6 @@
 # dates-03: a delay that is submitted while the bucket's date is behind is cut short
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes, a model.
 
@@ -18,10 +18,13 @@ Test: `test_a_delay_that_is_submitted_while_the_buckets_date_is_behind_the_logs_
 
 Limit: A log that has been silent for longer than the date is wrong by cannot contradict it.
 
-Still open: After such a silence, the delay is cut short by the date's error. Nothing more was tried. A delay could
-always count from the later of the two dates, which would make it late when the machine's is ahead. The test of this is
-in `tests/known_issues/test_open_wrong_dates.py`.
+Left at first: After such a silence, the delay is cut short by the date's error. Nothing more was tried. A delay could
+always count from the later of the two dates, which would make it late when the machine's is ahead.
 
 No fix keeps both promises. A submitter whose own date is ten minutes ahead sees just the same, and with no runner
 watching it stores the same bytes. One job is due ten minutes after the other, so either a wrong machine makes delays
 late, or a wrong bucket makes them early. The first is the commoner fault.
+
+Last fix: A delay always counts from the later of the two dates, and a runner counts it out if that makes it late. See
+[Delays between two dates](../delays-between-two-dates.md). The test is
+`test_a_delay_that_is_submitted_to_a_silent_log_under_a_date_that_is_behind_is_kept`.

@@ -1,6 +1,6 @@
 # sound-01: jobs start late if the only writing machine's date is behind
 
-State: open
+State: partly fixed
 
 Found by: the tester `sound`, a model.
 
@@ -15,3 +15,9 @@ Left to try: Counting `ahead_since` only once two machines have stated it. That 
 machine.
 
 Test: In `tests/known_issues/test_open_wrong_dates.py`.
+
+Fix for delays: A runner [counts them out](../delays-between-two-dates.md), so they are late by at most 4%. The test is
+`test_a_delay_is_counted_out_though_the_date_of_the_only_machine_is_behind`.
+
+Still open: Slots, which cannot be counted out. With `ahead_since` gone, they wait for any runner's date that is behind by
+under an hour, whoever else has written.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from schedule_world import ScheduleWorld
 
 from bucketlog import JobDefinition, Unavailable
-from bucketlog.bucket.timekeeping import PROOF_S
+from bucketlog.bucket.timekeeping import PROOF_S, SURE_SHARE
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
@@ -266,7 +266,7 @@ async def test_a_delay_that_was_dated_a_month_ahead_lasts_as_long_as_was_asked(w
     world.bucket.clock_error_s = 0
     await runner.db.jobs.submit("job", "next", after=["late"])
     await until(lambda: len(starts) == 2, 400)
-    assert began_at + 299 <= starts[0][2] < began_at + 305
+    assert began_at + 299 <= starts[0][2] < began_at + (300 / SURE_SHARE if runners_error_s else 300) + 5
 
 
 @virtual
@@ -352,19 +352,19 @@ async def test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or
     await asyncio.sleep(250)
     assert starts.ids == ["job@2027-01-15T08:02:00Z", "delayed", "job@2027-01-15T08:04:00Z"]
     assert all(due <= start[2] < due + 5 for due, start in zip((120, 200, 240), starts, strict=True))
-    assert "ahead of both this machine's and the log's" in caplog.text
+    assert "The bucket's date is ahead of this machine's" in caplog.text
 
 
-@pytest.mark.parametrize(("idle_s", "wait_s"), [(0, 30), (600, 610), (6000, 610)])
+@pytest.mark.parametrize("idle_s", [0, 600, 6000])
 @virtual
-async def test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end(world, starts, idle_s, wait_s):
+async def test_a_runner_whose_own_date_is_behind_counts_a_delay_out(world, starts, idle_s):
     me = await world.start("me", follow=False)
     await asyncio.sleep(idle_s)
     world.machine("runner").clock.wall_error_s, began_at = -600, true_time()
     await me.db.jobs.submit("job", delay=10)
     await start_runner(world, "runner", starts.definition())
     await until(lambda: starts, 700)
-    assert wait_s <= starts[0][2] - began_at < wait_s + 15
+    assert 10 <= starts[0][2] - began_at < 15
 
 
 @pytest.mark.parametrize(("silent_s", "error_s"), [(65, 120), (0, 120), (0, 20), (900, 600)])
@@ -380,12 +380,13 @@ async def test_a_date_that_is_ahead_shortens_no_delay_in_a_quiet_store(world, st
 
 
 @virtual
-async def test_a_runner_follows_a_bucket_that_stays_far_ahead_after_an_hour(world, starts):
+async def test_a_bucket_that_stays_far_ahead_cuts_no_delay_short(world, starts):
     await (await world.start("me", follow=False)).db.jobs.submit("job", delay=5 * 3600)
     world.bucket.clock_error_s, began_at = 86400, true_time()
     await start_runner(world, "runner", starts.definition())
-    await until(lambda: starts, 3700)
-    assert 3590 < starts[0][2] - began_at < 3615
+    await asyncio.sleep(5 * 3600 - 10)
+    await until(lambda: starts, 100)
+    assert 5 * 3600 - 1 < starts[0][2] - began_at < 5 * 3600 + 5
 
 
 @virtual
@@ -490,7 +491,7 @@ async def test_a_date_that_is_ahead_shortens_no_delay_though_it_has_dated_commit
 
 
 @virtual
-async def test_a_new_runner_follows_a_bucket_that_every_writer_has_found_ahead_for_an_hour(world, starts):
+async def test_a_delay_is_counted_out_where_every_machine_finds_the_bucket_ahead(world, starts):
     await (await world.start("me", follow=False)).db.close()
     world.bucket.clock_error_s = 600
     writer = await world.start("writer", follow=False)
@@ -501,7 +502,7 @@ async def test_a_new_runner_follows_a_bucket_that_every_writer_has_found_ahead_f
     began_at = true_time()
     await start_runner(world, "runner", starts.definition())
     await until(lambda: starts, 700)
-    assert 59 <= true_time() - began_at < 65
+    assert 59 <= true_time() - began_at < 60 / SURE_SHARE + 5
 
 
 @virtual
@@ -516,3 +517,63 @@ async def test_a_date_that_is_ahead_shortens_no_delay_though_a_writer_has_only_j
     await start_runner(world, "runner", starts.definition())
     await until(lambda: starts, 300)
     assert 199 <= true_time() - began_at < 205
+
+
+@virtual
+async def test_a_delay_that_is_submitted_to_a_silent_log_under_a_date_that_is_behind_is_kept(world, starts):
+    await (await world.start("user", follow=False)).db.close()
+    await asyncio.sleep(700)
+    user, began_at = world.machine("user").new_node(), true_time()
+    world.bucket.inject("wrong_date", client=user.name, seconds=-600)
+    await (await user.open(follow=False)).jobs.submit("job", delay=540)
+    await start_runner(world, "runner", starts.definition())
+    await until(lambda: starts, 700)
+    assert starts[0][2] - began_at >= 540
+
+
+@virtual
+async def test_a_delay_is_counted_out_though_the_date_of_the_only_machine_is_behind(world, starts):
+    await (await world.start("first", follow=False)).db.put("k", 0)
+    await asyncio.sleep(10)
+    world.machine("slow").clock.wall_error_s = -60
+    db = (await world.start("slow", follow=False)).db
+    for number in range(15):
+        await db.put("k", number)
+        await asyncio.sleep(5)
+    await db.jobs.submit("job", delay=60)
+    began_at = true_time()
+    await start_runner(world, "slow", starts.definition())
+    await until(lambda: starts, 300)
+    assert 60 <= starts[0][2] - began_at < 66
+
+
+@virtual
+async def test_a_date_that_is_ahead_moves_no_slot_though_it_has_dated_commits(world, starts):
+    definition = starts.definition(schedule="*/5 * * * *")
+    await (await world.start("me", follow=False)).db.schedules.apply(definition)
+    world.bucket.clock_error_s = 60
+    for _ in range(3):
+        await (await world.start("writer", follow=False)).db.put("k", 1)
+        await asyncio.sleep(35)
+    await start_runner(world, "runner", definition)
+    await until(lambda: starts, 300)
+    assert 300 <= starts[0][2] < 305
+
+
+@pytest.mark.parametrize("rate", [0.96, 1.04])
+@virtual
+async def test_a_boot_clock_that_drifts_cuts_no_delay_short(world, starts, rate):
+    world.machine("runner", rate).clock.wall_error_s = -MONTH_S
+    runner = await start_runner(world, "runner", starts.definition())
+    began_at = true_time()
+    await runner.db.jobs.submit("job", delay=1000)
+    await until(lambda: starts, 1200)
+    assert 1000 <= starts[0][2] - began_at < 1095
+
+
+@virtual
+async def test_right_dates_end_a_delay_with_no_commit(world, starts):
+    runner = await start_runner(world, "runner", starts.definition())
+    await runner.db.commit(submit=[{"name": "job", "delay": seconds} for seconds in (0.1, 1, 5, 60)])
+    await until(lambda: len(starts) == 4, 100)
+    assert not [commit for commit in await runner.db.log(system=True) if "correct delays" in commit.message]

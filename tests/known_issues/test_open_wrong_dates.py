@@ -8,9 +8,9 @@ from maintenance.expiry_helpers import set_keeps
 from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
-from bucketlog.bucket.timekeeping import PROOF_S, Timekeeper
+from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.local.state import CopyState
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation import virtual
 
 
 async def with_a_record(world, keep):
@@ -53,47 +53,13 @@ async def test_an_older_release_makes_no_checkout_forget_that_both_dates_leapt(w
     expect(not await expired_with_both_dates_ahead(world, 90 * 60), "a new record went")
 
 
-@open_bug("dates-03")
-@virtual
-async def test_a_delay_that_is_submitted_to_a_silent_log_under_a_date_that_is_behind_is_kept(world):
-    await (await world.start("user", follow=False)).db.close()
-    await asyncio.sleep(700)
-    user, began_at, starts = world.machine("user").new_node(), true_time(), Starts()
-    world.bucket.inject("wrong_date", client=user.name, seconds=-600)
-    await (await user.open(follow=False)).jobs.submit("job", delay=540)
-    await start_runner(world, "runner", starts.definition())
-    await until(lambda: starts, 700)
-    expect(starts[0][2] - began_at >= 540, f"it started after {starts[0][2] - began_at:.0f} s")
-
-
 @open_bug("sound-01")
 @virtual
-async def test_a_job_starts_on_time_though_the_date_of_the_only_writing_machine_is_behind(world):
-    await (await world.start("first", follow=False)).db.put("k", 0)
-    await asyncio.sleep(10)
+async def test_a_slot_starts_on_time_though_the_date_of_the_only_runner_is_behind(world):
+    db, starts = (await world.start("first", follow=False)).db, Starts()
+    await asyncio.sleep(100)
+    await db.schedules.apply(definition := starts.definition(schedule="*/5 * * * *"))
     world.machine("slow").clock.wall_error_s = -60
-    db, starts = (await world.start("slow", follow=False)).db, Starts()
-    for number in range(15):
-        await db.put("k", number)
-        await asyncio.sleep(5)
-    await db.jobs.submit("job", delay=60)
-    began_at = true_time()
-    await start_runner(world, "slow", starts.definition())
+    await start_runner(world, "slow", definition)
     await until(lambda: starts, 300)
-    expect(starts[0][2] - began_at < 65, f"it started after {starts[0][2] - began_at:.0f} s")
-
-
-@open_bug("cove-08")
-@virtual
-async def test_a_date_that_is_ahead_shortens_no_delay_though_an_older_release_writes(world):
-    db, began_at, starts = (await world.start("me", follow=False)).db, true_time(), Starts()
-    await db.jobs.submit("job", delay=200)
-    await asyncio.sleep(10)
-    world.bucket.clock_error_s = 60
-    await (await world.start("writer", follow=False)).db.put("k", 1)
-    await asyncio.sleep(35)
-    with mock.patch.object(Timekeeper, "ahead_since", return_value=0):  # 0.3.0 drops the field
-        await db.put("k", 2)
-    await start_runner(world, "runner", starts.definition())
-    await until(lambda: starts, 300)
-    expect(starts[0][2] - began_at >= 199, f"it started after {starts[0][2] - began_at:.0f} s")
+    expect(starts[0][2] < 305, f"it started {starts[0][2] - 300:.0f} s late")

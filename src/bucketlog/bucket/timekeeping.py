@@ -7,7 +7,7 @@ if one of the others bears it out, or once the bucket has kept to it for a while
 
 import enum
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from functools import lru_cache
 from typing import Final
@@ -20,6 +20,7 @@ _MONTHS = [b"Jan", b"Feb", b"Mar", b"Apr", b"May", b"Jun", b"Jul", b"Aug", b"Sep
 SETTLE_S: Final = 30.0  # dates that nothing bears out are used after this long,
 PROOF_S: Final = 3600.0  # and overrule the other sources after this long
 MARGIN_S: Final = 60.0  # a stored time that is further ahead than this came from a wrong clock
+SURE_SHARE: Final = 0.96  # of what a boot clock counts, so much has surely passed
 _AGREEMENT_S: Final = 3.0  # a date is rounded to the second, and takes a while to arrive
 _ROUNDING_S: Final = 1.0  # S3 rounds its dates up and other servers down, and no reply tells which
 STAMP_KEPT_S: Final = 60.0  # in which two clocks drift apart by less than a request takes
@@ -132,17 +133,14 @@ class Timekeeper:
         if self.is_settled and _agree(stamp, self.latest_likely()):
             self._stamp, self._stamp_heard_at = stamp, self._env.now()
 
-    def note_log(self, times: Iterable[float], ahead_since: int) -> float:
-        """Gives the seconds for which work must wait for this machine's date, unless the log shows that to be behind.
+    def note_log(self, times: Sequence[float]) -> float:
+        """Gives the seconds for which slots must wait for this machine's date, unless the log shows that to be behind.
 
-        The newest times do not count, since the same wrong dates may have gone into them. Nor, for the first hour, do
-        those of rounds whose builders all found the bucket ahead too.
+        Of the last hour's times only the log's first counts, since the same wrong dates may have gone into them.
         """
         own, date = self._env.wall_time(), self.time()
-        if ahead_since > date - PROOF_S:
-            times = [time for time in times if time < ahead_since]
-        older = [time for time in times if time <= date - min((date - own) / 2, PROOF_S)]
-        if self.is_proven or date <= own or max(older, default=math.inf) > own + _AGREEMENT_S:
+        reached = max((time for time in times if time <= date - PROOF_S), default=min(times))
+        if self.is_proven or date <= own or reached > own + _AGREEMENT_S:
             return 0.0
         self._disputed_until = min(self._steady_since, self._env.now()) + PROOF_S
         return max(0.0, self._disputed_until - self._env.now())
@@ -173,12 +171,16 @@ class Timekeeper:
         return self._env.now() + self._used_offset_s
 
     def present(self) -> float:
-        """What delays count from. Unlike `time`, it does not follow a jump that this machine contradicts."""
+        """Unlike `time`, it does not follow a jump that this machine contradicts."""
         return self.earliest() if self.is_settled else self.time() - _ROUNDING_S
 
-    def present_at_latest(self) -> float:
-        """What a runner counts a delay from. One that is dated too late is put right, but not one too early."""
-        return self.present() if self.is_proven else self.latest() - _ROUNDING_S
+    def delays_begin(self) -> float:
+        """The later of the two dates, so that one which is behind cuts no delay short."""
+        return max(self.present(), self._env.wall_time() - _ROUNDING_S)
+
+    def delays_end(self) -> float:
+        """The earlier of the two dates. A delay that is due by then is over."""
+        return min(self.earliest(), self._env.wall_time())
 
     def earliest(self) -> float:
         """It is no earlier than this, unless the log disputes it."""
@@ -186,7 +188,7 @@ class Timekeeper:
         return max(dated - _ROUNDING_S, min(dated, self._stamp + since_s) if since_s < STAMP_KEPT_S else -math.inf)
 
     def due_time(self) -> float:
-        """What is due by then may start."""
+        """Slots that are due by then may start."""
         is_disputed = self._env.now() < self._disputed_until and not self.is_proven
         return min(self.earliest(), self._env.wall_time()) if is_disputed else self.earliest()
 
@@ -229,13 +231,6 @@ class Timekeeper:
         """The most by which the bucket's date is behind this machine's; 0 if its rounding explains the difference."""
         lag_s = self._env.wall_time() - (self.bucket.time() or self.time())
         return math.ceil(lag_s) if lag_s > _ROUNDING_S else 0
-
-    def ahead_since(self, stated: int) -> int:
-        """What this machine's round is to say, given what the last one did."""
-        date = self.bucket.time() or self.time()  # `time` ignores a jump at first
-        if date <= self._env.wall_time() + _AGREEMENT_S:
-            return 0
-        return stated or int(date - _ROUNDING_S)
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""

@@ -83,7 +83,7 @@ class Index(Struct, frozen=True, array_like=True):
     waits_for_spares: bool = True  # only in format 3 may it be false
     layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
     date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
-    ahead_since: int = 0  # the bucket's date since which every round's builder has found it ahead of its own
+    unused_2: int = 0  # format 3 had a date here
     opened_round: int = 0  # of the last move or upgrade
 
     @property

@@ -154,7 +154,7 @@ class RoundBuilder:
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
         clock = self._client.clock
-        index = replace(index, date_lag_s=clock.date_lag_s(), ahead_since=clock.ahead_since(index.ahead_since))
+        index = replace(index, date_lag_s=clock.date_lag_s())
         is_kept = index.collected == head.index.collected  # or the names in access logs would outlive an erasure
         name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
         combining = replace(combining, name_key=name_key if combining.combiner or combining.crowd else b"")

@@ -132,13 +132,13 @@ async def dated_addition(checkout: Checkout, jobs: NewJobs, max_staleness_s: flo
 
 async def redate(checkout: Checkout, jobs: NewJobs) -> bool:
     """Whether it had to change their times."""
-    if is_delayed := any(job.due_at for job in jobs.values()):
+    if any(job.due_at for job in jobs.values()):
         await learn_time(checkout)
     elif jobs and not checkout.clock.has_heard:
         await checkout.sync()
     clock = checkout.clock
     now = round(clock.job_time(), 3)
-    start = clock.present_at_latest() if is_delayed and _is_behind_the_log(checkout) else clock.present()
+    start = clock.delays_begin()
     errors_s = [now - job.submitted_at for job in jobs.values()]
     errors_s += [start - job.delay_began_at for job in jobs.values() if job.due_at]
     if all(abs(error_s) < _CLOCK_CHECK_S for error_s in errors_s):
@@ -153,13 +153,8 @@ def delayed_by_runner(checkout: Checkout, job: JobRecord, delay_s: float) -> Job
     """A completion cannot wait to learn the time, as a submission does."""
     clock = checkout.clock
     if not delay_s:
-        return job.delayed(clock.present(), 0)
-    is_in_doubt = not clock.is_settled or _is_behind_the_log(checkout)
-    return job.delayed(clock.present_at_latest() if is_in_doubt else clock.present(), _CLOCK_LAG_S + delay_s)
-
-
-def _is_behind_the_log(checkout: Checkout) -> bool:
-    return checkout.position.time > checkout.clock.present() + _CLOCK_LAG_S
+        return job.delayed(clock.delays_end(), 0)
+    return job.delayed(clock.delays_begin(), _CLOCK_LAG_S + delay_s)
 
 
 def dated_by_runner(checkout: Checkout, jobs: NewJobs) -> NewJobs:
@@ -229,7 +224,7 @@ def _new_job(submission: Any, clock: Timekeeper) -> JobRecord:
         after=_dependencies(submission.get("after", ())),
         when=when,
     )
-    return job.delayed(clock.present(), _CLOCK_LAG_S + delay) if delay else job
+    return job.delayed(clock.delays_begin(), _CLOCK_LAG_S + delay) if delay else job
 
 
 def _dependencies(after: Any) -> list[str]:

@@ -94,9 +94,9 @@ class Chores:
         if (holds := board.holds).ended or holds.open_gates:
             yield JobChore(self.undo_holds, min([*holds.ended.values(), *holds.open_gates.values()]))
         elif holds.delays:
-            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.due_time())
-        if misdated := holds.watch.misdated(clock):
-            yield JobChore(self.redate_delays, min(delay.redate_at(clock) for delay in misdated.values()))
+            yield JobChore(self.undo_holds, now + holds.next_due_at - clock.delays_end())
+        if (redate_at := holds.watch.next_redating_at(clock)) < math.inf:
+            yield JobChore(self.redate_delays, redate_at)
         pruned_at = ledger.decode(board.marks[keys.PRUNED][0], float) if keys.PRUNED in board.marks else -math.inf
         if clock.credible(pruned_at) != pruned_at:
             pruned_at = -math.inf
@@ -138,7 +138,7 @@ class Chores:
         holds, clock = self._board.holds, self._checkout.clock
 
         def undoing(view: LocalView) -> Request:
-            edit, now = HoldsEdit(view, clock.latest()), clock.due_time()
+            edit, now = HoldsEdit(view, clock.latest()), clock.delays_end()
             for key in islice((key for key in sorted(holds.delays) if keys.due_at_of(key) <= now), _BATCH_JOBS):
                 edit.end_delay(key)
             for key in islice(holds.ended, _BATCH_JOBS):
@@ -154,10 +154,9 @@ class Chores:
         watch, clock = self._board.holds.watch, self._checkout.clock
 
         def redating(view: LocalView) -> Request:
-            edit, now = HoldsEdit(view, clock.latest_likely()), self._checkout.env.now()
-            ripe = ((key, delay) for key, delay in watch.misdated(clock).items() if delay.redate_at(clock) <= now)
-            for key, delay in islice(ripe, _BATCH_JOBS):
-                edit.redate_delay(key, delay.due_at, delay.watched_out_at - now)
+            edit, now = HoldsEdit(view, clock.delays_begin()), self._checkout.env.now()
+            for key, delay in islice(watch.to_redate(clock, now).items(), _BATCH_JOBS):
+                edit.redate_delay(key, delay.due_at, delay.left_s(now))
             return replace(edit.request(), message="correct delays that a wrong clock dated")
 
         if (request := await self._checkout.read(redating, None)).writes.keys:

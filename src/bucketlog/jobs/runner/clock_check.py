@@ -28,11 +28,11 @@ async def check_date(checkout: Checkout) -> list[str]:
     if (clock := checkout.clock).is_proven:
         return []
     head = await checkout.head()
-    if not (wait_s := clock.note_log((time for time, _ in dated_rounds(head)), head.index.ahead_since)):
+    if not (wait_s := clock.note_log([time for time, _ in dated_rounds(head)])):
         return []
     return [
-        "The bucket's date is ahead of both this machine's and the log's. "
-        f"For the next {wait_s:.0f} s, slots and delays wait for this machine's. Check both clocks."
+        "The bucket's date is ahead of this machine's. "
+        f"For the next {wait_s:.0f} s, slots wait for this machine's. Check both clocks."
     ]
 
 

@@ -311,7 +311,7 @@ class Runner:
         in_line, absent = self._free_slots()
         if absent or not self._board.lists_capabilities(self._board.capabilities.hash):
             self._start(_JOINING, self._join_line)
-        wake_at = self._board.next_due_at - self._checkout.clock.due_time() + timing.now
+        wake_at = self._board.next_due_at - self._checkout.clock.delays_end() + timing.now
         if self._readiness.look_again_at <= timing.now:
             self._start(_LOOKING, self._readiness.look_again)
         else:
@@ -513,7 +513,7 @@ class Runner:
             self._board.change_capabilities(self._readiness.capabilities)
             self._board.catch_up(checkout, now)
             self._follow_routes()
-        self._board.release_due(checkout.clock.due_time(), now)
+        self._board.release_due(checkout.clock.delays_end(), now)
         crowd = health.header.combining.crowd if health.header else 0
         patience_s = (max(1, health.pace_s) + _CLAIM_ALLOWANCE_S + 2 * turnaround_s(crowd)) * health.slowdown
         if now - self._confirmed_at > 2 * patience_s:
