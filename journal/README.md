@@ -38,6 +38,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [What the judge checks](what-the-judge-checks.md) | How a commit relies on a job or an endpoint, and what becomes of an unknown term | |
 | [Abandoned writes](abandoned-writes.md) | How a caller's writes stay in order | |
 | [Stopped loops](stopped-loops.md) | Why a later write finishes an earlier one, and why there is no engine thread | |
+| [Write handles](write-handles.md) | How a program learns what became of an interrupted write | |
+| [Settling once](settling-once.md) | How thousands of abandoned writes share one pass over the log | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
 | [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |

@@ -785,7 +785,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [reef-02](reef-02-a-busy-runner-evicts-an-idle-one.md) | a busy runner keeps evicting a healthy idle one | fixed |
 | [reef-03](reef-03-a-throttled-call-passes-a-rewind.md) | a throttled `delete_prefix` deletes what a rewind put back | fixed |
 | [reef-04](reef-04-a-queued-served-write-passes-a-rewind.md) | a write that waits its turn in `serve` passes a rewind | fixed |
-| [reef-05](reef-05-nested-gatherings-name-no-writes.md) | `write_ids` misses the saved writes of a nested `gather` or `TaskGroup` | partly fixed |
+| [reef-05](reef-05-nested-gatherings-name-no-writes.md) | `write_ids` misses the saved writes of a nested `gather` or `TaskGroup` | fixed |
 | [reef-06](reef-06-an-outage-keeps-a-finished-runner.md) | an outage keeps a finished runner for minutes | fixed |
 | [reef-07](reef-07-old-seats-relieve-new-runners.md) | brief runners of 0.3.0 keep a dead holder's lease from ending | fixed |
 | [reef-08](reef-08-until-idle-follows-a-schedule.md) | `--until-idle` never exits if a job ends just before its next slot | fixed |
@@ -987,8 +987,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ness-06](ness-06-move-leaves-late-output.md) | a move leaves behind output that is sent late | partly fixed |
 | [ness-07](ness-07-recovery-leaves-late-output.md) | recover --output-from` leaves out output that was late or cut short | fixed |
 | [ness-08](ness-08-second-pass-leaves-late-uploads.md) | a second pass leaves late output, and late uploads from before a recovery | fixed |
-| [oxbow-01](oxbow-01-gather-names-a-returned-write.md) | a later `gather` names a write that had already returned | partly fixed |
-| [oxbow-03](oxbow-03-write-slows-with-its-waiters.md) | an async write blocks its loop if thousands of tasks await its task | partly fixed |
+| [oxbow-01](oxbow-01-gather-names-a-returned-write.md) | a later `gather` names a write that had already returned | fixed |
+| [oxbow-03](oxbow-03-write-slows-with-its-waiters.md) | an async write blocks its loop if thousands of tasks await its task | fixed |
 | [oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md) | forget_lost_leases()` refuses unrelated plain greenlets for good | partly fixed |
 | [oxbow-05](oxbow-05-listing-awaited-after-a-loop.md) | a listing that was awaited after a loop gave `[]` | fixed |
 | [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md) | a program that was started outside every block, and cannot see its holder's file, is not fenced | open |
@@ -1088,3 +1088,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | open |
 | [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | open |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | open |
+| [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
+| [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |

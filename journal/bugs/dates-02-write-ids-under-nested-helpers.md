@@ -15,3 +15,5 @@ Cost: None known.
 
 Test: `test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers`, in
 `tests/writer/test_interruptions.py`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

@@ -12,3 +12,5 @@ Cause: A handler runs in the context of the code that it interrupts, and a write
 Fix: A blocking call's writes are named only on its own exception.
 
 Test: `test_an_interruption_does_not_name_the_write_of_its_handler`, in `tests/writer/test_stopped_loops.py`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

@@ -1,6 +1,6 @@
 # oxbow-01: a later `gather` names a write that had already returned
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `oxbow`, a model.
 
@@ -14,7 +14,10 @@ them, and then a shield that was cancelled just as the task ended named nothing.
 
 Test: `test_a_write_that_was_awaited_as_it_ended_is_not_named_by_a_later_gather` in `tests/writer/test_unheard_writes.py`.
 
-Still open: A result that was taken after the task's end, which leaves no trace on the task, or through an earlier `gather` or
-`asyncio.wait`. The test is in `tests/known_issues/test_open_unheard_writes.py`.
+That left: A result that was taken after the task's end, which leaves no trace on the task, or through an earlier `gather` or
+`asyncio.wait`.
 
 Not chosen: Undoing isle-03's fix. That bug doubles a write, and takes a commoner program.
+
+Last fix: `write_ids` is deleted, and a program uses a [handle](../write-handles.md). The test is
+`test_a_write_that_has_returned_is_not_taken_for_a_later_one` in `tests/api/test_handles.py`.

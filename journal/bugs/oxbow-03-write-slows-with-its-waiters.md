@@ -1,6 +1,6 @@
 # oxbow-03: an async write blocks its loop if thousands of tasks await its task
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `oxbow`, a model.
 
@@ -19,7 +19,10 @@ Fix: The search keeps a set. These are milliseconds a put, on a busy machine. Th
 
 Test: `test_a_write_does_not_compare_the_tasks_that_await_it_with_each_other` in `tests/writer/test_unheard_writes.py`.
 
-Still open: The cost for each waiter. Keeping the watch for a task's life would spare all calls but its first, and has not been
-tried. The test is in `tests/known_issues/test_open_unheard_writes.py`.
+That left: The cost for each waiter. Keeping the watch for a task's life would spare all calls but its first, and has not been
+tried.
 
 Not chosen: Undoing reef-05's fix, since that bug is a wrong answer.
+
+Last fix: `write_ids` is deleted, and a program uses a [handle](../write-handles.md). The test is
+`test_a_write_takes_no_step_for_each_task_that_awaits_its_own` in `tests/api/test_handles.py`.

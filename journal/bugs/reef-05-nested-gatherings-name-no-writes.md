@@ -1,6 +1,6 @@
 # reef-05: `write_ids` misses the saved writes of a nested `gather` or `TaskGroup`
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -23,11 +23,13 @@ cancelled now tells its awaiters of the calls under it, and `write_ids` fixes th
 raises `Unavailable` if it needs another, or had none yet. Unless `write_ids` is called, it goes on as before. The tests are
 in `tests/writer/test_unheard_writes.py`.
 
-Still open: A shield over a gathering or task that is made after the call began, which the tester `oxbow`, a model, found.
+That left: A shield over a gathering or task that is made after the call began, which the tester `oxbow`, a model, found.
 A timeout of `shield(gather(task))`, or of a shielded coroutine that awaits the task, gives no id, and the write is then saved.
 With eager tasks every call begins before its `gather`: 40 of 40 timeouts missed it. `naming_to_shields` finds the futures above a
-call only as it begins. A shielded coroutine that has not yet reached its call also gives no id, and writes later. The test is in
-`tests/known_issues/test_open_unheard_writes.py`.
+call only as it begins. A shielded coroutine that has not yet reached its call also gives no id, and writes later.
 
 Not tried: Walking up again from each future that gets a new callback. That would add to the cost in
 [oxbow-03](oxbow-03-write-slows-with-its-waiters.md).
+
+Last fix: `write_ids` is deleted, and a program uses a [handle](../write-handles.md). The test is
+`test_a_write_that_began_before_its_shielded_gather_is_stopped` in `tests/api/test_handles.py`.

@@ -16,3 +16,5 @@ Limit: Some steps have no id, such as those of `join`, `move` and `upgrade`. The
 
 Test: `test_an_unknown_step_is_not_taken_for_the_whole_revert`, `test_an_unknown_batch_is_not_taken_for_the_whole_change` and
 `test_no_unknown_step_is_taken_for_the_whole_collection`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

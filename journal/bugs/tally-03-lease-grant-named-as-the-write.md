@@ -13,3 +13,5 @@ Fix: They are.
 Cost: None known.
 
 Test: `test_a_leases_own_commits_are_not_named_as_the_callers`, in `tests/writer/test_interruptions.py`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

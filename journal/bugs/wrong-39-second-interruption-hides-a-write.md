@@ -20,3 +20,5 @@ Cost: None while writing. It reads `dis.Bytecode.exception_entries`, which Pytho
 
 Test: `test_a_second_interruption_as_a_lease_ends_names_the_first_ones_write` and the two after it, in
 `tests/writer/test_write_ids.py`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

@@ -17,3 +17,5 @@ Cost: After `write_ids` on such an error, a sibling that had not been sent raise
 
 Test: `test_a_gather_that_ends_with_one_childs_timeout_names_its_other_children` and the three after it, in
 `tests/writer/test_write_ids.py`.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

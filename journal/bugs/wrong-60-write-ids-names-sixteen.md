@@ -18,3 +18,5 @@ Second fix: A `TaskGroup` kept only its newest 10,000 ids. It now keeps them all
 long as it lasts.
 
 Test: `test_every_write_of_a_long_task_group_is_named`, in the same file.
+
+Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

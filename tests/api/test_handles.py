@@ -1,6 +1,7 @@
 """A handle tells what became of its one call, however that was interrupted, and whatever else was written."""
 
 import asyncio
+import cProfile
 import inspect
 from contextlib import suppress
 from random import Random
@@ -237,6 +238,32 @@ async def test_a_leases_handle_is_fenced(world):
     with pytest.raises(LeaseLost):
         await handle.add("n")
     assert await require_true_answers(db, {"n": handle}) == [False]
+
+
+@virtual
+async def test_a_write_takes_no_step_for_each_task_that_awaits_its_own(world):
+    async def write():
+        await asyncio.sleep(1)
+        with cProfile.Profile() as profile:
+            await db.write().add("n")
+        calls.append(sum(entry.callcount for entry in profile.getstats()))
+
+    db, calls = (await world.start("a")).db, []
+    for waiters in 1, 2000:
+        writing = asyncio.create_task(write())
+        await asyncio.gather(*(in_turn(lambda task=writing: task) for _ in range(waiters)))
+    assert calls[1] < calls[0] + 2000
+
+
+@pytest.mark.parametrize("way", [lambda task: task, asyncio.shield, asyncio.gather])
+@virtual
+async def test_a_cancel_that_takes_the_place_of_its_result_hides_nothing(world, way):
+    db, caller = (await world.start("a")).db, asyncio.current_task()
+    (task := asyncio.create_task((handle := db.write()).add("n"))).add_done_callback(lambda _: caller.cancel())
+    with pytest.raises(asyncio.CancelledError):
+        await way(task)
+    caller.uncancel()
+    assert await require_true_answers(db, {"n": handle}) == [True]
 
 
 ONE_COMMIT = {

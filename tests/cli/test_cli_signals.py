@@ -96,11 +96,12 @@ INTERRUPTED_CALL = """
 import bucketlog
 
 with bucketlog.open() as db:
+    handle = db.write()
     try:
-        db.put("a", "old")
-    except KeyboardInterrupt as interrupt:
+        handle.put("a", "old")
+    except KeyboardInterrupt:
         db.put("a", "new")
-        print(*(db.outcome(id).saved for id in bucketlog.checkout.noted_ids(interrupt)))
+        print(handle.settle().saved)
 """
 
 
