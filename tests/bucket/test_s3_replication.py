@@ -78,11 +78,11 @@ def test_a_source_can_be_vouched_for_and_its_replica_only_once_that_has_ended(si
     with pytest.raises(bucketlog.NotLive):
         sites.put("after", 2)
     with pytest.raises(bucketlog.NotLive, match="may still be live"):
-        bucketlog.recover(sites.folder, to=URL)
-    bucketlog.recover(sites.folder, to=URL, force=True, without=[sites.first.endpoint])
+        bucketlog.recover(sites.folder, to=(new := f"{URL}-recovered"))
+    bucketlog.recover(sites.folder, to=new, force=True)
     sites.put("after", 2)
     sites.use(sites.second)
-    bucketlog.join(URL, fresh := tmp_path_factory.mktemp("fresh"))
+    bucketlog.join(new, fresh := tmp_path_factory.mktemp("fresh"))
     with bucketlog.open(fresh, follow=False) as db:
         assert [(record.key, record.value) for record in db.scan()] == [("after", 2), ("before", 1)]
 

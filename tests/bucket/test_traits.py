@@ -430,16 +430,11 @@ def encryption_after_a_write(store, place, folders):
 
 
 @pytest.mark.parametrize("old", [None, "AES256", OLD_KEY])
-@pytest.mark.parametrize("command", ["move", "recover"])
-def test_a_store_that_goes_back_keeps_its_newer_encryption(store, url, folders, old, command):
+def test_a_store_that_goes_back_keeps_its_newer_encryption(store, url, folders, old):
     path = first_used(store, url, folders, old, "move")
     change_encryption(store, f"{url}/copy", KEY)
-    if command == "move":
-        with bucketlog.open(path, follow=False) as db:
-            db.move(f"{url}/first")
-    else:
-        store.delete(f"{url}/copy/head")
-        bucketlog.recover(path, to=f"{url}/first")
+    with bucketlog.open(path, follow=False) as db:
+        db.move(f"{url}/first")
     assert encryption_after_a_write(store, f"{url}/first", folders) == KEY
 
 
@@ -460,60 +455,6 @@ def test_a_former_place_that_refuses_the_stores_key_takes_a_move_only_with_a_key
     assert ("new encryption" in caplog.text) == (old == OLD_KEY)
 
 
-@pytest.mark.parametrize(("old", "new"), [(None, KEY), (OLD_KEY, KEY), (OLD_KEY, "AES256")])
-@pytest.mark.parametrize("to", ["copy", "new"])
-def test_a_recovery_in_a_checkout_of_a_backup_takes_the_stores_last_encryption(store, url, folders, old, new, to):
-    first_used(store, url, folders, old, "backup")
-    change_encryption(store, f"{url}/first", new)
-    store.delete(f"{url}/first/head")
-    bucketlog.join(f"{url}/copy", standby := folders())
-    bucketlog.recover(standby, to=f"{url}/{to}")
-    assert encryption_after_a_write(store, f"{url}/{to}", folders) == new
-
-
-@pytest.mark.parametrize("old", [None, "AES256"])
-def test_a_recovery_onto_a_backup_takes_a_stronger_encryption_from_the_checkouts_note(store, url, folders, old):
-    first_used(store, url, folders, old, "backup")
-    change_encryption(store, f"{url}/first", KEY)
-    bucketlog.join(f"{url}/first", path := folders())
-    wipe(store, f"{url}/first")
-    bucketlog.recover(path, to=f"{url}/copy")
-    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
-
-
-@pytest.mark.parametrize(("old", "joins"), [("AES256", "first"), (OLD_KEY, "first"), (None, "copy")])
-def test_a_recovery_by_a_checkout_with_an_old_note_keeps_the_backups_newer_encryption(
-    store, url, folders, old, joins, caplog
-):
-    path = first_used(store, url, folders, old, "backup")
-    bucketlog.join(f"{url}/{joins}", idle := folders())
-    change_encryption(store, f"{url}/first", KEY)
-    with bucketlog.open(path, follow=False) as db:
-        db.backup(f"{url}/copy")
-    wipe(store, f"{url}/first")
-    bucketlog.recover(idle, to=f"{url}/copy")
-    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
-    assert (f"goes on with {KEY}" in caplog.text) == (joins == "first")
-
-
-@pytest.mark.parametrize(("method", "place", "warning"), [("PUT", "copy", "new encryption"), ("GET", "first", "read")])
-def test_a_recovery_goes_on_if_it_cannot_take_the_encryption(store, url, folders, method, place, warning, caplog):
-    path = first_used(store, url, folders, "AES256", "backup")
-    change_encryption(store, f"{url}/first", KEY)
-    store.delete(f"{url}/first/head")
-    store.set_faults([Fault("denied", method=method, prefix=f"{url}/{place}/traits")])
-    bucketlog.recover(path, to=f"{url}/copy", timeout=5)
-    assert encryption_after_a_write(store, f"{url}/copy", folders) == "AES256" and warning in caplog.text
-
-
-def test_a_recovery_keeps_the_traits_that_were_uploaded_for_it(store, url, folders):
-    path = first_used(store, url, folders, OLD_KEY, "backup")
-    change_encryption(store, f"{url}/copy", "AES256")
-    store.delete(f"{url}/first/head")
-    bucketlog.recover(path, to=f"{url}/copy")
-    assert encryption_after_a_write(store, f"{url}/copy", folders) == "AES256"
-
-
 @pytest.mark.parametrize("sound_reads", range(3))
 def test_a_garbled_read_of_a_targets_traits_does_not_keep_its_old_encryption(store, url, folders, sound_reads):
     path = first_used(store, url, folders, "AES256", "backup")
@@ -524,15 +465,84 @@ def test_a_garbled_read_of_a_targets_traits_does_not_keep_its_old_encryption(sto
     assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
 
 
-def test_a_former_place_that_lost_its_head_too_does_not_bring_back_its_key(store, url, folders):
+def recover_when_asked(path, to, encryption, **options):
+    for dry_run in True, False:
+        with pytest.raises(errors.InvalidInput, match=r"disagree.*--sse"):
+            bucketlog.recover(path, to=to, dry_run=dry_run, **options)
+    choice = {"sse": "aws:kms", "sse_kms_key_id": KEY} if encryption == KEY else {"sse": encryption or "none"}
+    bucketlog.recover(path, to=to, **choice, **options)
+
+
+@pytest.mark.parametrize(("old", "new"), [(None, KEY), (OLD_KEY, KEY), (OLD_KEY, "AES256"), (OLD_KEY, None)])
+def test_a_recovery_asks_if_the_backup_and_the_store_disagree_on_the_encryption(store, url, folders, old, new):
+    first_used(store, url, folders, old, "backup")
+    change_encryption(store, f"{url}/first", new)
+    store.delete(f"{url}/first/head")
+    bucketlog.join(f"{url}/copy", standby := folders())
+    recover_when_asked(standby, f"{url}/new", new) if old else bucketlog.recover(standby, to=f"{url}/new")
+    assert encryption_after_a_write(store, f"{url}/new", folders) == new
+
+
+@pytest.mark.parametrize("newer", ["the note", "the backup"])
+def test_a_recovery_asks_if_its_checkout_and_the_backup_disagree_on_the_encryption(store, url, folders, newer):
+    path = first_used(store, url, folders, OLD_KEY, "backup")
+    bucketlog.join(f"{url}/first", early := folders())
+    change_encryption(store, f"{url}/first", KEY)
+    bucketlog.join(f"{url}/first", late := folders())
+    if newer == "the backup":
+        with bucketlog.open(path, follow=False) as db:
+            db.backup(f"{url}/copy")
+    wipe(store, f"{url}/first")
+    recover_when_asked(late if newer == "the note" else early, f"{url}/new", KEY, output_from=f"{url}/copy")
+    assert encryption_after_a_write(store, f"{url}/new", folders) == KEY
+
+
+def test_a_note_gives_way_to_the_traits_from_which_it_was_made(store, url, folders):
+    path = first_used(store, url, folders, OLD_KEY, "backup")
+    change_encryption(store, f"{url}/first", KEY)
+    store.delete(f"{url}/first/head")
+    bucketlog.recover(path, to=f"{url}/new")
+    assert encryption_after_a_write(store, f"{url}/new", folders) == KEY
+
+
+def test_a_recovery_asks_if_it_cannot_read_the_encryption(store, url, folders):
+    path = first_used(store, url, folders, "AES256", "backup")
+    change_encryption(store, f"{url}/first", KEY)
+    store.delete(f"{url}/first/head")
+    store.set_faults([Fault("denied", method="GET", prefix=f"{url}/first/traits")])
+    with pytest.raises(errors.Unavailable, match="--sse"):
+        bucketlog.recover(path, to=f"{url}/new", timeout=5)
+    bucketlog.recover(path, to=f"{url}/new", sse="aws:kms", sse_kms_key_id=KEY, timeout=5)
+    assert encryption_after_a_write(store, f"{url}/new", folders) == KEY
+
+
+def test_a_recovery_keeps_the_traits_that_were_uploaded_for_it(store, url, folders):
+    path = first_used(store, url, folders, OLD_KEY, "backup")
+    store.write(f"{url}/new/traits", b'{"sse":"AES256"}')
+    store.delete(f"{url}/first/head")
+    with pytest.raises(errors.JoinRefused, match="asks for AES256"):
+        bucketlog.recover(path, to=f"{url}/new", sse="none")
+    bucketlog.recover(path, to=f"{url}/new")
+    assert encryption_after_a_write(store, f"{url}/new", folders) == "AES256"
+
+
+def test_traits_that_are_all_that_is_left_of_a_former_place_are_no_choice(store, url, folders):
+    path = first_used(store, url, folders, "AES256", "move")
+    change_encryption(store, f"{url}/copy", KEY)
+    wipe(store, f"{url}/first")
+    store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
+    store.delete(f"{url}/copy/head")
+    with pytest.raises(errors.InvalidInput, match="disagree"):
+        bucketlog.recover(path, to=f"{url}/first")
+
+
+def test_a_former_place_does_not_bring_back_its_key(store, url, folders):
     bucketlog.init(f"{url}/first", path := folders(), sse="aws:kms", sse_kms_key_id=OLD_KEY)
     bucketlog.join(f"{url}/first", idle := folders())
     with bucketlog.open(path, follow=False) as db:
         db.put("k", 1)
         db.move(f"{url}/second")
         change_encryption(store, f"{url}/second", KEY)
-        db.backup(f"{url}/copy")
-    for place in "first", "second":
-        store.delete(f"{url}/{place}/head")
-    bucketlog.recover(idle, to=f"{url}/copy")
-    assert encryption_after_a_write(store, f"{url}/copy", folders) == KEY
+    store.delete(f"{url}/second/head")
+    recover_when_asked(idle, f"{url}/new", KEY)
+    assert encryption_after_a_write(store, f"{url}/new", folders) == KEY

@@ -12,7 +12,7 @@ def far(tmp_path):
         yield store
 
 
-def test_a_backup_is_read_refuses_writes_and_is_promoted_once_the_store_is_lost(cli, shells, store, url):
+def test_a_backup_is_read_refuses_writes_and_is_recovered_from_once_the_store_is_lost(cli, shells, store, url):
     cli("put", "k", "1")
     made = cli.json("backup", f"{url}-backup")
     assert (made["url"], made["commit"]) == (f"{url}-backup", 1)
@@ -21,12 +21,13 @@ def test_a_backup_is_read_refuses_writes_and_is_promoted_once_the_store_is_lost(
     assert reader("get", "k").out == "1\n"
     assert reader.error("put", "k", "2", code=12)["error"] == "NotLive"
     reader("lock", "x", "--", "true", code=12)
-    assert "healthy" in reader("recover", "--to", f"{url}-backup", "--yes", code=4).err
+    assert "healthy" in reader("recover", "--to", f"{url}-new", "--yes", code=4).err
     store.delete(f"{url}/head")
-    assert "forwarding address" in reader("recover", "--to", f"{url}-backup", "--dry-run").out
-    assert reader.json("recover", "--to", f"{url}-backup", "--yes")["commit"] > 10**9
+    assert "empty prefix" in reader("recover", "--to", f"{url}-backup", "--yes", code=10).err
+    assert "forwarding address" in reader("recover", "--to", f"{url}-new", "--dry-run").out
+    assert reader.json("recover", "--to", f"{url}-new", "--yes")["commit"] > 10**9
     cli("put", "k", "3")
-    assert reader("get", "k").out == "3\n" and cli.json("status")["url"] == f"{url}-backup"
+    assert reader("get", "k").out == "3\n" and cli.json("status")["url"] == f"{url}-new"
 
 
 def test_doctor_says_whether_a_place_is_the_store_a_copy_or_closed(cli, store, url):

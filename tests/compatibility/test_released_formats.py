@@ -5,7 +5,6 @@ import subprocess
 import sys
 import tarfile
 from pathlib import Path
-from unittest.mock import AsyncMock
 
 import pytest
 from write_fixture import describe
@@ -32,7 +31,7 @@ def expected(request, store, tmp_path):
 
 
 @in_later_formats
-def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, tmp_path, monkeypatch):
+def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, url, tmp_path):
     with bucketlog.open(tmp_path / "checkout", max_staleness=None, follow=False) as db:
         assert describe(db) == expected["checkout"]
         db.sync()
@@ -40,10 +39,7 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, t
         assert not db.verify().repaired
         with pytest.raises(bucketlog.NotLive, match="is a copy"):  # it was made at another server
             db.commit(add={"count": 1})
-    # That server is gone, and its port may now be anyone's.
-    monkeypatch.setattr("bucketlog.resets.second_names.is_alias", AsyncMock(return_value=None))
-    lost = HeadBytes((tmp_path / "bucket" / "head").read_bytes()).whole().index.home.endpoints
-    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True, without=lost)
+    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True)
     with bucketlog.open(tmp_path / "checkout", follow=False) as db:
         assert describe(db)["records"] == expected["bucket"]["records"]
         assert db.commit(add={"count": 1}).totals == {"count": 31}
@@ -52,9 +48,9 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, t
 @pytest.mark.parametrize(
     "expected", [Path(__file__).with_name("format-2-cef008b.tar.gz")], indirect=True, ids=["0.2.2"]
 )
-def test_a_recovery_takes_the_writes_that_only_spares_hold(expected, store, tmp_path):
+def test_a_recovery_takes_the_writes_that_only_spares_hold(expected, store, url, tmp_path):
     store.delete(expected["url"] + "/head")
-    bucketlog.recover(tmp_path / "checkout", to=expected["url"], force=True)
+    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True)
     with bucketlog.open(tmp_path / "checkout", follow=False) as db:
         assert describe(db)["records"] == expected["bucket"]["records"] != expected["checkout"]["records"]
 

@@ -207,11 +207,10 @@ async def test_a_backup_overwrites_nothing_but_an_earlier_state_of_its_store():
         assert [contents(place) for place in world.bucket.places.values()] == before
 
 
-@pytest.mark.parametrize("target", [BACKUP, NEW])
 @pytest.mark.parametrize("source", ["backup", "checkout behind", "checkout ahead"])
 @pytest.mark.parametrize("loss", ["emptied", "head lost"])
 @virtual
-async def test_a_store_starts_again_elsewhere_and_repeats_no_generation(loss, source, target):
+async def test_a_store_starts_again_elsewhere_and_repeats_no_generation(loss, source):
     with World(tuning=ON_REQUEST) as world:
         a, behind = await world.start("a", follow=False), await world.start("behind", follow=False)
         await a.db.gc(keep_history=1234, remember=True)
@@ -225,14 +224,14 @@ async def test_a_store_starts_again_elsewhere_and_repeats_no_generation(loss, so
         await lose_spares(world)
         world.bucket.objects.clear() if loss == "emptied" else world.bucket.delete("head")
         node = {"checkout behind": behind, "checkout ahead": a}.get(source) or await start_at(world, "b", BACKUP)
-        before = [contents(place) for place in (world.bucket, world.bucket.place(target))]
-        await recover_to(node, target, dry_run=True)
-        assert [contents(place) for place in (world.bucket, world.bucket.place(target))] == before
-        await recover_to(node, target)
-        fresh = await start_at(world, "fresh", target)
-        least = states["backup" if source == "checkout behind" and target == BACKUP else source]
+        before = [contents(place) for place in (world.bucket, world.bucket.place(NEW))]
+        await recover_to(node, NEW, dry_run=True)
+        assert [contents(place) for place in (world.bucket, world.bucket.place(NEW))] == before
+        await recover_to(node, NEW)
+        fresh = await start_at(world, "fresh", NEW)
+        least = states[source]
         assert least.items() <= (await records(fresh.db)).items() <= states["checkout ahead"].items()
-        assert open_places(world) == [target] and [job.id for job in await fresh.db.jobs.list()] == ["one"]
+        assert open_places(world) == [NEW] and [job.id for job in await fresh.db.jobs.list()] == ["one"]
         with pytest.raises(LeaseHeld):
             async with fresh.db.lease("x", ttl=3):
                 pass
@@ -241,7 +240,7 @@ async def test_a_store_starts_again_elsewhere_and_repeats_no_generation(loss, so
         await behind.db.put("followed", 1)
         assert (await records(fresh.db))["followed"]
         with pytest.raises(Conflict, match="healthy"):
-            await recover_to(fresh, target)
+            await recover_to(fresh, NEW)
 
 
 @virtual
@@ -253,7 +252,7 @@ async def test_a_store_that_is_live_is_not_recovered_elsewhere():
         await a.db.move(NEW)
         for node in a, stale, await start_at(world, "b", BACKUP):
             with pytest.raises(Conflict, match="healthy"):
-                await recover_to(node, BACKUP)
+                await recover_to(node, THIRD)
         assert open_places(world) == [NEW]
 
 

@@ -16,6 +16,8 @@ from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
+FOURTH = "s3://virtual/fourth"
+
 
 class Story:
     def __init__(self, world, seed):
@@ -117,9 +119,11 @@ async def test_a_recovery_keeps_what_survived_unless_it_is_told_to_discard_it(se
         story = Story(world, seed)
         await story.live()
         rng, survived = story.rng, story.strike()
-        node, target = rng.choice(story.nodes), rng.choice([story.url, BACKUP, THIRD])
+        node, target = rng.choice(story.nodes), rng.choice([story.url, FOURTH, THIRD])
+        if target == FOURTH and story.backed_up:
+            node = await story.join(BACKUP)
         own = set(await kept_records(node))
-        survived |= own | (story.backed_up if target == BACKUP else set())
+        survived |= own
         with suppress(Error):
             await story.recover(node, target, killed_after_s=rng.uniform(0, 3))
         assert len(open_places(world)) <= 1

@@ -9,7 +9,7 @@ from msgspec import json
 from places import FAR, HOME, NEW, contents, recover_to, start_at
 from upkeep_helpers import head_of
 
-from bucketlog import Conflict, NotLive, Unavailable
+from bucketlog import Conflict, JoinRefused, NotLive, Unavailable
 from bucketlog.protocol.places import forward_in
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.request_faults import Fault
@@ -168,7 +168,7 @@ async def ahead_of_second_endpoint(world, objects):
     return await start_at(world, "b", HOME, FAR, follow=False)
 
 
-@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("to", [None, NEW])
 @pytest.mark.parametrize("is_head_lost", [False, True])
 @virtual
 async def test_a_clone_is_recovered_only_by_force(to, is_head_lost):
@@ -180,8 +180,8 @@ async def test_a_clone_is_recovered_only_by_force(to, is_head_lost):
         with pytest.raises(NotLive, match=r"(is not among|may still be live).*--force"):
             await recover_to(b, to)
         assert contents(clone) == before
-        await recover_to(b, to or HOME, force=True)
-        assert (await (await start_at(world, "c", to or HOME, FAR)).db.get("later")).exists
+        await recover_to(b, NEW, force=True)
+        assert (await (await start_at(world, "c", NEW, FAR)).db.get("later")).exists
 
 
 @pytest.mark.parametrize("second", ["listed", "shown to be an alias", "untested"])
@@ -241,11 +241,12 @@ async def test_a_clone_is_recovered_by_force_while_the_original_is_silent(named_
         await with_second_endpoint(world, dict)
         own, options = (FAR, {}) if named_by == "the settings" else (None, {"endpoint": FAR})
         b = await start_at(world, "b", HOME, own, follow=False)
+        world.bucket.place(NEW, FAR)
         cut_off_first_endpoint(world)
-        with pytest.raises(NotLive, match=f"--without {world.bucket.endpoint}"):
+        with pytest.raises(JoinRefused, match="empty prefix"):
             await recover_to(b, HOME, force=True, **options)
-        await recover_to(b, HOME, force=True, without=[world.bucket.endpoint], **options)
-        await (await start_at(world, "c", HOME, FAR)).db.put("k", 1)
+        await recover_to(b, NEW, force=True, **options)
+        await (await start_at(world, "c", NEW, FAR)).db.put("k", 1)
 
 
 async def with_remembered_alias(world):
@@ -255,7 +256,7 @@ async def with_remembered_alias(world):
     return b
 
 
-@pytest.mark.parametrize("to", [None, HOME, NEW])
+@pytest.mark.parametrize("to", [None, NEW])
 @pytest.mark.parametrize("original", ["answers", "is cut off"])
 @virtual
 async def test_an_alias_that_now_leads_to_a_clone_is_recovered_only_by_force(original, to):
@@ -269,8 +270,8 @@ async def test_an_alias_that_now_leads_to_a_clone_is_recovered_only_by_force(ori
         with pytest.raises(NotLive if original == "answers" else Unavailable, match="--force"):
             await recover_to(b, to)
         assert contents(clone) == before
-        await recover_to(b, to or HOME, force=True)
-        await (await start_at(world, "c", to or HOME, FAR)).db.put("k", 1)
+        await recover_to(b, NEW, force=True)
+        await (await start_at(world, "c", NEW, FAR)).db.put("k", 1)
 
 
 @virtual

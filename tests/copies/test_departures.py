@@ -71,9 +71,8 @@ async def test_a_checkout_that_joined_later_knows_where_the_store_has_been(world
     assert open_places(world) == [NEW]
 
 
-@pytest.mark.parametrize("way", ["move", "recovery"])
 @virtual
-async def test_going_back_keeps_a_history_that_a_rollback_cut_off(world, way):
+async def test_going_back_keeps_a_history_that_a_rollback_cut_off(world):
     a, b = await idle(world, "a", "b")
     await b.db.put("first", 1)
     earlier = dict(world.bucket.objects)
@@ -86,11 +85,10 @@ async def test_going_back_keeps_a_history_that_a_rollback_cut_off(world, way):
     await b.db.snapshot()
     await b.db.gc(keep_history=0)
     await b.db.put("later", 1)
-    if way == "move":
-        world.bucket.delete("head")
-        await recover_to(b, None)
+    world.bucket.delete("head")
+    await recover_to(b, None)
     before = set(world.bucket.place(NEW).keys("lineages/"))
-    await leave(world, b, way, HOME, NEW)
+    await b.run(b.db.move(NEW))
     assert before <= set(world.bucket.place(NEW).keys("lineages/"))
 
 

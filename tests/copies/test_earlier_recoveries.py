@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from places import BACKUP, recover_to, start_at
+from places import NEW, recover_to, start_at
 from spare_helpers import roll_back_unnoticed
 from test_left_out import forked, idle
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
@@ -103,19 +103,18 @@ async def test_a_checkout_behind_a_recovery_whose_objects_are_collected_catches_
         assert await records(asleep.db) == await records(a.db)
 
 
-@pytest.mark.parametrize("target", [None, BACKUP])
+@pytest.mark.parametrize("target", [None, NEW])
 @virtual
 async def test_a_checkout_that_slept_through_two_recoveries_catches_up(target):
     with World(tuning=ON_REQUEST) as world:
         a, asleep = await idle(world, "a", "asleep")
         await asleep.db.put("first", 1)
-        await a.db.backup(BACKUP)
         await fill(a.db, 2)
         for place in None, target:
             await fill(a.db, 1)
             world.bucket.delete("head")
             await recover_to(a, place)
-        current = (await start_at(world, "c", BACKUP) if target else a).db
+        current = (await start_at(world, "c", NEW) if target else a).db
         assert await records(asleep.db) == await records(current)
 
 
@@ -192,51 +191,6 @@ async def test_a_delete_that_only_an_earlier_recoverys_snapshot_holds_is_not_und
 async def overwrite_often(db):
     for number in range(10):
         await db.put("config", number)
-
-
-@pytest.mark.parametrize("is_collected", [False, True])
-@virtual
-async def test_a_backup_keeps_a_commit_that_a_recovery_left_out_though_its_key_was_written_since(is_collected):
-    with World(tuning=ON_REQUEST) as world:
-        a, behind = await idle(world, "a", "behind")
-        await behind.db.put("config", "first")
-        await a.db.put("config", "left out")
-        await a.db.snapshot()
-        await a.run(a.db.backup(BACKUP))
-        world.bucket.objects.clear()
-        await asyncio.sleep(5)
-        await recover_to(behind, None)
-        await overwrite_often(behind.db)
-        if is_collected:
-            await behind.db.snapshot()
-            await behind.run(behind.db.gc(keep_history=0))
-        world.bucket.delete("head")
-        before = set((place := world.bucket.place(BACKUP)).keys("lineages/"))
-        with pytest.raises(Diverged, match="--discard"):
-            await recover_to(behind, BACKUP)
-        await recover_to(behind, BACKUP, discard=True)
-        assert before <= set(place.keys("lineages/"))
-
-
-@virtual
-async def test_records_alone_are_no_proof_that_a_backup_may_be_deleted():
-    with World(tuning=ON_REQUEST) as world:
-        a, b = await idle(world, "a", "b")
-        await b.db.put("config", "first")
-        earlier = dict(world.bucket.objects)
-        await a.db.put("config", "left out")
-        await a.run(a.db.backup(BACKUP))
-        world.bucket.objects = earlier
-        await asyncio.sleep(5)
-        for _ in range(10):
-            await overwrite_often(b.db)
-        world.bucket.objects.clear()
-        await recover_to(b, None)
-        await overwrite_often(b.db)
-        world.bucket.objects.clear()
-        report = await recover_to(b, BACKUP, discard=True)
-        assert report.replaced_head in world.bucket.place(BACKUP).keys("lineages/")
-        assert "gc --keep-history 0" in report.finding
 
 
 @pytest.mark.parametrize("is_ahead", [True, False])

@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from random import Random
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
@@ -12,10 +11,7 @@ from spare_helpers import roll_back_unnoticed
 from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in, until
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
-from bucketlog.history import erasures
-from bucketlog.protocol import names
 from bucketlog.protocol.places import backup_head
-from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -39,64 +35,34 @@ def holding(place):
     return [key for key, found in place.objects.items() if holds_secret(found.body)]
 
 
-def lose(world, loss):
-    kept = {names.TRAIL} if loss == "all but the trail" else set()
-    for key in ["head"] if loss == "head" else set(world.bucket.keys()) - kept:
-        world.bucket.delete(key)
+async def rolled_back_over_an_erasure(world):
+    a, _ = await backed_up(world)
+    earlier = dict(world.bucket.objects)
+    await a.run(erase(a.db))
+    await asyncio.sleep(5)
+    world.bucket.objects = earlier
+    return a
 
 
-@pytest.mark.parametrize("loss", ["head", "all but the trail", "everything"])
-@virtual
-async def test_a_recovery_onto_a_backup_drops_what_the_store_has_erased(loss):
-    with World() as world:
-        a, place = await backed_up(world)
-        await a.run(erase(a.db))
-        expected = await records(a.db)
-        lose(world, loss)
-        assert holding(place)
-        assert (await recover_to(a, BACKUP)).replaced_head is None
-        assert not holding(place)
-        joined = (await start_at(world, "c", BACKUP)).db
-        assert await records(joined) == expected
-        await joined.verify(bucket=True)
-
-
-@virtual
-async def test_with_no_erasure_the_backups_objects_stay():
-    with World() as world:
-        a, place = await backed_up(world)
-        await a.db.delete("token")
-        before = set(place.keys("lineages/"))
-        world.bucket.objects.clear()
-        await recover_to(a, BACKUP)
-        assert before <= set(place.keys("lineages/"))
-
-
-@pytest.mark.parametrize("do_records_fit", [False, True])
-@virtual
-async def test_a_backup_that_may_hold_the_last_copy_of_a_commit_is_not_deleted(do_records_fit):
-    with World() as world:
-        a, place = await backed_up(world)
-        if not do_records_fit:
-            await a.db.delete("kept")
-        await a.run(erase(a.db))
-        [joiner] = await idle(world, "joiner")  # which has not come through the backup's last round
-        world.bucket.objects.clear()
-        assert "gc --keep-history 0" in (await recover_to(joiner, BACKUP, discard=True)).finding
-        assert holding(place)
-        await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
-        assert not holding(place)
+async def leave_a_rehearsal_in(world, backup, is_finished):
+    """As releases until 0.4.0 could, by recovering onto it. Gives the rehearsal's folder."""
+    rehearser, drill = await start_at(world, "rehearser", backup.url, follow=False), world.bucket.place(THIRD)
+    folder = f"lineages/{(await recover_to(rehearser, THIRD, force=True)).lineage}/"
+    await (await start_at(world, "rehearser", THIRD, follow=False)).db.put("rehearsed", 1)
+    for key in drill.keys(folder):
+        if is_finished or not ("/segments/" in key or key.endswith("opened")):
+            backup.write(key, drill.read(key))
+    drill.objects.clear()
+    return folder
 
 
 @virtual
-async def test_a_recovery_that_cannot_delete_them_says_so():
+async def test_a_recovery_that_cannot_delete_what_was_erased_says_so():
     with World() as world:
-        a, _ = await backed_up(world)
-        await a.run(erase(a.db))
-        lose(world, "everything")
+        a = await rolled_back_over_an_erasure(world)
         world.bucket.inject("internal", "DELETE", "lineages/")
         with pytest.raises(Unfinished, match=r"is recovered.*gc --keep-history 0"):
-            await recover_to(a, BACKUP, timeout=3)
+            await recover_to(a, None, timeout=3)
 
 
 async def rolled_back(world):
@@ -157,22 +123,6 @@ async def test_a_recovery_that_did_not_land_leaves_the_trail_that_shows_its_chec
         assert "lost" in await joined_records(world)
 
 
-@pytest.mark.parametrize("is_erased", [True, False])
-@virtual
-async def test_a_recovery_at_a_place_that_the_store_moved_from_drops_only_what_was_erased_since(is_erased):
-    with World() as world:
-        a, _ = await backed_up(world)
-        await a.run(a.db.move(NEW))
-        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
-        expected = await records(a.db)
-        world.bucket.place(NEW).objects.clear()
-        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
-        assert bool(holding(world.bucket)) != is_erased
-        joined = (await start_at(world, "c", HOME)).db
-        assert await records(joined) == expected
-        await joined.verify(bucket=True)
-
-
 async def with_a_rival_recovery(world):
     """The one that began later is left unfinished, with names just above the other's."""
     a, b = await idle(world, "a", "b")
@@ -231,85 +181,15 @@ async def test_an_erasure_that_was_paused_for_hours_takes_no_later_snapshot_for_
         assert await joined_records(world) == await records(a.db)
 
 
-@pytest.mark.parametrize("is_erased", [True, False])
-@pytest.mark.parametrize("errand", ["move", "backup"])
-@virtual
-async def test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased(errand, is_erased):
-    with World() as world:
-        [a] = await idle(world, "a")
-        await a.db.put("token", SECRET)
-        await a.db.snapshot()
-        await a.run(getattr(a.db, errand)(NEW))
-        live, target = (NEW, HOME) if errand == "move" else (HOME, NEW)
-        asleep = await start_at(world, "asleep", live, follow=False)
-        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
-        await asyncio.sleep(5)
-        world.bucket.place(live).delete("head")
-        await recover_to(asleep, target)
-        assert bool(holding(world.bucket.place(target))) != is_erased
-        joined = (await start_at(world, "c", target)).db
-        assert not (await joined.get("token")).exists
-        await joined.verify(bucket=True)
-
-
-async def recovered_away(world, is_interrupted=False):
+async def recovered_away(world):
     """The first place has no `head` that says what its objects are."""
     [a] = await idle(world, "a")
     await a.db.put("token", SECRET)
     await a.db.snapshot()
     await asyncio.sleep(5)
     world.bucket.delete("head")
-    if is_interrupted:
-        world.bucket.inject("internal", "PUT", "head", when=lambda _: "head" in world.bucket.objects)
-        with pytest.raises(OutcomeUnknown):
-            await recover_to(a, NEW, timeout=3)
-        world.bucket.heal()
     await recover_to(a, NEW)
     return await start_at(world, "a", NEW, follow=False)
-
-
-@pytest.mark.parametrize("is_erased", [True, False])
-@pytest.mark.parametrize(("recoveries", "loss"), [(1, "everything"), (2, "head")])
-@virtual
-async def test_a_recovery_at_a_place_that_a_recovery_closed_drops_only_what_was_erased(recoveries, loss, is_erased):
-    with World() as world:
-        a, place = await recovered_away(world), world.bucket.place(NEW)
-        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
-        for _ in range(recoveries - 1):
-            place.delete("head")
-            await recover_to(a, None)
-        expected = await records(a.db)
-        place.delete("head") if loss == "head" else place.objects.clear()
-        await recover_to(a, HOME)
-        assert bool(holding(world.bucket)) != is_erased
-        joined = (await start_at(world, "c", HOME)).db
-        assert await records(joined) == expected
-        await joined.verify(bucket=True)
-
-
-@virtual
-async def test_a_recovery_that_was_run_twice_is_not_taken_for_an_erasure():
-    with World() as world:
-        a = await recovered_away(world, is_interrupted=True)
-        await a.db.delete("token")
-        before = set(world.bucket.keys("lineages/"))
-        world.bucket.place(NEW).objects.clear()
-        await recover_to(a, HOME)
-        assert before <= set(world.bucket.keys("lineages/"))
-
-
-@pytest.mark.parametrize("is_erased", [True, False])
-@virtual
-async def test_a_recovery_onto_an_unfinished_first_backup_drops_only_what_was_erased(is_erased):
-    with World() as world:
-        a, place = await backed_up(world)
-        place.write("head", backup_head(a.db._checkout.store_id))
-        await a.run(erase(a.db) if is_erased else a.db.delete("token"))
-        expected = await records(a.db)
-        world.bucket.objects.clear()
-        await recover_to(a, BACKUP)
-        assert bool(holding(place)) != is_erased
-        assert await records((await start_at(world, "c", BACKUP)).db) == expected
 
 
 @virtual
@@ -322,18 +202,6 @@ async def test_a_recovery_to_its_own_place_keeps_the_history_since_an_erasure():
         world.bucket.write("head", backup_head(a.db._checkout.store_id))  # as an interrupted one leaves it
         assert "erased" not in (await recover_to(a, HOME)).finding.lower()
         assert before <= set(world.bucket.keys("lineages/"))
-
-
-@virtual
-async def test_remains_that_may_be_another_stores_are_not_deleted():
-    with World() as world:
-        a, place = await backed_up(world)
-        place.delete("head")
-        place.write(foreign := names.spare(b"stranger", 1, bytes(8)), SECRET.encode())
-        await a.run(erase(a.db))
-        world.bucket.objects.clear()
-        assert "gc --keep-history 0" in (await recover_to(a, BACKUP, force=True)).finding
-        assert holding(place) == [foreign]
 
 
 @virtual
@@ -367,9 +235,8 @@ async def test_a_move_back_keeps_what_a_recovery_left_there(is_recovered_again):
 
 
 @pytest.mark.parametrize("is_diverged", [False, True])
-@pytest.mark.parametrize("way_back", ["move", "recover"])
 @virtual
-async def test_going_back_to_a_place_keeps_the_commits_that_a_recovery_lacked(way_back, is_diverged, caplog):
+async def test_going_back_to_a_place_keeps_the_commits_that_a_recovery_lacked(is_diverged, caplog):
     with World() as world:
         [a] = await idle(world, "a")
         await a.db.put("first", 1)
@@ -387,14 +254,9 @@ async def test_going_back_to_a_place_keeps_the_commits_that_a_recovery_lacked(wa
         world.bucket.place(NEW, FAR).objects.clear()
         await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
         lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
-        if way_back == "move":
-            await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
-            told = caplog.text
-        else:
-            world.bucket.place(NEW, FAR).delete("head")
-            told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
         assert lacked and set(lacked) <= set(holding(world.bucket))
-        assert "gc --keep-history 0" in told
+        assert "gc --keep-history 0" in caplog.text
 
 
 @pytest.mark.parametrize("is_erased", [True, False])
@@ -411,9 +273,8 @@ async def test_a_move_back_to_a_place_that_a_recovery_closed_drops_only_what_was
 
 
 @pytest.mark.parametrize("is_erased", [True, False])
-@pytest.mark.parametrize("way_back", ["move", "recover"])
 @virtual
-async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_erased_since(way_back, is_erased):
+async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_erased_since(is_erased):
     with World() as world:
         a, _ = await backed_up(world)
         await asyncio.sleep(5)
@@ -424,11 +285,7 @@ async def test_what_a_recovery_left_at_a_place_stays_there_unless_the_store_was_
         await a.run(erase(a.db) if is_erased else a.db.delete("token"))
         place.delete("head")
         await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
-        if way_back == "move":
-            await a.run(a.db.move(HOME))
-        else:
-            place.delete("head")
-            assert ("gc --keep-history 0" in (await recover_to(a, HOME)).finding) != is_erased
+        await a.run(a.db.move(HOME))
         assert not holding(world.bucket) if is_erased else left <= set(world.bucket.keys("lineages/"))
         await (await start_at(world, "c", HOME)).db.verify(bucket=True)
 
@@ -447,7 +304,7 @@ async def test_an_erasure_reaches_a_recovery_that_was_rolled_back_before_any_wri
 
 @pytest.mark.parametrize("left_by", ["move", "recovery"])
 @virtual
-async def test_a_rival_recovery_is_not_taken_for_a_collection(left_by):
+async def test_a_rival_recovery_is_not_taken_for_a_collection(left_by, caplog):
     with World() as world:
         [a] = await idle(world, "a")
         await a.db.put("first", 1)
@@ -467,41 +324,13 @@ async def test_a_rival_recovery_is_not_taken_for_a_collection(left_by):
         await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
         lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
         await fill(c.db, 20)
-        world.bucket.place(NEW, FAR).delete("head")
-        told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
         assert lacked and set(lacked) <= set(holding(world.bucket))
-        assert "gc --keep-history 0" in told
+        assert "gc --keep-history 0" in caplog.text
 
 
 @virtual
-async def test_a_recovery_at_a_place_that_the_store_moved_from_drops_its_old_posts():
-    with World() as world:
-        a, _ = await backed_up(world)
-        world.bucket.write(post := names.new_post(1, bytes(16), 1, Random(0)), SECRET.encode())
-        await a.run(a.db.move(NEW))
-        await a.run(erase(a.db))
-        world.bucket.place(NEW).delete("head")
-        assert post in holding(world.bucket)
-        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
-        assert not holding(world.bucket)
-
-
-@virtual
-async def test_a_third_recovery_at_the_place_that_the_first_closed_drops_what_was_erased_since():
-    with World() as world:
-        a, place = await recovered_away(world), world.bucket.place(NEW)
-        await a.run(erase(a.db))
-        place.delete("head")
-        await recover_to(a, None)
-        place.objects.clear()
-        await recover_to(a, HOME)
-        assert not holding(world.bucket)
-        await (await start_at(world, "c", HOME)).db.verify(bucket=True)
-
-
-@pytest.mark.parametrize("way_back", ["move", "recover"])
-@virtual
-async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_lost(way_back):
+async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_lost():
     with World() as world:
         (a, _), place = await backed_up(world), world.bucket.place(NEW)
         await a.run(a.db.move(NEW))
@@ -509,10 +338,9 @@ async def test_going_back_to_a_place_drops_what_was_erased_though_the_trail_is_l
         place.delete("head")
         await recover_to(a := await start_at(world, "a", NEW, follow=False), None)
         place.objects.clear()
-        await recover_to(a, HOME if way_back == "recover" else THIRD)
-        if way_back == "move":
-            mover = await start_at(world, "mover", THIRD)
-            await mover.run(mover.db.move(HOME))
+        await recover_to(a, THIRD)
+        mover = await start_at(world, "mover", THIRD)
+        await mover.run(mover.db.move(HOME))
         assert not holding(world.bucket)
         await (await start_at(world, "c", HOME)).db.verify(bucket=True)
 
@@ -535,27 +363,6 @@ async def test_a_recovery_after_a_rollback_drops_only_what_was_erased_since(is_e
         assert list(await joined_records(world)) == ["kept"]
 
 
-@pytest.mark.parametrize("cut_off", ["between the snapshot and the collection", "before its pruning"])
-@virtual
-async def test_a_recovery_onto_a_backup_that_was_cut_off_around_an_erasure_drops_what_was_erased(cut_off):
-    with World() as world:
-        a, place = await backed_up(world)
-        await a.db.delete("token")
-        await a.db.snapshot()
-        await a.db.put("later", 1)
-        await a.run(a.db.backup(BACKUP))
-        await a.run(a.db.gc(keep_history=0))
-        if cut_off == "before its pruning":
-            before = dict(place.objects)
-            await a.run(a.db.backup(BACKUP))
-            place.objects = before | place.objects
-        else:
-            place.write("head", backup_head(a.db._checkout.store_id))
-        world.bucket.objects.clear()
-        await recover_to(a, BACKUP)
-        assert not holding(place)
-
-
 @virtual
 async def test_a_recovery_drops_what_an_earlier_try_uploaded_before_an_erasure():
     with World() as world:
@@ -568,18 +375,6 @@ async def test_a_recovery_drops_what_an_earlier_try_uploaded_before_an_erasure()
         world.bucket.objects.clear()
         assert holding(place)
         await recover_to(a, NEW)
-        assert not holding(place)
-
-
-@pytest.mark.parametrize("loss", ["head", "all but the trail"])
-@virtual
-async def test_a_recovery_onto_a_backup_drops_what_a_release_that_made_no_note_has_erased(loss, monkeypatch):
-    with World() as world:
-        a, place = await backed_up(world)
-        monkeypatch.setattr(erasures, "noting", lambda _: Writes())
-        await a.run(erase(a.db))
-        lose(world, loss)
-        await recover_to(a, BACKUP)
         assert not holding(place)
 
 
@@ -604,9 +399,8 @@ async def cut_off_erasure(world, a):
     world.bucket.heal(failing)
 
 
-@pytest.mark.parametrize("way_back", ["move", "recover"])
 @virtual
-async def test_an_earlier_erasure_that_was_cut_off_takes_no_commit_that_a_recovery_lacked(way_back, caplog):
+async def test_an_earlier_erasure_that_was_cut_off_takes_no_commit_that_a_recovery_lacked(caplog):
     with World() as world:
         [a] = await idle(world, "a")
         await cut_off_erasure(world, a)
@@ -616,19 +410,13 @@ async def test_an_earlier_erasure_that_was_cut_off_takes_no_commit_that_a_recove
         world.bucket.place(NEW, FAR).objects.clear()
         await recover_to(await start_at(world, "k", BACKUP, FAR, follow=False), NEW, force=True)
         lacked, c = holding(world.bucket), await start_at(world, "c", NEW, FAR)
-        if way_back == "move":
-            await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
-            told = caplog.text
-        else:
-            world.bucket.place(NEW, FAR).delete("head")
-            told = (await recover_to(c, HOME, endpoint=world.bucket.endpoint)).finding
+        await c.run(c.db.move(HOME, endpoint=world.bucket.endpoint))
         assert lacked and set(lacked) <= set(holding(world.bucket))
-        assert "gc --keep-history 0" in told
+        assert "gc --keep-history 0" in caplog.text
 
 
-@pytest.mark.parametrize("first_at", [None, NEW])
 @virtual
-async def test_a_second_recovery_keeps_the_commits_that_the_first_discarded(first_at):
+async def test_a_second_recovery_keeps_the_commits_that_the_first_discarded():
     with World() as world:
         a, b = await idle(world, "a", "b")
         await a.db.put("token", 1)
@@ -639,11 +427,11 @@ async def test_a_second_recovery_keeps_the_commits_that_the_first_discarded(firs
         world.bucket.objects = earlier
         await b.db.put("discarded", SECRET)
         await asyncio.sleep(5)
-        await recover_to(a, first_at, discard=True)
-        discarded, a = holding(world.bucket), await start_at(world, "a", first_at or HOME, follow=False)
+        await recover_to(a, None, discard=True)
+        discarded, a = holding(world.bucket), await start_at(world, "a", HOME, follow=False)
         await asyncio.sleep(5)
-        world.bucket.place(first_at or HOME).delete("head")
-        assert "gc --keep-history 0" in (await recover_to(a, first_at and HOME)).finding
+        world.bucket.place(HOME).delete("head")
+        assert "gc --keep-history 0" in (await recover_to(a, None)).finding
         assert discarded and set(discarded) <= set(holding(world.bucket))
 
 

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, recover_to, start_at
+from copies.places import HOME, recover_to, start_at
 from copies.test_erasure_after_recovery import backed_up, erase, holding
 from copies.test_left_out import idle
 from upkeep_helpers import ON_REQUEST, fill, records
@@ -15,9 +15,10 @@ from bucketlog_lab.simulation.world import World
 
 @pytest.mark.parametrize("way", ["by each round", "by snapshots"])
 @virtual
-async def test_a_recovery_onto_an_old_backup_needs_no_discard_and_drops_what_was_erased(way):
+async def test_a_recovery_after_a_long_rollback_needs_no_discard_and_drops_what_was_erased(way):
     with World(tuning=ON_REQUEST) as world:
-        a, backup = await backed_up(world)
+        a, _ = await backed_up(world)
+        earlier = dict(world.bucket.objects)
         [writer] = [a] if way == "by each round" else await idle(world, "writer")
         for _ in range(2):
             await fill(writer.db, 80)
@@ -25,11 +26,11 @@ async def test_a_recovery_onto_an_old_backup_needs_no_discard_and_drops_what_was
             await a.db.sync()
         await fill(a.db, 80)
         expected = await records(a.db)
-        world.bucket.objects.clear()
-        assert (await recover_to(a, BACKUP, dry_run=True)).abandoned_commit is None
-        await recover_to(a, BACKUP)
-        assert not holding(backup)
-        assert await records((await start_at(world, "c", BACKUP)).db) == expected
+        world.bucket.objects = earlier
+        assert (await recover_to(a, None, dry_run=True)).abandoned_commit is None
+        await recover_to(a, None)
+        assert not holding(world.bucket)
+        assert await records((await start_at(world, "c", HOME)).db) == expected
 
 
 @virtual
@@ -39,7 +40,7 @@ async def test_footprints_of_a_history_that_was_rolled_back_prove_nothing():
         await b.db.put("balance", 0)
         earlier = dict(world.bucket.objects)
         await a.db.add("balance", 1000)
-        await a.db.backup(BACKUP)
+        first_history = dict(world.bucket.objects)
         await fill(a.db, 80)
         await asyncio.sleep(5)
         world.bucket.objects = earlier
@@ -50,9 +51,9 @@ async def test_footprints_of_a_history_that_was_rolled_back_prove_nothing():
         await b.db.close()
         theirs, ours = (node.machine.path / ".bucketlog/footprints" for node in (a, b))
         ours.write_bytes(theirs.read_bytes() + b"torn" + ours.read_bytes())
-        world.bucket.objects.clear()
+        world.bucket.objects = first_history
         with pytest.raises(Diverged):
-            await recover_to(b, BACKUP)
+            await recover_to(b, None)
 
 
 @virtual
@@ -61,15 +62,15 @@ async def test_a_leap_to_another_history_with_equal_records_proves_nothing():
         a, b = await idle(world, "a", "b")
         await b.db.put("k", 1)
         earlier = dict(world.bucket.objects)
-        await a.db.put("only in the backup", 1)
-        await a.db.delete("only in the backup")
-        await a.db.backup(BACKUP)
+        await a.db.put("only before the rollback", 1)
+        await a.db.delete("only before the rollback")
+        first_history = dict(world.bucket.objects)
         await asyncio.sleep(5)
         world.bucket.objects = earlier
         await b.db.put("token", 1)
         await b.db.snapshot()
         await erase(b.db)
         await a.db.sync()
-        world.bucket.objects.clear()
+        world.bucket.objects = first_history
         with pytest.raises(Diverged):
-            await recover_to(a, BACKUP)
+            await recover_to(a, None)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import die_before_opening, idle
-from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records
+from upkeep_helpers import ON_REQUEST, fill, head_of, records
 
 from bucketlog import Conflict, Error, NotLive
 from bucketlog.maintenance.collection import collect
@@ -189,11 +189,13 @@ async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world)
     await asyncio.sleep(1)
     world.bucket.objects = earlier
     world.bucket.place(THIRD).objects.clear()
-    with pytest.raises(NotLive, match=f"recover --to {HOME}"):
+    with pytest.raises(NotLive, match=f"had left {HOME}"):
         await recover_to(joiner, None)
     assert open_places(world) == [HOME]
-    await recover_to(joiner, HOME)
-    assert open_places(world) == [HOME] and set(await joined_records(world)) == {"k"}
+    with pytest.raises(Conflict, match="already takes"):
+        await recover_to(joiner, HOME)
+    await recover_to(joiner, THIRD, force=True)
+    assert set(await records((await start_at(world, "c", THIRD)).db)) == {"k"}
 
 
 @virtual

@@ -8,6 +8,9 @@ from copies.test_left_out import idle
 from upkeep_helpers import records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.protocol import names
+from bucketlog.protocol.places import recovery_mark
+from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -42,17 +45,12 @@ async def test_no_second_history_begins(world, errand):
     assert await records(b.db) == await records((await start_at(world, "c", live)).db)
 
 
-@pytest.mark.parametrize("way_back", ["move", "recover"])
 @virtual
-async def test_the_store_can_come_back_to_a_place_that_it_left(world, way_back):
+async def test_the_store_can_come_back_to_a_place_that_it_left(world):
     [a] = await idle(world, "a")
     await a.db.put("first", 1)
     await a.run(a.db.move(NEW))
-    if way_back == "move":
-        await a.run(a.db.move(HOME))
-    else:
-        world.bucket.place(NEW).delete("head")
-        await recover_to(await start_at(world, "a", NEW, follow=False), HOME)
+    await a.run(a.db.move(HOME))
     db = (await start_at(world, "c", HOME)).db
     await db.put("later", 1)
     assert set(await records(db)) == {"first", "later"}
@@ -64,9 +62,8 @@ async def test_the_end_mark_of_a_rehearsal_does_not_stop_a_store_that_moves_ther
     [a] = await idle(world, "a")
     await a.db.put("first", 1)
     await a.run(a.db.backup(NEW))
-    backup = (place := world.bucket.place(NEW)).read("head")
-    await recover_to(await start_at(world, "rehearsal", NEW, follow=False), NEW, force=True)
-    place.write("head", backup)
+    last = a.db._checkout.position  # releases until 0.4.0 could rehearse a recovery in a backup
+    world.bucket.place(NEW).write(names.spare_after(last), recovery_mark(last.round + RECOVERY_GAP))
     await a.run(a.db.move(NEW))
     db = (await start_at(world, "c", NEW)).db
     await db.put("later", 1)
@@ -91,8 +88,8 @@ async def test_a_move_does_not_go_past_saved_writes(world):
     b = await put_back_over_saved_writes(world)
     with pytest.raises(Unavailable, match="bucketlog recover"):
         await b.run(b.db.move(NEW))
-    await recover_to(b, NEW)
-    assert set(await records((await start_at(world, "c", NEW)).db)) == {"first", "saved", "saved too"}
+    await recover_to(b, THIRD)
+    assert set(await records((await start_at(world, "c", THIRD)).db)) == {"first", "saved", "saved too"}
 
 
 @pytest.mark.parametrize("to", [None, NEW])

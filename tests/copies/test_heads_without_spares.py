@@ -9,7 +9,7 @@ from copies.test_rival_rounds import in_step
 from spare_helpers import older_put, older_store
 from upkeep_helpers import ON_REQUEST, fill, joined_records
 
-from bucketlog import Conflict, NeedsUpgrade, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, JoinRefused, NeedsUpgrade, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -121,7 +121,7 @@ async def test_an_unsaved_write_on_a_head_that_was_put_back_blocks_no_recovery(w
 
 
 @virtual
-async def test_the_anchor_of_a_recovery_that_was_given_up_stops_no_store_that_moves_there(world):
+async def test_no_store_moves_onto_a_recovery_that_was_given_up(world):
     (behind, ahead), _ = await in_step(world, "behind", "ahead")
     earlier = dict(world.bucket.objects)
     for number in range(20):
@@ -133,7 +133,8 @@ async def test_the_anchor_of_a_recovery_that_was_given_up_stops_no_store_that_mo
     ahead.machine.reboot()
     recovering.cancel()
     await asyncio.sleep(3600)
-    await behind.db.move(NEW)
+    with pytest.raises(JoinRefused, match="unfinished recovery"):
+        await behind.db.move(NEW)
     assert await behind.db.put("k", 1)
 
 
@@ -188,6 +189,7 @@ async def test_a_paused_recovery_stops_no_store_that_has_moved_there_meanwhile(w
         await operator.db.put("lost", number)
     world.bucket.objects = earlier
     resume = await pause_in_its_upload(world, operator, NEW)
+    world.bucket.place(NEW).objects.clear()  # or the move would be refused
     await behind.db.move(NEW)
     await behind.db.put("k", 1)
     with pytest.raises(Conflict):

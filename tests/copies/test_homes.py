@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from places import FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
+from places import FAR, HOME, NEW, THIRD, contents, copy_by_hand, recover_to, start_at
 from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, records, recover
 
 from bucketlog import Conflict, NotLive
@@ -139,7 +139,7 @@ async def test_a_checkout_with_another_name_for_the_server_writes_on_through_a_m
 
 
 @virtual
-async def test_a_copy_is_promoted_only_deliberately():
+async def test_a_copy_is_recovered_from_only_deliberately():
     with World(tuning=ON_REQUEST) as world:
         a = await world.start("a")
         await fill(a.db, 5)
@@ -148,8 +148,9 @@ async def test_a_copy_is_promoted_only_deliberately():
         with pytest.raises(NotLive, match="recover --to"):
             await recover_to(b, None)
         with pytest.raises(Conflict, match="healthy"):
-            await recover_to(b, NEW)
-        assert "NOT checked or closed" in (await recover_to(b, NEW, force=True)).finding
+            await recover_to(b, THIRD)
+        assert "NOT checked or closed" in (await recover_to(b, THIRD, force=True)).finding
+        b = await start_at(world, "b", THIRD)
         assert (await b.db.put("k", 1)).commit > 10**9 > (await a.db.put("k", 2)).commit
         with pytest.raises(Conflict, match="healthy"):
             await recover(a)

@@ -7,7 +7,7 @@ from copies.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover
 from copies.test_left_out import lose_footprints
 from upkeep_helpers import ON_REQUEST, until
 
-from bucketlog import Diverged, InvalidInput, JobDefinition, Unavailable, Unfinished
+from bucketlog import InvalidInput, JobDefinition, JoinRefused, Unavailable, Unfinished
 from bucketlog.bucket.interface import Page
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog.jobs.output.output import folder_of
@@ -160,9 +160,8 @@ async def test_a_move_onto_a_backup_drops_what_the_store_has_erased():
         assert erased and not erased & set(place.keys())
 
 
-@pytest.mark.parametrize("target", [BACKUP, NEW])
 @virtual
-async def test_a_recovery_from_a_backup_drops_the_output_of_a_job_that_was_deleted_since(target):
+async def test_a_recovery_from_a_backup_drops_the_output_of_a_job_that_was_deleted_since():
     with World(tuning=ON_REQUEST) as world:
         a = await world.start("a", follow=False)
         await run_job(world, "deleted")
@@ -172,8 +171,8 @@ async def test_a_recovery_from_a_backup_drops_the_output_of_a_job_that_was_delet
         await a.db.backup(BACKUP)
         await a.db.jobs.delete("deleted")
         world.bucket.delete("head")
-        await recover_to(a, target)
-        assert deleted and kept and outputs(world.bucket.place(target)).keys() == kept
+        await recover_to(a, NEW, output_from=BACKUP)
+        assert deleted and kept and outputs(world.bucket.place(NEW)).keys() == kept
 
 
 @pytest.mark.parametrize("errand", ["backup", "move"])
@@ -245,21 +244,22 @@ async def lose_the_store_long_after_a_backup(world):
     await run_job(world, "deleted")
     await a.db.put("shared", 1)
     await a.db.backup(BACKUP)
+    earlier = dict(world.bucket.objects)
     await a.db.jobs.delete("deleted")
     for n in range(300):
         await a.db.put("k", n)
     await asyncio.sleep(5)
     world.bucket.objects.clear()
     lose_footprints(a)
-    return a, kept
+    return a, kept, earlier
 
 
 @virtual
 async def test_the_advice_to_recover_at_an_empty_prefix_keeps_a_backups_output():
     with World(tuning=ON_REQUEST) as world:
-        a, kept = await lose_the_store_long_after_a_backup(world)
+        a, kept, _ = await lose_the_store_long_after_a_backup(world)
         before = contents(world.bucket.place(BACKUP))
-        with pytest.raises(Diverged, match=f"--output-from {BACKUP}"):
+        with pytest.raises(JoinRefused, match=f"--output-from {BACKUP}"):
             await recover_to(a, BACKUP)
         assert "output of 1 of" in (await recover_to(a, NEW, dry_run=True)).finding
         with pytest.raises(InvalidInput, match="no backup"):
@@ -272,10 +272,11 @@ async def test_the_advice_to_recover_at_an_empty_prefix_keeps_a_backups_output()
 @virtual
 async def test_an_erasure_drops_the_output_that_a_recovery_had_to_keep():
     with World(tuning=ON_REQUEST) as world:
-        a, kept = await lose_the_store_long_after_a_backup(world)
-        await recover_to(a, BACKUP, discard=True)
-        await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
-        assert outputs(world.bucket.place(BACKUP)) == kept != {}
+        a, kept, earlier = await lose_the_store_long_after_a_backup(world)
+        world.bucket.objects = earlier
+        await recover_to(a, None, discard=True)
+        await (await start_at(world, "c", HOME)).db.gc(keep_history=0)
+        assert outputs(world.bucket) == kept != {}
 
 
 @pytest.mark.parametrize("is_first", [True, False])

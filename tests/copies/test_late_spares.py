@@ -9,7 +9,7 @@ from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET
 from upkeep_helpers import ON_REQUEST, fill, records
 
-from bucketlog import Conflict, Error, NotLive, OutcomeUnknown, Unavailable, aio
+from bucketlog import Conflict, Error, JoinRefused, NotLive, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -292,7 +292,7 @@ async def test_a_write_is_not_called_saved_after_a_recovery_that_could_store_no_
 
 
 @virtual
-async def test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens():
+async def test_a_forced_recovery_in_a_moves_copy_does_not_stop_the_store_that_the_move_then_opens():
     async def kill_at(swap, node, work):
         node.spawn(work)
         await swap.reached()
@@ -306,8 +306,8 @@ async def test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_m
         opening = new.inject("hang", "PUT", "head", when=lambda _: HOME not in open_places(world))
         await kill_at(opening, a, a.db.move(NEW, endpoint=FAR))
         b = await start_at(world, "b", NEW, FAR, follow=False)
-        forcing = aio.recover(b.machine.path, to=NEW, force=True, environment=b.env, bucket=b.bucket)
-        await kill_at(new.inject("hang", "PUT", "head"), b, forcing)
+        with pytest.raises(JoinRefused, match="empty prefix"):  # its checkout cannot see that the move is under way
+            await recover_to(b, NEW, force=True)
         await (await world.start("a", follow=False)).db.move(NEW, endpoint=FAR)
         db = (await start_at(world, "c", NEW, FAR)).db
         await db.put("later", 1)

@@ -17,7 +17,7 @@ from upkeep_helpers import (
     spares_in,
 )
 
-from bucketlog import Conflict, Diverged, Error, Unavailable, Unfinished
+from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -105,31 +105,9 @@ async def test_a_checkout_from_before_a_rollback_does_not_overwrite_the_backup(o
         a, b = await forked(world, ours, theirs)
         await b.db.backup(BACKUP)
         world.bucket.objects.clear()
-        with pytest.raises(Diverged, match=f"{BACKUP} holds commits up to {theirs + 1}"):
-            await recover_to(a, BACKUP)
+        with pytest.raises(JoinRefused, match="empty prefix"):
+            await recover_to(a, BACKUP, discard=True)
         assert await records((await start_at(world, "c", BACKUP)).db) == await kept_records(b)
-
-
-@pytest.mark.parametrize("keys", [1, 50])
-@pytest.mark.parametrize("is_rolled_back", [False, True])
-@virtual
-async def test_the_records_of_a_backup_far_behind_choose_only_the_advice(is_rolled_back, keys):
-    with World(tuning=ON_REQUEST) as world:
-        a, b = await idle(world, "a", "b")
-        await a.db.put("shared", 1)
-        earlier = dict(world.bucket.objects)
-        await fill(a.db, 5, prefix="backed up")
-        await a.db.backup(BACKUP)
-        if is_rolled_back:
-            world.bucket.objects = earlier
-        await fill(b.db, 45, keys)
-        await b.db.snapshot()
-        await b.db.gc(keep_history=0)
-        world.bucket.objects.clear()
-        lose_footprints(b)
-        assert (await recover_to(b, BACKUP, dry_run=True)).abandoned_commit == 6
-        with pytest.raises(Diverged, match="a checkout that has them" if is_rolled_back else "records fit"):
-            await recover_to(b, BACKUP)
 
 
 @pytest.mark.parametrize("reset", ["import", "rewind", "recovery"])
@@ -260,7 +238,9 @@ async def test_a_checkout_of_a_rehearsal_does_not_take_the_store_for_rolled_back
 @virtual
 async def test_a_recovery_replays_a_backup_whose_snapshot_is_damaged(folder):
     with World(tuning=ON_REQUEST) as world:
-        a, behind = await idle(world, "a", "behind")
+        [a] = await idle(world, "a")
+        await a.db.backup(BACKUP)
+        behind = await start_at(world, "behind", BACKUP, follow=False)
         await fill(a.db, 30)
         await a.db.snapshot()
         expected, place = await records(a.db), world.bucket.place(BACKUP)
@@ -269,7 +249,7 @@ async def test_a_recovery_replays_a_backup_whose_snapshot_is_damaged(folder):
         for key in place.keys("lineages/"):
             if f"/{folder}/" in key:
                 place.write(key, place.read(key)[::-1])
-        await recover_to(behind, BACKUP)
+        await recover_to(behind, NEW)
         assert await joined_records(world) == expected
 
 
@@ -332,24 +312,6 @@ async def test_a_state_that_came_back_from_before_a_rewind_is_in_doubt_until_it_
             await recover_to(a, None)
         await recover_to(a, None, discard=True)
         assert await joined_records(world) == held
-
-
-@pytest.mark.parametrize("old_place", ["healthy", "without its head"])
-@pytest.mark.parametrize("history", ["kept", "erased"])
-@virtual
-async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_deleted(history, old_place):
-    with World(tuning=ON_REQUEST) as world:
-        [a] = await idle(world, "a")
-        await a.db.put("token", 1)
-        await a.db.backup(BACKUP)
-        await a.db.delete("token")
-        await fill(a.db, 60)
-        if history == "erased":
-            await a.db.snapshot()
-            await a.db.gc(keep_history=0)
-        if old_place != "healthy":
-            world.bucket.delete("head")
-        assert (await recover_to(a, BACKUP, force=old_place == "healthy")).abandoned_commit is None
 
 
 @virtual
@@ -565,7 +527,7 @@ async def test_a_write_since_a_rollback_past_a_rewind_is_seen_though_the_date_we
 
 
 @virtual
-async def test_a_backup_of_another_history_is_not_known_by_its_records():
+async def test_a_backup_of_another_history_is_left_as_it_is():
     with World(tuning=ON_REQUEST) as world:
         a, b = await idle(world, "a", "b")
         await b.db.put("balance", 0)
@@ -578,7 +540,7 @@ async def test_a_backup_of_another_history_is_not_known_by_its_records():
         await asyncio.sleep(5)
         world.bucket.objects.clear()
         before = contents(world.bucket.place(BACKUP))
-        with pytest.raises(Diverged, match="empty prefix"):
+        with pytest.raises(JoinRefused, match="empty prefix"):
             await recover_to(b, BACKUP)
         await recover_to(b, NEW)
         assert contents(world.bucket.place(BACKUP)) == before

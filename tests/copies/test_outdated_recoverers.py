@@ -81,11 +81,11 @@ async def test_later_commits_in_the_backup_that_is_named_for_output_are_not_pass
     await a.db.put("saved", 1)
     await a.run(a.db.backup(BACKUP))
     roll_back(world.bucket, {})
-    with pytest.raises(Conflict, match=f"--to {BACKUP}"):
+    with pytest.raises(Conflict, match="in a checkout of it"):
         await recover_to(op, NEW, output_from=BACKUP)
     assert "DISCARDED" in (await recover_to(op, NEW, output_from=BACKUP, discard=True, dry_run=True)).finding
-    await recover_to(op, BACKUP)
-    assert (await (await start_at(world, "new", BACKUP)).db.get("saved")).exists
+    await recover_to(await start_at(world, "reader", BACKUP), NEW)
+    assert (await (await start_at(world, "new", NEW)).db.get("saved")).exists
 
 
 @virtual

@@ -85,14 +85,16 @@ async def test_a_recovery_closes_the_place_that_an_unfinished_move_was_going_bac
 @virtual
 async def test_a_backup_bridges_the_way_to_the_segments_of_a_store_that_lost_its_head():
     with World(tuning=ON_REQUEST) as world:
-        a, behind = await world.start("a", follow=False), await world.start("behind", follow=False)
+        a = await world.start("a", follow=False)
+        await a.db.backup(BACKUP)
+        behind = await start_at(world, "behind", BACKUP, follow=False)
         await collect_a_rewind(a.db)
         await a.db.backup(BACKUP)
         await a.db.put("after the backup", 1)
         await fill(a.db, 40, prefix="sealing it")
         world.bucket.delete("head")
-        await recover_to(behind, BACKUP)
-        assert "after the backup" in await records(behind.db)
+        await recover_to(behind, NEW)
+        assert "after the backup" in await records((await start_at(world, "c", NEW)).db)
 
 
 @pytest.mark.parametrize("recovered", ["from the backup", "in place"])
@@ -135,7 +137,9 @@ async def test_a_copy_that_lost_its_head_does_not_come_alive(made_by, loss):
         with pytest.raises(NotLive, match=f"of the store at {HOME}"):
             await recover_to(b, None)
         for target in url, NEW:
-            with pytest.raises(NotLive if endpoint else Conflict):
+            with pytest.raises(
+                JoinRefused if target == url and loss != "emptied" else NotLive if endpoint else Conflict
+            ):
                 await recover_to(b, target)
         assert everything(world) == before
 
@@ -147,22 +151,23 @@ async def test_a_checkout_that_never_noted_its_place_recovers_only_by_force():
         await fill(a.db, 5)
         (a.machine.path / ".bucketlog/home").unlink()
         world.bucket.delete("head")
-        for target in None, HOME, NEW:
+        for target in None, NEW:
             with pytest.raises(NotLive, match="never noted"):
                 await recover_to(a, target)
-        await recover_to(a, HOME, force=True)
-        assert len(await records((await world.start("b")).db)) == 5
+        await recover_to(a, NEW, force=True)
+        assert len(await records((await start_at(world, "b", NEW)).db)) == 5
 
 
-@pytest.mark.parametrize("came_by", ["following a move", "promoting a backup", "an earlier release's note"])
+@pytest.mark.parametrize("came_by", ["following a move", "recovering from a backup", "an earlier release's note"])
 @virtual
 async def test_a_checkout_that_has_not_written_at_the_home_can_recover_it(came_by):
     with World(tuning=ON_REQUEST) as world:
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
         await fill(a.db, 5)
-        await a.db.backup(NEW)
-        if came_by == "promoting a backup":
-            await recover_to(b := await start_at(world, "c", NEW, follow=False), NEW, force=True)
+        await a.db.backup(BACKUP)
+        if came_by == "recovering from a backup":
+            await recover_to(await start_at(world, "c", BACKUP, follow=False), NEW, force=True)
+            b = await start_at(world, "c", NEW, follow=False)
         else:
             await a.db.move(NEW)
         await b.db.sync()
@@ -196,7 +201,7 @@ async def test_a_recovery_needs_force_to_pass_a_place_that_it_cannot_check(old_p
 
 @pytest.mark.parametrize("target", ["a backup of its later home", "a place on another server that it has left"])
 @virtual
-async def test_the_new_place_can_show_that_the_store_is_live_elsewhere(target):
+async def test_no_second_store_starts_at_a_place_of_one_that_is_live_elsewhere(target):
     with World(tuning=ON_REQUEST) as world:
         a, stale = await world.start("a", follow=False), await world.start("stale", follow=False)
         await fill(a.db, 5)
@@ -208,7 +213,7 @@ async def test_the_new_place_can_show_that_the_store_is_live_elsewhere(target):
         else:
             await db.backup(BACKUP)
             world.bucket.objects.clear()
-        with pytest.raises(Conflict, match="healthy"):
+        with pytest.raises(JoinRefused, match="empty prefix"):
             await recover_to(stale, NEW if endpoint else BACKUP, endpoint=endpoint)
         assert len(open_places(world)) == 1
 

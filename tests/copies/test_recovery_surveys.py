@@ -5,7 +5,7 @@ from places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from test_left_out import idle
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, records
 
-from bucketlog import Conflict, NotLive, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, JoinRefused, NotLive, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -27,7 +27,7 @@ async def test_a_dry_run_leaves_a_checkout_of_a_backup_as_it_was():
 
 
 @virtual
-async def test_a_dry_run_at_a_rehearsals_backup_does_not_bring_its_records_into_the_store():
+async def test_a_recovery_at_a_rehearsals_backup_does_not_bring_its_records_into_the_store():
     with World(tuning=ON_REQUEST) as world:
         real, drill = await idle(world, "real", "drill")
         await drill.db.put("k", "real")
@@ -36,7 +36,8 @@ async def test_a_dry_run_at_a_rehearsals_backup_does_not_bring_its_records_into_
         db = (await start_at(world, "drill", NEW, follow=False)).db
         await db.put("k", "drill")
         await db.backup(BACKUP)
-        await recover_to(real, BACKUP, force=True, dry_run=True)
+        with pytest.raises(JoinRefused):
+            await recover_to(real, BACKUP, force=True)
         assert await kept_records(real) == before
         with pytest.raises(Conflict, match="healthy"):
             await recover_to(real, None)

@@ -8,11 +8,11 @@ import os
 from contextlib import suppress
 
 import pytest
-from places import BACKUP, open_places
+from places import open_places
 from test_chained_disasters import Story
 from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
 
-from bucketlog import Conflict, Diverged, Error, HistoryGone, JoinRefused, Unavailable
+from bucketlog import Conflict, Diverged, Error, HistoryGone, Unavailable
 from bucketlog.local.folder import kept_copies
 from bucketlog.protocol import names
 from bucketlog.protocol.position import RECOVERY_GAP
@@ -58,9 +58,9 @@ class Saga(Story):
             return False
         if rng.random() < 0.5:
             await self.give_up_on_a_recovery(rng.choice(nodes))
-        node, target = rng.choice(nodes), rng.choice([None, None, BACKUP if self.url != BACKUP else None])
+        node, target = rng.choice(nodes), rng.choice([None, None, f"{self.url}-next"])
         own = set(await kept_records(node))
-        survived = survived | own | (self.backed_up if target else set())
+        survived = survived | own
         if is_killed := rng.random() < 0.3:
             with suppress(Error):
                 await self.recover(node, target, killed_after_s=rng.uniform(0, 3))
@@ -86,11 +86,6 @@ class Saga(Story):
         if open_places(self.world) != [url]:
             return False
         return [commit.kind async for commit in (await self.join(url)).db.log(limit=1)] == ["recover"]
-
-    async def back_up(self, db):
-        if self.url != BACKUP:
-            with suppress(JoinRefused):
-                await super().back_up(db)
 
     async def require_no_silent_loss(self):
         db = (await self.join(self.url)).db

@@ -1,12 +1,12 @@
 """What an interrupted command left at a place, and no pruning reaches, must not keep an erased value unnoticed."""
 
 import pytest
-from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_erasure_after_recovery import backed_up, erase, holding, leave_a_rehearsal_in
 from maintenance.test_erasure import SECRET
 from places import BACKUP, HOME, NEW, contents, open_places, recover_to, start_at
 from test_left_out import idle
 
-from bucketlog import Conflict, JoinRefused, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog import Conflict, JoinRefused, Unavailable, Unfinished
 from bucketlog.protocol.places import backup_head
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -87,10 +87,7 @@ async def test_a_move_back_is_not_resumed_after_a_recovery(was_tried, is_like_mi
 async def test_a_backup_with_the_upload_of_an_unfinished_recovery_is_kept_current_but_fails():
     with World() as world:
         a, place = await backed_up(world)
-        place.inject("internal", "PUT", "head")
-        with pytest.raises(OutcomeUnknown):
-            await recover_to(await start_at(world, "r", BACKUP, follow=False), BACKUP, force=True, timeout=3)
-        place.heal()
+        await leave_a_rehearsal_in(world, place, is_finished=False)
         await a.run(a.db.backup(BACKUP))  # the store has let nothing go yet
         await a.run(erase(a.db))
         with pytest.raises(Unfinished, match="recovery") as failure:

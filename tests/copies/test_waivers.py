@@ -6,7 +6,7 @@ from test_left_out import die_before_opening, forked, idle
 from test_unreadable_objects import OUTPUT
 from upkeep_helpers import ON_REQUEST, joined_records, kept_records
 
-from bucketlog import Conflict, InvalidInput, NotLive, Unavailable
+from bucketlog import Conflict, InvalidInput, JoinRefused, NotLive, Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -62,9 +62,7 @@ async def test_force_spares_the_healthy_store_in_a_checkout_that_knows_only_an_u
     await a.db.put("k", 1)
     world.bucket.place(HOME, FAR).objects = world.bucket.objects
     b, before = await start_at(world, "b", HOME, FAR, follow=False), world.bucket.read("head")
-    with pytest.raises(NotLive, match=f"--without {world.bucket.endpoint}"):
-        await recover_to(b, HOME, force=True)
-    with pytest.raises(Conflict, match="under another name"):
+    with pytest.raises(JoinRefused, match="empty prefix"):
         await recover_to(b, HOME, force=True, without=[world.bucket.endpoint])
     assert world.bucket.read("head") == before
 
@@ -75,7 +73,7 @@ async def test_force_spares_the_healthy_store_under_another_name_for_its_bucket(
     await a.db.put("k", 1)
     world.bucket.place(alias := "s3://access-point/store").objects = world.bucket.objects
     before = world.bucket.read("head")
-    with pytest.raises(Conflict, match="under another name"):
+    with pytest.raises(JoinRefused, match="empty prefix"):
         await recover_to(a, alias, force=True)
     assert world.bucket.read("head") == before
 

@@ -20,19 +20,6 @@ def test_an_older_releases_backup_on_a_server_with_bare_etags_follows_a_change_o
     expect(b"aws:kms" in store.read(f"{url}/copy/traits"), "the backup kept its earlier encryption")
 
 
-@open_bug("tarn-02")
-def test_a_store_that_is_recovered_onto_an_older_backup_keeps_its_newer_key(store, url, tmp_path):
-    bucketlog.init(f"{url}/first", tmp_path / "a", sse="aws:kms", sse_kms_key_id="arn:aws:kms:old")
-    with bucketlog.open(tmp_path / "a", follow=False) as db:
-        db.backup(f"{url}/copy")
-    store.write(f"{url}/first/traits", b'{"sse":"aws:kms","sse_kms_key_id":"arn:aws:kms:key"}')
-    bucketlog.join(f"{url}/first", tmp_path / "b")
-    for key in store.list(f"{url}/first/"):
-        store.delete(key)
-    bucketlog.recover(tmp_path / "b", to=f"{url}/copy")
-    expect(b"aws:kms:key" in store.read(f"{url}/copy/traits"), "the store went back to its earlier key")
-
-
 @open_bug("nutmeg-07")
 def test_an_unencrypted_backup_that_refuses_the_stores_key_is_told_of_traits(store, url, tmp_path):
     bucketlog.init(f"{url}/first", tmp_path)

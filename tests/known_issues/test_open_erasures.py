@@ -5,8 +5,8 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from copies.places import BACKUP, NEW, open_places, recover_to, start_at
-from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.places import NEW, open_places, start_at
+from copies.test_erasure_after_recovery import erase, holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
 from open_bugs import expect, open_bug
@@ -56,20 +56,6 @@ async def test_an_erasure_empties_a_forwarding_address_that_an_older_release_lef
     with suppress(Unfinished):
         await erase((await start_at(world, "b", NEW)).db)
         expect(not holds_secret(world.bucket.read("head")), "the old place's head holds the value")
-
-
-@open_bug("closing-04")
-@virtual
-async def test_a_recovery_onto_a_backup_keeps_no_value_whose_erasure_left_no_trace(world):
-    a, backup = await backed_up(world)
-    await a.db.delete("token")
-    [asleep] = await idle(world, "asleep")
-    await a.run(erase(a.db))
-    await asyncio.sleep(5)
-    world.bucket.objects.clear()
-    await recover_to(asleep, BACKUP, discard=True)
-    assert not (await (await start_at(world, "c", BACKUP)).db.get("token")).exists
-    expect(not holding(backup), "the live store's prefix holds the value")
 
 
 @open_bug("lead-23")

@@ -6,7 +6,13 @@ from random import Random
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_erasure_after_recovery import backed_up, erase, holding
+from copies.test_erasure_after_recovery import (
+    backed_up,
+    erase,
+    holding,
+    leave_a_rehearsal_in,
+    rolled_back_over_an_erasure,
+)
 from copies.test_job_output import outputs, run_job
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, holds_secret
@@ -61,66 +67,54 @@ async def test_upkeep_deletes_what_a_killed_process_sent_before_an_erasure(world
     assert (await (await world.start("d")).db.status()).second_pass_at is None
 
 
-async def killed_as_it_recovers_onto_the_backup(world):
-    a, backup = await backed_up(world)
-    await a.run(erase(a.db))
-    world.bucket.delete("head")
+async def killed_as_it_recovers_from_a_rollback(world):
+    a = await rolled_back_over_an_erasure(world)
     first = a.machine.new_node()
-    backup.on_write = lambda *_: open_places(world) and first.crash()
-    first.spawn(aio.recover(a.machine.path, to=BACKUP, environment=first.env, bucket=first.bucket))
+    world.bucket.on_write = lambda key, _: key == "head" and first.crash()
+    first.spawn(aio.recover(a.machine.path, environment=first.env, bucket=first.bucket))
     await until(lambda: first.crashed)
-    backup.on_write = None
-    assert holding(backup)
-    return backup
+    world.bucket.on_write = None
+    assert holding(world.bucket)
 
 
 @pytest.mark.parametrize("is_asked_for", [True, False])
 @virtual
 async def test_a_collection_finishes_the_purge_of_a_recovery_that_was_killed(world, is_asked_for):
-    backup = await killed_as_it_recovers_onto_the_backup(world)
-    c = await start_at(world, "c", BACKUP)
+    await killed_as_it_recovers_from_a_rollback(world)
+    c = await start_at(world, "c", HOME)
     await (c.db.gc() if is_asked_for else asyncio.sleep(3600))
-    assert not holding(backup)
+    assert not holding(world.bucket)
     assert bool((await c.db.status()).second_pass_at) == is_asked_for  # the erasure's own is not due yet
     await c.db.verify(bucket=True)
 
 
 @virtual
 async def test_a_stated_purge_deletes_nothing_at_another_home_with_the_same_url(world):
-    backup = await killed_as_it_recovers_onto_the_backup(world)
-    await (await start_at(world, "c", BACKUP, follow=False)).db.move(BACKUP, endpoint=FAR)
-    far, key = world.bucket.place(BACKUP, FAR), holding(backup)[0]
-    far.write(key, backup.read(key))
-    await (await start_at(world, "d", BACKUP, FAR)).db.gc()
+    await killed_as_it_recovers_from_a_rollback(world)
+    await (await start_at(world, "c", HOME, follow=False)).db.move(HOME, endpoint=FAR)
+    far, key = world.bucket.place(HOME, FAR), holding(world.bucket)[0]
+    far.write(key, world.bucket.read(key))
+    await (await start_at(world, "d", HOME, FAR)).db.gc()
     assert far.read(key)
 
 
 @virtual
 async def test_a_recovery_that_was_overtaken_takes_back_the_head_that_it_kept(world):
-    a, backup = await backed_up(world)
+    a, _ = await backed_up(world)
+    earlier = dict(world.bucket.objects)
+    await a.db.put("lost", 1)
     [b] = await idle(world, "b")
-    world.bucket.delete("head")
+    await asyncio.sleep(5)
+    world.bucket.objects = earlier
     keeping = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/heads/" in key)
-    slow = asyncio.ensure_future(recover_to(b, BACKUP, timeout=300))
+    slow = asyncio.ensure_future(recover_to(b, None, timeout=300))
     await keeping.reached()
-    await recover_to(a, BACKUP)
-    await erase((await start_at(world, "c", BACKUP)).db)
+    await recover_to(a, None)
+    await erase((await start_at(world, "c", HOME)).db)
     world.bucket.heal()
     with pytest.raises(Conflict):
         await slow
-    assert not holding(backup)
-
-
-@virtual
-async def test_a_recovery_that_cannot_know_of_an_erasure_says_that_the_older_objects_stay(world):
-    a, backup = await backed_up(world)
-    await a.db.delete("token")
-    [asleep] = await idle(world, "asleep")
-    await a.run(erase(a.db))
-    world.bucket.objects.clear()
-    assert "gc --keep-history 0" in (await recover_to(asleep, BACKUP, discard=True)).finding
-    await (await start_at(world, "c", BACKUP)).db.gc(keep_history=0)
-    assert not holding(backup)
+    assert not holding(world.bucket)
 
 
 @virtual
@@ -148,11 +142,7 @@ async def test_an_erasure_only_warns_of_a_former_place_that_it_may_not_read(worl
 @virtual
 async def test_a_backup_names_a_finished_rehearsal_whose_head_was_put_back(world):
     a, backup = await backed_up(world)
-    head, rehearser = backup.read("head"), await start_at(world, "r", BACKUP, follow=False)
-    folder = f"lineages/{(await recover_to(rehearser, BACKUP, force=True)).lineage}/"
-    await rehearser.db.put("rehearsed", 1)
-    await rehearser.db.close()
-    backup.write("head", head)
+    folder = await leave_a_rehearsal_in(world, backup, is_finished=True)
     await a.run(erase(a.db))
     with pytest.raises(Unfinished, match=f"delete {folder} there"):
         await a.run(a.db.backup(BACKUP))
@@ -289,15 +279,15 @@ async def test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs(wor
     await writing
     await a.db.gc(keep_history=0)
     await b.db.sync()
+    earlier = dict(world.bucket.objects)
+    await b.db.put("ours", 1)
+    world.bucket.objects = earlier
     await a.db.put("left out", 1)
-    await a.run(a.db.backup(BACKUP))
     [attachment] = [key for frame in head_of(world).frames for key in frame.attachment_keys()]
-    world.bucket.objects.clear()
-    await recover_to(b, BACKUP, discard=True)
-    backup = world.bucket.place(BACKUP)
-    assert backup.read(attachment) and any("/heads/" in key for key in backup.objects)
-    await second_pass((await start_at(world, "c", BACKUP, follow=False)).db)
-    assert backup.read(attachment), "the kept head's attachment was deleted"
+    await recover_to(b, None, discard=True)
+    assert world.bucket.read(attachment) and any("/heads/" in key for key in world.bucket.objects)
+    await second_pass((await start_at(world, "c", HOME, follow=False)).db)
+    assert world.bucket.read(attachment), "the kept head's attachment was deleted"
 
 
 async def erased_before_a_late_upload(world):

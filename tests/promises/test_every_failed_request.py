@@ -50,8 +50,8 @@ async def recover(node):
     await aio.recover(node.machine.path, **options(node))
 
 
-async def recover_onto_the_backup(node):
-    await aio.recover(node.machine.path, to=BACKUP, **options(node))
+async def recover_elsewhere(node):
+    await aio.recover(node.machine.path, to=NEW, output_from=BACKUP, **options(node))
 
 
 def lose_head(world, _):
@@ -87,7 +87,7 @@ COMMANDS = {
     "recover a lost head": ("owner", lose_head, recover, HOME),
     "recover a damaged head": ("behind", damage_head, recover, HOME),
     "recover a rollback": ("owner", roll_back, recover, HOME),
-    "recover onto the backup": ("owner", lose_everything, recover_onto_the_backup, BACKUP),
+    "recover elsewhere": ("owner", lose_everything, recover_elsewhere, NEW),
     "upgrade": ("checkout", None, opened(lambda db: db.upgrade(force=True)), HOME),
 }
 

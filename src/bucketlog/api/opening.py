@@ -126,6 +126,8 @@ async def recover_async(
     discard: bool = False,
     without: Sequence[str] = (),
     output_from: str | None = None,
+    sse: str | None = None,
+    sse_kms_key_id: str | None = None,
     plan: Recovery | None = None,
     dry_run: bool = False,
     message: str = "",
@@ -142,10 +144,11 @@ async def recover_async(
     `plan` is the result of a dry run. It agrees to the commits that this would discard, and to its other `effects`.
     Any further effect raises `Conflict`.
 
-    `to` starts it at another URL, which is empty or holds a backup or copy, with `endpoint` and `profile` as in
-    `backup`. The old place is closed. If it cannot be checked, that raises `NotLive`. `force` goes on even then, or
-    if the old place is live, and does not close it. `output_from` is a backup on the new place's server, from which
-    jobs' shared output is taken too.
+    `to` starts it at another URL, with `endpoint` and `profile` as in `backup`. That must be empty, unless a move or a
+    recovery there was interrupted. The old place is closed. If it cannot be checked, that raises `NotLive`. `force`
+    goes on even then, or if the old place is live, and does not close it. `output_from` is a backup on the new place's
+    server, from which jobs' shared output is taken too. `sse` and `sse_kms_key_id` are as in `init`, or "none". They
+    are needed only if the settings of encryption that it finds disagree.
     """
     from bucketlog.copies.unlisted import late_in, shared_in
     from bucketlog.jobs.output.output import pruned_in
@@ -155,9 +158,9 @@ async def recover_async(
     from bucketlog.resets.waivers import Waivers
 
     message = require_message(message)
-    if to is None and (force or endpoint is not None or profile is not None):
+    if to is None and (force or any(each is not None for each in (endpoint, profile, sse, sse_kms_key_id))):
         raise InvalidInput(
-            "An endpoint, a profile and force are for a recovery at another place. Give --to URL, or to=."
+            "An endpoint, a profile, sse and force are for a recovery at another place. Give --to URL, or to=."
         )
     if output_from is not None and (to is None or not isinstance(output_from, str)):
         raise InvalidInput("--output-from, or output_from=, takes a backup's URL, and needs --to URL, or to=.")
@@ -165,6 +168,8 @@ async def recover_async(
         raise InvalidInput("`without` must be a list of the names that errors gave.")
     if plan is not None and (discard or not isinstance(plan, Recovery)):
         raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
+    is_chosen = sse is not None or sse_kms_key_id is not None
+    encryption = Traits(None if sse == "none" else sse, sse_kms_key_id) if is_chosen else None
     waivers, outputs = Waivers(force, discard, without, plan), JobOutputs(shared_in, late_in, pruned_in)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
@@ -172,7 +177,7 @@ async def recover_async(
             fences, empty = ambient_fences(checkout), partial(empty_mirrors_left, checkout)
             with naming_writes():
                 recovery = await recover(
-                    checkout, message, dry_run, fences, target, waivers, outputs, output_from, empty
+                    checkout, message, dry_run, fences, target, waivers, outputs, output_from, encryption, empty
                 )
                 seen = checkout.health.header
                 if not (dry_run or (seen and seen.position.lineage.hex() == recovery.lineage)):

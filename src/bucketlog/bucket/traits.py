@@ -77,6 +77,10 @@ class TraitSource:
         self._note: Path | None = None
         self._reading_ahead: asyncio.Task[None] | None = None
 
+    @property
+    def noted(self) -> Traits | None:
+        return self.known or self._before_move
+
     def choose(self, traits: Traits) -> None:
         """For a new store. With no key, or with an alias, KMS would pick one from the account of whoever writes."""
         if traits.sse == KMS and not (traits.sse_kms_key_id or "").startswith("arn:"):
@@ -157,7 +161,7 @@ class TraitSource:
             found = found if isinstance(found, Unknown) else replace(found, bare_etags=False)  # it is another server's
         if isinstance(found, Unknown):
             return found
-        self.known, self._is_doubted = found or self.known or self._before_move or Traits(), False
+        self.known, self._is_doubted = found or self.noted or Traits(), False
         if self._note is not None:
             self.note_in(self._note.parent)
         return self.known

@@ -45,11 +45,11 @@ from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.places import Forward, Home, backup_head
+from bucketlog.protocol.places import Forward, Home, backup_head, recovery_reservation
 from bucketlog.protocol.segments import SegmentRef, decode_segment
 from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
-from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs, sound_outputs
+from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs, sound_outputs
 from bucketlog.resets.scratch_checkout import records_at
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
@@ -326,7 +326,7 @@ class Copier:
     async def copy_outputs(self, prefixes: Iterable[str], shared: Iterable[str] = ()) -> None:
         """`shared` has the last object of each output that the listing must not leave out."""
         listed = await list_outputs(self._source, prefixes)
-        await require_listed(self._source, shared, listed)
+        listed |= await find_unlisted(self._source, shared, listed)
         there = [entry for key, entry in listed.items() if key in self._listed and key not in self._sound]
         kept = await sound_outputs(self._to, there, self._may_stay)
         self._sound.update(kept)
@@ -377,6 +377,8 @@ class Copier:
                 await retry.pause()
         if found.store_id != self._store_id:
             raise occupied(to.bucket, "another store" if found.store_id else "a damaged head")
+        if found.body == recovery_reservation(self._store_id):
+            raise occupied(to.bucket, "an unfinished recovery")
         if found.forward and not (reopens and await self._has_left(found.forward, found.last_head)):
             raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")
         if found.head:

@@ -54,13 +54,13 @@ def describe_copy(bucket: Bucket, home: Home) -> tuple[str, str]:
             f"{home.shown_endpoints}, and takes no write, lease or job",
             f"Work in the original. If this is another name for its server, run `bucketlog endpoints --add {here}` "
             "there, or here with --force if the old names are gone. If it is a copy and the original is lost, "
-            f"`bucketlog recover --to {bucket.url} --force` makes it live.",
+            "`bucketlog recover --to EMPTY-PREFIX --force` starts the store again from it.",
         )
     server = "" if home.lists(bucket.endpoint) else f" on {home.shown_endpoints}"
     return (
         f"{bucket.url} is a {'backup' if home.is_backup else 'copy'} of the store at {home.url}{server}, "
         "so it takes no write, lease or job",
-        f"Work in the original. If that is lost, `bucketlog recover --to {bucket.url}` makes this one live.",
+        "Work in the original. If that is lost, `bucketlog recover --to EMPTY-PREFIX` starts it again from this one.",
     )
 
 

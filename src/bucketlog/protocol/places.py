@@ -151,6 +151,15 @@ def backup_head(store_id: bytes, head: bytes = b"") -> bytes:
     return wrap(Kind.BACKUP, store_id, NO_LINEAGE, b"") + head
 
 
+def recovery_reservation(store_id: bytes) -> bytes:
+    """Like a first backup's, but a recovery may go on among the objects there, and a backup may not."""
+    return wrap(Kind.BACKUP, store_id, b"recovery", b"")
+
+
+def is_reservation(data: bytes) -> bool:
+    return kind_of(data) == Kind.BACKUP and len(data) == ENVELOPE_BYTES
+
+
 def plain_head(data: bytes) -> bytes:
     """A live store's `head`, or a backup's without the envelope before it."""
     if forward := forward_in(data):
@@ -161,5 +170,5 @@ def plain_head(data: bytes) -> bytes:
         return data
     unwrap_first(Kind.BACKUP, data)
     if len(data) == ENVELOPE_BYTES:
-        raise Corrupt("a first backup to this place has not finished")
+        raise Corrupt("a first backup to this place has not finished, or else a recovery")
     return data[ENVELOPE_BYTES:]

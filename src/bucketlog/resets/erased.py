@@ -1,10 +1,10 @@
-"""A place that the store goes back to must not keep what the store has erased since. Collection would not delete it,
-since it spares whatever a recovery left behind.
+"""A place that was rolled back, or that a move goes back to, must not keep what the store has erased since. Collection
+would not delete it, since it spares whatever a recovery left behind.
 """
 
 import math
-from collections.abc import Collection, Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import Mapping, Sequence
+from contextlib import aclosing, suppress
 
 from msgspec import Struct, json
 
@@ -21,7 +21,6 @@ from bucketlog.protocol.places import Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.records import Writes
 from bucketlog.resets.head_status import examine
-from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.trail import read_collected_rounds
 
 
@@ -29,8 +28,8 @@ class Dropped(Struct, frozen=True):
     """The history that the store has let go."""
 
     erased: int  # the last round of it, by the store's own note
-    collected: int  # by the trail, which also shows a shortened history, and the erasures of releases that made no note
-    kept_since: float  # a collection of what is older than this erases nothing
+    collected: int = 0  # by the trail, which also shows a shortened history, and erasures that made no note
+    kept_since: float = 0  # a collection of what is older than this erases nothing
     lineages: Sequence[Lineage] = ()  # the store's, for the recoveries among them
 
     def spares(self, last_round: int) -> bool:
@@ -60,20 +59,17 @@ class Purge(Struct, frozen=True):
     """What a recovery deletes at its place, once it has landed and so refers to nothing older."""
 
     first_round: int
-    lineages: Collection[bytes] | None = None  # at a place that may also hold another store's objects
 
-    def takes(self, key: str, round: int) -> bool:
-        is_ours = self.lineages is None or (key.startswith(names.LINEAGES) and names.lineage_of(key) in self.lineages)
-        return is_ours and round >= self.first_round
+    def takes(self, round: int) -> bool:
+        return round >= self.first_round
 
     async def find(self, client: BucketClient, floor: int) -> dict[str, int]:
         rounds = await rounds_below(client, floor) | await rounds_below(client, floor, names.INBOX)
-        return {key: round for key, round in rounds.items() if self.takes(key, round)}
+        return {key: round for key, round in rounds.items() if self.takes(round)}
 
     def stating(self, time: float, home_id: float, held_round: int, floor: int) -> Writes:
         """For the recovery's own round, since its process may be killed once that has landed."""
-        lineages = None if self.lineages is None else sorted(self.lineages)
-        stated = _StatedPurge(time, home_id, self.first_round, held_round, floor, lineages)
+        stated = _StatedPurge(time, home_id, self.first_round, held_round, floor)
         return Writes([RECOVERED_PLACE], [json.encode(stated)])
 
     async def run(self, client: BucketClient, floor: int) -> None:
@@ -91,7 +87,7 @@ class _StatedPurge(SecondPass, frozen=True):
     first_round: int
     held_round: int
     floor: int
-    lineages: list[bytes] | None
+    lineages: list[bytes] | None = None  # set by 0.4.0 at a place that may also hold another store's objects
 
     def may_be_a_late_spare(self, key: str, round: int) -> bool:
         return "/segments/" in key and self.held_round < round < self.held_round + RECOVERY_GAP // 2
@@ -101,47 +97,33 @@ async def finish_purge(checkout: Checkout) -> None:
     if not (entry := await checkout.read(lambda view: view.get(RECOVERED_PLACE), None)):
         return
     stated = json.decode(entry[0], type=_StatedPurge)
+    if stated.lineages is not None:
+        return
     async with aclosing(checkout.client.at(checkout.url)) as place:  # which follows no move
         if (home := (await checkout.head()).index.home) and (home.id, home.url) == (stated.home, place.bucket.url):
-            found = await Purge(stated.first_round, stated.lineages).find(place, stated.floor)
+            found = await Purge(stated.first_round).find(place, stated.floor)
             await place.delete([key for key, round in found.items() if not stated.may_be_a_late_spare(key, round)])
 
 
 def plan_purge(
-    dropped: Dropped,
-    rounds: Mapping[str, int],
-    copy: Head | None,
-    held_round: int,
-    last_round: int,
-    is_ours: bool = True,
+    dropped: Dropped, rounds: Mapping[str, int], copy: Head | None, held_round: int, last_round: int, first_round: int
 ) -> Purge | None:
-    """For a recovery from `held_round`, at a place with those objects, that last `head`, and its `last_round`.
-
-    Unless its history `is_ours`, that may be one which a rollback has cut off.
-    """
-    older = {key: round for key, round in rounds.items() if round <= held_round}
-    if is_ours and dropped.is_held_by(older, copy) and not dropped.spares(max([last_round, *older.values()])):
-        return Purge(0)
+    """For a recovery from `held_round`, at a place with those objects, that last `head`, and its `last_round`."""
+    older = {key: round for key, round in rounds.items() if first_round <= round <= held_round}
+    if dropped.is_held_by(older, copy) and not dropped.spares(max([last_round, *older.values()])):
+        return Purge(first_round)
     unfinished = Purge(held_round + RECOVERY_GAP // 2)  # an earlier try may be from before the erasure
-    return unfinished if dropped.erased and any(map(unfinished.takes, rounds, rounds.values())) else None
+    return unfinished if dropped.erased and any(map(unfinished.takes, rounds.values())) else None
 
 
-async def kept_by_move(
-    client: BucketClient, forward: Forward, rounds: Mapping[str, int], waivers: Waivers | None = None
-) -> Head | None:
+async def kept_by_move(client: BucketClient, forward: Forward, rounds: Mapping[str, int]) -> Head | None:
     """The last `head` of a place that the store has moved from. A recovery that closes a place keeps no such copy."""
     for key, round in rounds.items():
         if "/heads/" in key and round == forward.round:
-            try:
+            with suppress(Missing, Corrupt):
                 body = await client.read(key, bytes)
                 if forward_in(body) == forward and (head := handover_in(body).head):
                     return HeadBytes(head).whole()
-            except (Missing, Corrupt):
-                pass
-            except Unavailable as error:
-                if waivers is None:
-                    raise
-                waivers.do_without(client, key, error)
     return None
 
 

@@ -1,6 +1,5 @@
 """The commits that a recovery has come across and does not keep. It goes on without them only when it is told to."""
 
-import shlex
 from contextlib import suppress
 from functools import partial
 
@@ -189,8 +188,7 @@ class LeftOut:
         places = " and ".join(f"{url} holds commits up to {commit}" for url, commit in highest.items())
         return f"{places}, not all of which are known to be in this checkout or follow from it"
 
-    def refuse(self, avoidable: str | None) -> None:
-        """`avoidable` is the URL of a place that a recovery elsewhere would not look at."""
+    def refuse(self) -> None:
         if self._branches:
             advice = "Recover in a checkout that has them. Or export what you need from one, and add --discard."
             if self._are_older_recoveries:
@@ -199,11 +197,6 @@ class LeftOut:
                     "running it again there would drop this checkout's later writes."
                 )
             elif all(branch.is_unproven for branch in self._branches):
-                if avoidable and all(branch.url == avoidable for branch in self._branches):
-                    advice = (
-                        "Recover at an empty prefix, which leaves a backup as it is, and keep jobs' output with "
-                        f"`--output-from {shlex.quote(avoidable)}`. Or add --discard."
-                    )
                 advice = f"Its records fit this checkout's, but the log that would prove it is lost. {advice}"
             raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 

@@ -11,7 +11,7 @@ from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, backup_head
+from bucketlog.protocol.places import OVERTAKEN, STOP_NOTICE, is_reservation
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.resets.head_status import HeadStatus, sound_head
 from bucketlog.resets.waivers import Waivers
@@ -73,7 +73,7 @@ async def _old_versions(client: BucketClient, waivers: Waivers) -> AsyncGenerato
 async def _is_of_a_failed_recovery(client: BucketClient, store_id: bytes, body: bytes) -> bool:
     if kind_of(body) == Kind.FRONT:
         return await is_overtaken(client, HeadBytes(body).whole())
-    return body == backup_head(store_id)
+    return is_reservation(body)
 
 
 async def _read(client: BucketClient, version: Version) -> bytes:

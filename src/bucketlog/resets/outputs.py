@@ -29,22 +29,25 @@ async def list_outputs(client: BucketClient, prefixes: Iterable[str] = (names.OU
     return found
 
 
-async def require_listed(client: BucketClient, ends: Iterable[str], listed: Collection[str]) -> None:
-    """For the outputs with those last objects. One that is not found by its name either has been deleted."""
+async def find_unlisted(client: BucketClient, ends: Iterable[str], listed: Collection[str]) -> dict[str, Listed]:
+    """Of the outputs with those last objects. One that is not found by its name either has been deleted."""
+    unlisted: dict[str, Listed] = {}
 
     async def look_for(key: str) -> None:
         async def is_there() -> bool | Unknown:
             reply = await client.get(key)
             return isinstance(reply, Fetched) or (False if reply.may_be_missing else reply)
 
-        is_found = await client.until_answered(Action.READ, f"look for {client.bucket.url}/{key}", is_there)
-        if is_found and key not in await list_outputs(client, [f"{dirname(key)}/"]):  # it may have come late
-            raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
+        if await client.until_answered(Action.READ, f"look for {client.bucket.url}/{key}", is_there):
+            unlisted.update(await list_outputs(client, [f"{dirname(key)}/"]))  # it may have come late
+            if key not in unlisted:
+                raise Unavailable(f"The listing of {client.bucket.url} leaves out {key}", advice="Try again.")
 
     def next_chunk(end: str) -> str:
         return next(key for number in count() if (key := end.removesuffix(END) + chunk_name(number)) not in listed)
 
     await run_each([key for end in ends for key in (end, next_chunk(end)) if key not in listed], look_for, _AT_ONCE)
+    return {key: entry for key, entry in unlisted.items() if key not in listed}
 
 
 async def sound_outputs(

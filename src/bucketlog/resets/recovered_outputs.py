@@ -12,7 +12,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
-from bucketlog.resets.outputs import list_outputs, require_listed, send_outputs
+from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs
 from bucketlog.resets.succession import Place, look_at
 from bucketlog.resets.survey import RecoverySurvey
 
@@ -51,8 +51,8 @@ class RecoveredOutputs:
         finding = f"{source.url} has commits after {held.commit}, from which this recovery goes on"
         if not self._survey.waivers.discard:
             raise Conflict(
-                f"{finding}, so nothing was changed. To keep them, recover `--to {source.url}`, or in a checkout of "
-                "it. If they are unwanted, as a rehearsal's are, add --discard."
+                f"{finding}, so nothing was changed. To keep them, recover in a checkout of it. "
+                "If they are unwanted, as a rehearsal's are, add --discard."
             )
         return f" {finding}. They will be DISCARDED."
 
@@ -79,17 +79,18 @@ class RecoveredOutputs:
         there, shared = set(await list_outputs(client)), await self._shared()
         for place in self._places if survey.is_elsewhere else ():
             async with aclosing(place.client()) as old:
-                lacking = [entry for key, entry in (await list_outputs(old)).items() if key not in there]
+                listed = await list_outputs(old)
+                try:
+                    listed |= await find_unlisted(old, shared, there | listed.keys())
+                except Unavailable as error:
+                    survey.waivers.do_without(old, names.OUTPUTS, error)
+                lacking = [entry for key, entry in listed.items() if key not in there]
                 if place is self._source:
                     named = await client.env.offload(partial(self._named, [entry.key for entry in lacking]))
                     lacking = [entry for entry in lacking if entry.key in named]
                 unread: dict[str, Unavailable] = {}
                 there.update(await send_outputs(old, client, lacking, {}, unread))
                 survey.waivers.do_without_all(old, unread)
-                try:
-                    await require_listed(old, shared, there | {entry.key for entry in lacking})
-                except Unavailable as error:
-                    survey.waivers.do_without(old, names.OUTPUTS, error)
         if there and survey.left_out.commit is None:  # a copy may have the output of jobs that were deleted since
             find = partial(self._ledger.pruned, self._checkout.local.view(), sorted(there))
             try:

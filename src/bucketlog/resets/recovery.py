@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, REQUEST_TIMEOUT_S, BucketClient, Deadline, Retry
 from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
 from bucketlog.bucket.probe import require_conditional_writes
+from bucketlog.bucket.traits import Traits
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Diverged, Error, LeaseLost, NotLive, OutcomeUnknown, Unavailable
 from bucketlog.leases.grants import recovery_writes
-from bucketlog.places.departures import forgetting, note_departure, recording
+from bucketlog.places.departures import forgetting, note_departure, recorded_places, recording
 from bucketlog.places.residence import new_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
 from bucketlog.protocol import names
@@ -20,12 +21,19 @@ from bucketlog.protocol.frames import Draft, Note
 from bucketlog.protocol.head import CombinerInfo, Head, HeadBytes
 from bucketlog.protocol.index import Index, Lineage
 from bucketlog.protocol.mirroring import MIRROR_KEY, Mirroring
-from bucketlog.protocol.places import RECOVERING_NOTICE, backup_head, recovering_notice, recovery_mark, stop_notice
+from bucketlog.protocol.places import (
+    RECOVERING_NOTICE,
+    is_reservation,
+    recovering_notice,
+    recovery_mark,
+    recovery_reservation,
+    stop_notice,
+)
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Post, Turn, new_id
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.write_state import WriteState
-from bucketlog.resets.encryption import keep_encryption
+from bucketlog.resets.encryption import settle_encryption
 from bucketlog.resets.head_status import HeadStatus, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
@@ -63,6 +71,7 @@ async def recover(
     waivers: Waivers,
     outputs: JobOutputs,
     output_from: str | None,
+    encryption: Traits | None,
     empty_mirrors: Callable[[BucketClient], Awaitable[None]],
 ) -> Recovery:
     """With `to`, the store goes on at that place, and its earlier ones are closed.
@@ -90,6 +99,10 @@ async def recover(
             reached = None if dry_run else await _glance_at_anchor(to or origin, checkout.store_id)
             survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
             found = await (survey.elsewhere(to) if to else survey.here())
+            if to:
+                places = [*survey.predecessors.places, *filter(None, [source])]
+                was_left = to.bucket.url in recorded_places(surveyor.local.view())
+                await settle_encryption(to, places, encryption, is_new=survey.is_target_new, was_left=was_left)
             taken = RecoveredOutputs(surveyor, survey, outputs, source)
             survey.on_outputs = await taken.finding()
             if dry_run:
@@ -153,13 +166,9 @@ class _Recovery:
         self._survey.require_nothing_lost()
         await require_conditional_writes(client.bucket, env, checkout.timeout_s)
         was_here = not self._survey.is_elsewhere or self._survey.predecessors.has_met_target
-        if not was_here or found.forward or found.is_backup or self._survey.original_of(found.home):
-            await keep_encryption(client, self._survey.predecessors.places)
-        if (
-            self._survey.is_elsewhere and found.replaces == CREATE
-        ):  # so that a rerun knows the objects there for its own
-            await client.swap(names.HEAD, backup_head(checkout.store_id), CREATE)
-            if (found := await examine(client)).body != backup_head(checkout.store_id):
+        if self._survey.is_elsewhere and found.replaces == CREATE:  # so that a rerun knows the objects for its own
+            await client.swap(names.HEAD, reservation := recovery_reservation(checkout.store_id), CREATE)
+            if (found := await examine(client)).body != reservation:
                 raise occupied(client.bucket, "something new")
         found = await self._stop_if_emptied(found)
         view, salvage = checkout.local.view(), self._survey.salvage
@@ -274,7 +283,7 @@ class _Recovery:
                     await checkout.sync()
             if self._survey.purge and self._survey.left_out.commit is None:
                 await self._survey.purge.run(client, start.round)
-                if (kept := report.replaced_head) and self._survey.purge.takes(kept, held.round):
+                if report.replaced_head and self._survey.purge.takes(held.round):
                     report = replace(report, replaced_head=None)
         return replace(report, commit=commit, lineage=start.lineage.hex(), dry_run=False)
 
@@ -442,7 +451,7 @@ class _Recovery:
 
         It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
         """
-        if found.body in (b"", backup_head(self._checkout.store_id)) or found.body.startswith(RECOVERING_NOTICE):
+        if not found.body or is_reservation(found.body) or found.body.startswith(RECOVERING_NOTICE):
             return None
         key = names.new_object("heads", self._survey.held, self._checkout.env.random)
         await client.create(key, found.body)

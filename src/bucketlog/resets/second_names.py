@@ -1,4 +1,4 @@
-"""A recovery must not take the store, under a second name for its server or bucket, for a copy that it may replace."""
+"""A recovery must know the store, and its server, under a second name."""
 
 from contextlib import aclosing, nullcontext, suppress
 
@@ -7,11 +7,10 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, NotLive, Unavailable
 from bucketlog.places.aliases import ProbeDenied, is_alias
 from bucketlog.places.residence import alias_untested
-from bucketlog.places.whereabouts import is_at, listed_name, original_of, recall_whereabouts
-from bucketlog.protocol.places import Home, show_endpoint
+from bucketlog.places.whereabouts import is_at, original_of
+from bucketlog.protocol.places import show_endpoint
 from bucketlog.resets.head_status import is_same_address
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.waivers import Waivers, options_for
 
 
 async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: bool, dry_run: bool) -> None:
@@ -24,7 +23,7 @@ async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: boo
                 raise alias_untested(
                     bucket,
                     f"Try again, or recover through {home.shown_endpoints}. If that is gone for good, keep every "
-                    f"writer away from there, and use `--to {(to or checkout).bucket.url} --force`.",
+                    "writer away from there, and use `--to EMPTY-PREFIX --force`.",
                 )
     elif home and to and is_same_address(to.bucket, bucket):
         with suppress(Unavailable):
@@ -45,42 +44,6 @@ async def require_another_server(client: BucketClient, to: BucketClient, force: 
         raise may_be_live([f"{own.url} on {show_endpoint(own.endpoint)} (it did not answer)"])
 
 
-async def require_true_copy(
-    checkout: Checkout, origin: BucketClient, to: BucketClient, home: Home, waivers: Waivers, dry_run: bool
-) -> None:
-    """For a target whose sound `head` names another home. A server is asked only if it has been used or named."""
-    bucket = to.bucket
-    if home.is_backup or _prefix_of(home.url) != _prefix_of(bucket.url):
-        return
-    if listed_name(bucket, home, checkout.folder) is not None:
-        originals = {home.url: bucket.endpoint}
-    elif home.url == bucket.url:
-        originals = {show_endpoint(endpoint): endpoint for endpoint in home.endpoints}
-    else:
-        return
-    known, servers = recall_whereabouts(checkout.folder), {each.bucket.endpoint: each for each in (to, origin)}
-    for name, endpoint in originals.items():
-        if endpoint in servers:
-            original = servers[endpoint].at(home.url)
-        elif endpoint and (waivers.gives_up(name) or (known and endpoint == known.came_from)):
-            original = origin.at(home.url, endpoint)  # only the AWS settings can lead to Amazon
-        else:
-            continue
-        if is_same := await _is_same_place(to, original, dry_run):
-            raise Conflict(
-                f"{bucket.url} on {show_endpoint(bucket.endpoint)} is no copy, but the store itself under another "
-                f"name, so nothing was changed. Use {name}."
-            )
-        if is_same is False:
-            return
-    if silent := [name for name in originals if not waivers.gives_up(name)]:
-        raise NotLive(
-            f"{bucket.url} has a sound head, and may be the live store under another name for {' or '.join(silent)}, "
-            "so nothing was changed",
-            advice=f"If the original is lost, add {options_for(silent)}, which tests that first.",
-        )
-
-
 def may_be_live(places: list[str]) -> NotLive:
     return NotLive(
         f"The store may still be live at {' or '.join(places)}, so nothing was changed",
@@ -98,7 +61,3 @@ async def _is_same_place(to: BucketClient, known: BucketClient, dry_run: bool) -
             if dry_run:
                 return False
             raise
-
-
-def _prefix_of(url: str) -> str:
-    return url.removeprefix("s3://").partition("/")[2]

@@ -16,16 +16,15 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
 from bucketlog.history.erasures import erased_through
-from bucketlog.places.departures import has_left
-from bucketlog.places.residence import has_remains, not_home
+from bucketlog.places.residence import not_home
 from bucketlog.places.whereabouts import listed_name, original_of, recall_whereabouts
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.mirroring import Mirroring
 from bucketlog.protocol.places import STOP_NOTICE, Home, forward_in, is_end_mark
-from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.erased import Dropped, Purge, kept_by_move, plan_purge, rounds_below
+from bucketlog.protocol.position import Position
+from bucketlog.resets.erased import Dropped, Purge, plan_purge, rounds_below
 from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, guess_at_head, is_same_address, occupied
 from bucketlog.resets.left_out import LeftOut
 from bucketlog.resets.lineages import best_index
@@ -33,15 +32,14 @@ from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
 from bucketlog.resets.salvage import FoundSnapshot, Salvage
-from bucketlog.resets.second_names import may_be_live, require_true_copy
-from bucketlog.resets.strangers import require_no_strangers
+from bucketlog.resets.second_names import may_be_live
 from bucketlog.resets.succession import Place, Predecessors, look_at
+from bucketlog.resets.targets import require_unused, was_going_to
 from bucketlog.resets.waivers import Unread, Waivers, options_for, unread
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.spares import is_emptied
-from bucketlog.stored_log.trail import read_collected_rounds
 
 
 class RecoveryOvertaken(Conflict):
@@ -58,6 +56,7 @@ class RecoverySurvey:
         self._client = checkout.client
         self._origin = origin
         self.is_elsewhere = to is not None
+        self.is_target_new = False  # the store neither is there nor was going there
         self.waivers = waivers
         self.predecessors = Predecessors(checkout, origin, to or origin)
         self._surveyed: list[Place] = []
@@ -92,7 +91,7 @@ class RecoverySurvey:
         if not (found.head or remembered):
             raise NotLive(
                 f"This checkout never noted whether {bucket.url} is the store or a copy, so nothing was changed",
-                advice=f"Recover in another checkout. If it is the store, add `--to {bucket.url} --force`.",
+                advice="Recover in another checkout. Or add `--to EMPTY-PREFIX --force`.",
             )
         if found.head:
             await self.require_unhealthy(found.head)
@@ -138,24 +137,22 @@ class RecoverySurvey:
             raise occupied(to.bucket, "another store")
         force = self.waivers.force
         await earlier.visit(target)
-        if not (found.store_id or earlier.has_met_target):
-            await require_no_strangers(to)
-            if not force and (found.replaces != CREATE or await has_remains(to)):
-                raise occupied(to.bucket, "the remains of a store")
-        await self._take(sources := await self._sources(to, target))
+        is_home = is_own and bool(remembered_home(checkout)) and not (found.forward or target.copy_of)
+        self.is_target_new = not (is_home or await was_going_to(target, earlier.places, self.held.round))
+        if self.is_target_new:
+            await require_unused(to, target, checkout.store_id)
+        await self._take(sources := await self._sources(target))
         while not force and await earlier.visit_reopened():  # the commits that it took may name more
-            await self._take(sources := await self._sources(to, target))
+            await self._take(sources := await self._sources(target))
         if not force:
             self._require_still_listed()
-            self._require_not_left(sources)
+        self._require_not_left([target] if force else sources)
         await self._client.move_to(to.bucket)
         self.to_close = [] if force else earlier.to_close
         self._findings.append(f"The store starts again at {to.bucket.url}.")
         self._findings += [f"{place.url} is closed, and given a forwarding address." for place in self.to_close]
         if mirror := Mirroring.of(self._checkout.local.view()).url:
             self._findings.append(f"It will not use the mirror {mirror}.")
-        if target.copy_of and found.head:
-            self._findings.append("The history in the copy there can no longer be read: another prefix would keep it.")
         await self._plan_purge(target)
         if force:
             self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
@@ -164,9 +161,9 @@ class RecoverySurvey:
                 self._findings.append("This checkout goes to the new one.")
         return found
 
-    async def _sources(self, to: BucketClient, target: Place) -> list[Place]:
+    async def _sources(self, target: Place) -> list[Place]:
         """The places to take commits from. Raises if the store may be sound at one."""
-        checkout, earlier, found, force = self._checkout, self.predecessors, target.found, self.waivers.force
+        earlier, force = self.predecessors, self.waivers.force
         sources = []
         for place in *earlier.places, target:
             with suppress(Conflict, NotLive) if force and place is not target else nullcontext():
@@ -180,8 +177,6 @@ class RecoverySurvey:
             raise may_be_live(earlier.unchecked)
         if not force:
             self._require_former_places_read()
-        if target.copy_of and found.head:
-            await require_true_copy(checkout, self._origin, to, target.copy_of, self.waivers, self._is_dry_run)
         self._require_heads_read(sources)
         return sources
 
@@ -202,48 +197,25 @@ class RecoverySurvey:
 
     async def _plan_purge(self, target: Place) -> None:
         """The client must be at that place."""
-        client, held, forward = self._client, self.held, target.found.forward
-        erased, collected, began = erased_through(self._checkout.local.view()), 0, 0
-        if self.is_elsewhere and not target.is_live:
-            known = [index.history_round for index in self.salvage.indexes if index.history_round <= held.round]
-            began = max([self.history_round, collected := await self._collected_round(), *known])
-            collected = began if began < RECOVERY_GAP else collected  # or a recovery may have started it again
-        rounds, copy = await rounds_below(client, math.inf) if erased or began else {}, target.found.last_head
-        if forward and not copy:
-            copy = await kept_by_move(client, forward, rounds, self.waivers)
-        lineages = noted_in(self._checkout.local.view())
-        dropped = Dropped(erased, collected, held.time - self.history_s(), lineages)
-        is_ours = not forward or has_left(self._checkout.local.view(), target.url, forward, copy)
-        purge = plan_purge(dropped, rounds, copy, held.round, target.found.round, is_ours)
-        if purge and self.is_elsewhere and not (target.found.store_id or self.predecessors.has_met_target):
-            purge = replace(purge, lineages={*(each.id for each in lineages), *self.salvage.ancestry.lineages})
+        client, held, forward, view = self._client, self.held, target.found.forward, self._checkout.local.view()
+        if not (erased := erased_through(view)):
+            return
+        rounds, copy, lineages = await rounds_below(client, math.inf), target.found.head, noted_in(view)
+        # A move back has dealt with what the store left there before a recovery, which may be of another history.
+        recovered = max((each.fork.round for each in lineages if each.fork and each.cause == "recover"), default=-1)
+        first = forward.round + 1 if forward and recovered >= forward.round else 0
+        purge = plan_purge(Dropped(erased, lineages=lineages), rounds, copy, held.round, target.found.round, first)
         if purge and self.left_out.commit is None:
             self.purge = purge
             self._on_erasures = (
                 " The store may have erased values that this place still holds, so its older objects are deleted."
             )
-            rounds = {key: round for key, round in rounds.items() if not purge.takes(key, round)}
+            rounds = {key: round for key, round in rounds.items() if not purge.takes(round)}
             copy = copy if purge.first_round else None
-        if plan_purge(replace(dropped, collected=began, lineages=()), rounds, copy, held.round, target.found.round):
+        if plan_purge(Dropped(erased), rounds, copy, held.round, target.found.round, 0):
             self._on_erasures += (
                 " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
             )
-        elif (copy or forward) and not (self.purge or target.is_live):  # an erasure may be among the missing writes
-            self._on_erasures += (
-                " The older objects there stay. If any value has been erased since they were stored, run"
-                " `bucketlog gc --keep-history 0` again."
-            )
-
-    async def _collected_round(self) -> int:
-        """With `head` lost, only the trail tells a checkout of a collection that it slept through."""
-        rounds = [0]
-        for place in self.predecessors.places:
-            async with aclosing(place.client()) as old:
-                try:
-                    rounds += await read_collected_rounds(old, self.held.store_id)
-                except Unavailable as error:
-                    self.waivers.do_without(old, names.TRAIL, error)
-        return max(round for round in rounds if round <= self.held.round)
 
     def original_of(self, home: Home | None) -> Home | None:
         return original_of(self._client.bucket, home, self._checkout.folder)
@@ -270,8 +242,7 @@ class RecoverySurvey:
         if self.waivers.plan:
             self.waivers.require_planned(self._effects())
         elif not self.waivers.discard:
-            is_avoidable = self.is_elsewhere and not self.predecessors.has_met_target
-            self.left_out.refuse(self._client.bucket.url if is_avoidable else None)
+            self.left_out.refuse()
 
     def _effects(self) -> tuple[str, ...]:
         purges = [f"delete the older objects at {self._client.bucket.url}"] if self.purge else []
@@ -389,8 +360,8 @@ class RecoverySurvey:
             raise NotLive(
                 f"The store had left {url}, which takes writes again. It may be a healthy original that has moved "
                 "back, so nothing was changed",
-                advice="If this is a rehearsal, recover it with `--to URL --force`, which leaves that place alone. "
-                f"If this is the real store and that place was rolled back, `recover --to {url}` replaces it.",
+                advice="Recover with `--to EMPTY-PREFIX --force`, which leaves that place alone. Unless this is a "
+                "rehearsal, keep every writer away from there.",
             )
         if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
             raise NotLive(

@@ -20,6 +20,7 @@ from bucketlog_lab.simulation.world import Node
 
 PLACES = ("s3://virtual/store", "s3://virtual/second", "s3://elsewhere/third")
 BACKUP = "s3://virtual/backup"
+REFUGE = "s3://virtual/refuge{}"  # an empty prefix, for a recovery that does not finish the move
 COPY = "s3://virtual/copy"  # made by some other tool
 FOREIGN = ".bak"  # ends the keys of objects that bucketlog did not write
 
@@ -34,6 +35,7 @@ class Relocator:
         self._rng = Random(f"relocation {stage.world.seed}")
         self._operator = Member("operator", fleet.members[0].machine.clone("operator"))
         self._rescuer = Member("rescuer", fleet.members[0].machine.clone("rescuer"))  # it never follows the log
+        self._places = list(PLACES)
         self._paused: list[asyncio.Task[bool]] = []
 
     async def run(self) -> None:
@@ -54,17 +56,18 @@ class Relocator:
         while not await self._try(self._operator, partial(_move, url)):
             await asyncio.sleep(self._rng.expovariate(1))
             if not self._open_place() and self._stage.is_fault_phase and self._rng.random() < 0.6:
-                return await self._recover(self._rng.choice(PLACES))
+                return await self._recover(url)
         self._stage.reached["moved"] += 1
 
     async def _recover(self, url: str) -> None:
         """In place of finishing the move. The checkout is far behind, and yet may lose nothing."""
+        self._places.append(refuge := REFUGE.format(len(self._places)))
         while not self._open_place():
-            await self._try(self._rescuer, partial(_recover, url))
+            await self._try(self._rescuer, partial(_recover, self._rng.choice((url, refuge))))
             await asyncio.sleep(self._rng.expovariate(1))
 
     def _open_place(self) -> str | None:
-        heads = {url: self._stage.world.bucket.place(url).read(names.HEAD) or b"" for url in PLACES}
+        heads = {url: self._stage.world.bucket.place(url).read(names.HEAD) or b"" for url in self._places}
         return next((url for url, head in heads.items() if kind_of(head) == Kind.FRONT), None)
 
     def _leave_a_lookalike(self, url: str) -> None:

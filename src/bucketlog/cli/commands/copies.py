@@ -62,12 +62,14 @@ async def endpoints(session: Session) -> None:
 
 
 @takes(
-    Option("--to URL", "start again at this place, which is empty or holds a backup or copy"),
+    Option("--to URL", "start again at this empty place, or finish a move or a recovery there"),
     *_SERVER,
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
     Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
     Option("--output-from URL", "with --to, also take jobs' shared output from this backup on that server"),
+    Option("--sse KIND", "with --to, the encryption, if the settings disagree: none, AES256 or aws:kms"),
+    Option("--sse-kms-key-id ID", "with aws:kms, the key's ARN"),
     DRY_RUN,
     MESSAGE,
     YES,
@@ -75,7 +77,7 @@ async def endpoints(session: Session) -> None:
 async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
-    place["output_from"] = args.output_from
+    place |= {"output_from": args.output_from, "sse": args.sse, "sse_kms_key_id": args.sse_kms_key_id}
     without, plan = args.without or (), None
     run = partial(
         recover_async, args.directory, without=without, message=args.message, timeout=session.timeout_s, **place
@@ -86,8 +88,7 @@ async def recover(session: Session) -> None:
             session.console.result(plan, *plan.finding.splitlines())
             return
         session.require_consent("Recover", plan.finding)
-    source = ["--output-from", args.output_from] if args.output_from else []
-    again = _again(args, "recover", *(["--to", args.to] if args.to else []), *source, *["--force"] * args.force)
+    again = _again(args, "recover", *["--force"] * args.force)
     session.advice = f"You can run `{again}` again: it refuses if the store is healthy."
     done = await (run(discard=True) if args.discard else run(plan=plan))
     if plan is None or done.effects != plan.effects:  # nobody has been told yet what may be lost
@@ -100,6 +101,7 @@ async def recover(session: Session) -> None:
 
 
 def _again(args: Namespace, *words: str) -> str:
-    """The command with its server: without that it would go to another place."""
-    server = {"--endpoint": args.endpoint, "--profile": args.profile}
-    return shlex.join(["bucketlog", *words, *(word for pair in server.items() if pair[1] for word in pair)])
+    """The command with the options that say where it goes."""
+    options = "--to", "--output-from", "--sse", "--sse-kms-key-id", "--endpoint", "--profile"
+    given = [(option, value) for option in options if (value := getattr(args, option[2:].replace("-", "_"), None))]
+    return shlex.join(["bucketlog", *words, *(word for pair in given for word in pair)])
