@@ -13,14 +13,16 @@ from bucketlog import aio
 from bucketlog.errors import Conflict, Error, JoinRefused, NotLive
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, kind_of
+from bucketlog.protocol.places import forward_in
 from bucketlog_lab.simulation.client import Stage
 from bucketlog_lab.simulation.fleet import CALM_TIMEOUT_S, Fleet, Member, ends
 from bucketlog_lab.simulation.plan import Plan
 from bucketlog_lab.simulation.world import Node
 
-PLACES = ("s3://virtual/store", "s3://virtual/second", "s3://elsewhere/third")
+_DESTINATIONS = ("s3://virtual/store", "s3://virtual/second", "s3://elsewhere/third")
+REFUGES = tuple(f"s3://virtual/refuge{n}" for n in range(4))  # for recoveries, each of which needs an empty prefix
+PLACES = (*_DESTINATIONS, *REFUGES)
 BACKUP = "s3://virtual/backup"
-REFUGE = "s3://virtual/refuge{}"  # an empty prefix, for a recovery that does not finish the move
 COPY = "s3://virtual/copy"  # made by some other tool
 FOREIGN = ".bak"  # ends the keys of objects that bucketlog did not write
 
@@ -35,7 +37,6 @@ class Relocator:
         self._rng = Random(f"relocation {stage.world.seed}")
         self._operator = Member("operator", fleet.members[0].machine.clone("operator"))
         self._rescuer = Member("rescuer", fleet.members[0].machine.clone("rescuer"))  # it never follows the log
-        self._places = list(PLACES)
         self._paused: list[asyncio.Task[bool]] = []
 
     async def run(self) -> None:
@@ -47,7 +48,7 @@ class Relocator:
             elif rng.random() < 0.3:
                 await self._revive_a_copy(here)
             else:
-                await self._move(rng.choice([url for url in PLACES if url != here]))
+                await self._move(rng.choice([url for url in _DESTINATIONS if url != here]))
                 here = self._open_place() or here
             self._leave_a_lookalike(here)
         await asyncio.gather(*self._paused)
@@ -56,18 +57,21 @@ class Relocator:
         while not await self._try(self._operator, partial(_move, url)):
             await asyncio.sleep(self._rng.expovariate(1))
             if not self._open_place() and self._stage.is_fault_phase and self._rng.random() < 0.6:
-                return await self._recover(url)
+                return await self._recover()
         self._stage.reached["moved"] += 1
 
-    async def _recover(self, url: str) -> None:
+    async def _recover(self) -> None:
         """In place of finishing the move. The checkout is far behind, and yet may lose nothing."""
-        self._places.append(refuge := REFUGE.format(len(self._places)))
         while not self._open_place():
-            await self._try(self._rescuer, partial(_recover, self._rng.choice((url, refuge))))
+            places = [self._stage.world.bucket.place(url) for url in PLACES]
+            forwards = filter(None, (forward_in(place.read(names.HEAD) or b"") for place in places))
+            awaited = max(forwards, key=lambda forward: forward.round).url
+            empty = [place.url for place in places if place.url in REFUGES and not place.objects]
+            await self._try(self._rescuer, partial(_recover, self._rng.choice([awaited, *empty[:1]])))
             await asyncio.sleep(self._rng.expovariate(1))
 
     def _open_place(self) -> str | None:
-        heads = {url: self._stage.world.bucket.place(url).read(names.HEAD) or b"" for url in self._places}
+        heads = {url: self._stage.world.bucket.place(url).read(names.HEAD) or b"" for url in PLACES}
         return next((url for url, head in heads.items() if kind_of(head) == Kind.FRONT), None)
 
     def _leave_a_lookalike(self, url: str) -> None:
