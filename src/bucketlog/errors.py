@@ -103,7 +103,7 @@ class NotLive(Error):
 
 
 class NeedsUpgrade(NotLive):
-    """The store is in an older format, which this release only reads. Nothing was written."""
+    """This release only reads the store, which has an older format or a later feature. Nothing was written."""
 
     exit_code = 13
 

@@ -193,6 +193,9 @@ class BucketStatus(Struct, frozen=True):
     awake_machines: int | None  # roughly; None for a fleet that is too small to need counting
     poll_dollars: float  # what one awake machine's polls cost in a month, at S3's price
     waits_for_spares: bool  # only a store of format 3 may not
+    format: int
+    features_to_read: list[str]  # that a release must have
+    features_to_write: list[str]  # besides those
 
     @classmethod
     def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":
@@ -213,6 +216,9 @@ class BucketStatus(Struct, frozen=True):
             awake_machines=round(polling.machines) or None,
             poll_dollars=_DOLLARS_A_MONTH_PER_POLL_PER_S / pace_s,
             waits_for_spares=index.waits_for_spares,
+            format=head.format,
+            features_to_read=list(index.features.to_read),
+            features_to_write=list(index.features.to_write),
         )
 
 

@@ -21,7 +21,6 @@ from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.damage_note import leave_damage_note, take_damage_note
 from bucketlog.local.disk import is_absent, unusable
 from bucketlog.local.holding import not_whole
-from bucketlog.local.state import CopyStatus
 from bucketlog.places.aliases import ProbeDenied
 from bucketlog.places.residence import require_format
 from bucketlog.protocol import divergence
@@ -450,13 +449,15 @@ class Checkout:
             await mirror.refresh()
 
     async def require_home(self) -> None:
-        """Call it before sending. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store of an older format."""
+        """Call it before sending. Raises `NotLive` at a copy, and `NeedsUpgrade` at a store that it only reads."""
         await self.residence.require(self.head)
-        seen: HeadHeader | CopyStatus | None = None
+        held = None
         with self.noting_damage():
-            seen = self._replica.known.header or self._local.status()
-        if seen is None or seen.origins is None:
+            held = self._local.status()
+        if held is None or (self._replica.known.header or held).origins is None:
             require_format(self.bucket, await self.head())
+        else:
+            held.features.require_writable()
 
     async def commit(
         self,

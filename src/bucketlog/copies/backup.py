@@ -37,7 +37,7 @@ from bucketlog.jobs.output.verification import sharing_attempts
 from bucketlog.maintenance.collection import first_collected_round, garbage_test
 from bucketlog.maintenance.unfinished import name_folders, uploads_among
 from bucketlog.places.departures import has_left
-from bucketlog.places.residence import has_remains, require_format
+from bucketlog.places.residence import has_remains
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
@@ -68,8 +68,7 @@ _DELETED_NOTICE = "[the job was deleted before the backup could copy this output
 
 async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None) -> Backup:
     """On return the copy has every commit that was saved before the call."""
-    if not ((home := (head := await checkout.head()).index.home) and home.is_backup):
-        require_format(checkout.bucket, head)  # the releases that write to the store could not recover from the copy
+    home = (head := await checkout.head()).index.home
     if not original_of(checkout.bucket, home, checkout.folder):
         await require_not_put_back(checkout.client, head)
     unread: dict[str, Unavailable] = {}
@@ -289,7 +288,7 @@ class Copier:
     async def copy(self, head: Head) -> Head:
         """Raises `Missing` if upkeep has replaced something that `head` refers to."""
         self.require_not_recovered(head)
-        index = head.index
+        (index := head.index).features.require_writable()  # or the copy might lack what they need
         snapshots = [ref for ref in index.snapshots if ref.key and ref.key not in self._sound]
         parts: dict[str, PartRef] = {}
 

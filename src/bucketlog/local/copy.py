@@ -392,7 +392,9 @@ class LocalCopy:
             with closing(Files(folder, self.env)) as files:
                 parts, runs = (_sealed_twin(files, state, each) for each in (tables.parts, tables.runs))
                 twin = CopyState(state.position, parts, runs, state.base, state.tail_changes, state.tail_bytes)
-                twin = replace(twin, keep=state.keep, snapshot=state.snapshot, manifest=state.manifest)
+                twin = replace(
+                    twin, keep=state.keep, snapshot=state.snapshot, manifest=state.manifest, features=state.features
+                )
                 if is_exact:
                     recent = self._held_frames(state.position.round - self.env.tuning.kept_rounds, state.position)
                     frames = [frame for frame in recent if frame.round <= state.base.round] + tail.frames
@@ -449,6 +451,7 @@ def _with_rounds(state: CopyState, rounds: Rounds) -> CopyState:
         tail_changes=state.tail_changes + rounds.change_count,
         tail_bytes=state.tail_bytes + rounds.expanded_bytes,
         etag="",
+        features=state.features.after(rounds.frames),
     )
 
 

@@ -102,7 +102,7 @@ class OnDemandStage:
         (part_set, run_set), (parts, runs), base = self._table_sets, self._refs, self.snapshot.position
         names = part_set.seal_list(parts), run_set.seal_list(runs, base)
         built = CopyState(self._head.position, *names, base, rounds.change_count, rounds.expanded_bytes)
-        built = replace(built, folded_round=self._folded_round, keep=self._keep)
+        built = replace(built, folded_round=self._folded_round, keep=self._keep, features=self._head.index.features)
         built = replace(built, snapshot=self.snapshot.key, manifest=self._manifest)
         return switch_to(self._local, built, rounds, confirmation, repair=self._repair, replaces=self._replaces)
 

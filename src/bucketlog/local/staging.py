@@ -19,6 +19,7 @@ from bucketlog.local.table_set import SHELVES
 from bucketlog.local.table_writer import moving_digest
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import LocalView, Tables, digest_after, require_digest
+from bucketlog.protocol.features import Features, require_readable
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, total_digest
@@ -220,9 +221,10 @@ class StagedCopy:
 
         `inline` are frames that end at the stage's position, kept for `recent_frames` if they reach further back.
         """
-        tables, recent = self.view().tables, max(self._recent, list(inline), key=len)
+        tables, recent = (view := self.view()).tables, max(self._recent, list(inline), key=len)
+        require_readable((features := Features.of(view)).to_read)
         names = self._part_set.seal(tables.parts), self._run_set.seal(self._trimmed_runs(tables), self.position)
-        built = CopyState(self.position, *names, self.position, folded_round=self._folded_round)
+        built = CopyState(self.position, *names, self.position, folded_round=self._folded_round, features=features)
         if is_live := switch_to(self._local, built, Rounds(recent), confirmation, repair=repair):
             self._share(repair)
         return is_live

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Moment
 from bucketlog.local.holding import Keep
+from bucketlog.protocol.features import Features
 from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.position import Position
 
@@ -51,6 +52,7 @@ class CopyStatus(Struct, frozen=True):
     vouched: Moment | None = None  # like `confirmed_at`, on a mirror's word
     keep: Keep | None = None  # None for a full copy
     leaps: tuple[Leap, ...] = ()
+    features: Features = Features()
 
     def age_s(self, env: Environment) -> float:
         """How far behind the log it may be."""
@@ -96,6 +98,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     manifest: ManifestRef | None = None  # set once its table sets serve only the kept ranges, and that the rest
     began: tuple[str, float] | None = None  # the boot, and when the request that brought its first position was sent
     leaps: tuple[Leap, ...] = ()  # the newest in this boot
+    features: Features = Features()  # as of `position`
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -114,7 +117,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
         vouched, leaps = (None, ()) if confirmed_at is None else (self.vouched, self.leaps)
-        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep, leaps)
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep, leaps, self.features)
 
     def began_after(self, confirmation: Confirmation | None, boot_id: str) -> bool:
         """Then the reply may hold commits that the bucket has lost since, and for which a copy was set aside."""

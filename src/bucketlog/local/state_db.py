@@ -28,6 +28,7 @@ from bucketlog.protocol.encoding import (
     unwrap_first,
     wrap,
 )
+from bucketlog.protocol.features import require_readable
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.position import Position
 
@@ -50,6 +51,7 @@ def _decode(data: bytes) -> CopyState | None:
     if data == _NEVER_RESTORED:
         return None
     state = unpack((envelope := unwrap_first(Kind.LOCAL_STATE, data)).payload, CopyState)
+    require_readable(state.features.to_read)  # a later release may share the checkout
     return state if envelope.version == FORMAT_VERSION else replace(state, origins=None)  # as its `head` now reads
 
 

@@ -86,6 +86,7 @@ def require_format(bucket: Bucket, head: Head) -> None:
             f"{bucket.url} is in format {head.format}, which this release only reads. Nothing was written",
             advice="Run `bucketlog upgrade`, after which older releases stop.",
         )
+    head.index.features.require_writable()
 
 
 class Residence:

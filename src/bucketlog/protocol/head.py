@@ -15,6 +15,7 @@ from xxhash import xxh3_64_digest
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMAT_VERSION, Kind, pack, unpack, unwrap_first, wrap
+from bucketlog.protocol.features import require_readable
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict, decode_frames
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.places import Home, plain_head
@@ -272,7 +273,7 @@ class HeadBytes:
     def without_frames(self) -> Head:
         """Enough to tell what upkeep is due, and for nothing else."""
         index = unwrap_first(Kind.INDEX, self._data[ENVELOPE_BYTES + len(self._front.payload) :])
-        return Head(self.header.position, self.header.combining, [], unpack(index.payload, Index))
+        return Head(self.header.position, self.header.combining, [], _readable(index.payload))
 
     def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
         data, stored = self._data, unpack(self._front.payload, HeadHeader)
@@ -283,7 +284,12 @@ class HeadBytes:
             raise Corrupt("head has stray bytes before its rounds")
         if data[end:] != stored.trailer(self._front.version):
             raise Corrupt("head's trailer is not that of its header")
-        return unpack(index.payload, Index), decode_frames(data[start:end]) if end > start else []
+        return _readable(index.payload), decode_frames(data[start:end]) if end > start else []
+
+
+def _readable(packed: bytes) -> Index:
+    require_readable((index := unpack(packed, Index)).features.to_read)
+    return index
 
 
 class Tail:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import checksum_of
+from bucketlog.protocol.features import Features
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
@@ -85,6 +86,7 @@ class Index(Struct, frozen=True, array_like=True):
     date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
     unused_2: int = 0  # format 3 had a date here
     opened_round: int = 0  # of the last move or upgrade
+    features: Features = Features()
 
     @property
     def first_round(self) -> int:

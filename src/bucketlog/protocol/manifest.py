@@ -10,6 +10,7 @@ from xxhash import xxh3_128_digest
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
+from bucketlog.protocol.features import require_readable
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, SYSTEM, digest_bytes, prefix_end
 
@@ -80,6 +81,7 @@ class Manifest(Struct, frozen=True, array_like=True):
     layers: list[Layer] = []  # oldest first
     live: list[PartRef] | None = None  # the records in `LIVE_RANGES` once more, without the layers' deletions
     live_file: bytes = b""  # a copy of the first of those, if it is small, which saves a join a round trip
+    uses: tuple[str, ...] = ()  # features that its tables need, since a recovery may find it without an index
 
     @property
     def layer_tables(self) -> list[PartRef]:
@@ -113,6 +115,7 @@ class Manifest(Struct, frozen=True, array_like=True):
 
 def decode_manifest(store_id: bytes, data: bytes) -> Manifest:
     manifest = unpack(expand(unwrap(Kind.MANIFEST, store_id, data)), Manifest)
+    require_readable(manifest.uses)
     in_order = all(
         map(_is_in_order, [manifest.parts, manifest.live or [], *(layer.tables for layer in manifest.layers)])
     )

@@ -226,6 +226,7 @@ class _Recovery:
             frame, index = draft.frame(start, time), Index(lineages, [], [], start.round, start.round)
             snapshot = uploaded.edit(start, index, frame.time, commit).snapshot
             index = replace(index, snapshots=[snapshot], history_s=self._survey.history_s(), home=home)
+            index = replace(index, features=view.status.features)
             return Head(frame.position(held.store_id), CombinerInfo(), [frame], index)
 
         earlier_trails = await self._read_earlier_trails()

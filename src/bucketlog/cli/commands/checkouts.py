@@ -134,6 +134,9 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
             "writes",
             f"combined, for about {text.counted(bucket.writers, 'writer')}" if bucket.combining else "direct",
         )
+        needs = {"to read": bucket.features_to_read, "to write": bucket.features_to_write}
+        yield "format", bucket.format
+        yield "features", "; ".join(f"{', '.join(names)} {use}" for use, names in needs.items() if names) or "none"
     if mirror := status.mirror:
         state = f"{mirror.state.upper()}: {mirror.problem}" if mirror.problem else f"polled every {mirror.poll_s:g} s"
         yield "mirror", f"{mirror.url}, {state}"

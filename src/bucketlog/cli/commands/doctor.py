@@ -72,7 +72,7 @@ async def _examine_place(url: str, folder: Path | None, timeout_s: float) -> lis
                     return [Diagnosis("home", Severity.ERROR, summary, "Run `bucketlog recover`.")]
                 require_format(client.bucket, found.head)
         except NeedsUpgrade as error:
-            return [Diagnosis("home", Severity.WARNING, "This release only reads the store's format.", error.advice)]
+            return [Diagnosis("home", Severity.WARNING, "This release only reads this store.", error.advice)]
         except PutBack as error:
             return [Diagnosis("home", Severity.ERROR, f"{error.problem}.", error.advice)]
         except Error as error:
