@@ -738,7 +738,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-76](loss-76-damaged-old-head-under-kms.md) | under KMS, a damaged old `head` hides the sound one before it | fixed |
 | [loss-77](loss-77-forced-upgrade-makes-a-clone-live.md) | `upgrade --force` makes a clone live | fixed |
 | [loss-78](loss-78-force-replaces-a-healthy-store.md) | `recover --force` under an unlisted name replaces the healthy store | fixed |
-| [loss-79](loss-79-head-from-before-a-collection.md) | a `head` from before a collection takes a write | partly fixed |
+| [loss-79](loss-79-head-from-before-a-collection.md) | a `head` from before a collection takes a write | fixed |
 | [loss-80](loss-80-head-deleted-under-a-move.md) | `move` loses a write if `head` is deleted under its closing swap | fixed |
 | [loss-81](loss-81-backup-of-another-history.md) | `recover --to` goes over a backup of another history | fixed |
 | [loss-82](loss-82-later-joiner-starts-a-second-store.md) | after a rollback to before a move, a later joiner starts a second store | partly fixed |
@@ -914,7 +914,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [gale-16](gale-16-mirror-removed-before-a-rerun.md) | a move that is run again misses a mirror that has been removed since | fixed |
 | [holm-01](holm-01-another-servers-endpoints.md) | a recovery after a move to another server is refused | fixed |
 | [holm-02](holm-02-removed-mirror-stops-an-erasure.md) | a removed mirror makes later erasures exit 1 | open |
-| [holm-03](holm-03-old-log-hides-an-erasure.md) | release 0.3.0's `log` leaves out a later release's erasure | open |
+| [holm-03](holm-03-old-log-hides-an-erasure.md) | release 0.3.0's `log` leaves out a later release's erasure | fixed |
 | [holm-04](holm-04-recovery-needs-a-delete.md) | a recovery in place cannot land while deletes are denied | fixed |
 | [holm-05](holm-05-homes-ordered-by-two-clocks.md) | a recovery is refused after a move to a server with a slower clock | fixed |
 | [holm-06](holm-06-backup-never-ends-beside-deleted-jobs.md) | `backup` and `move` do not end while jobs keep being deleted | fixed |
@@ -984,7 +984,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ness-03](ness-03-installed-under-a-running-process.md) | a process whose installation is replaced can stop its upkeep unnoticed | fixed |
 | [ness-04](ness-04-move-ignores-a-recoverys-mark.md) | a stalled move and a recovery elsewhere both open a store | fixed |
 | [ness-05](ness-05-backup-keeps-its-first-traits.md) | a backup that has `traits` never follows its store's encryption | partly fixed |
-| [ness-06](ness-06-move-leaves-late-output.md) | a move leaves behind output that is sent late | partly fixed |
+| [ness-06](ness-06-move-leaves-late-output.md) | a move leaves behind output that is sent late | fixed |
 | [ness-07](ness-07-recovery-leaves-late-output.md) | recover --output-from` leaves out output that was late or cut short | fixed |
 | [ness-08](ness-08-second-pass-leaves-late-uploads.md) | a second pass leaves late output, and late uploads from before a recovery | fixed |
 | [oxbow-01](oxbow-01-gather-names-a-returned-write.md) | a later `gather` names a write that had already returned | fixed |

@@ -17,5 +17,9 @@ Cost: A field that older releases pass over.
 
 Test: `test_a_renaming_of_the_server_since_a_move_is_kept`, in `tests/copies/test_outdated_recoverers.py`.
 
-Still open: A change of endpoints by release 0.3.0 states no removed names. The test is in
-`tests/known_issues/test_open_second_stores.py`.
+Left open in 0.4.0: A change of endpoints by release 0.3.0 states no removed names.
+
+Since [format 4](../format-4.md): `upgrade` notes the names that the records of moves on this server give, back to the last recovery.
+The test is `test_the_upgrade_notes_the_names_that_an_older_releases_renaming_removed`.
+
+Still open: If 0.3.0 made the move too, no record has those names. The test is in `tests/known_issues/test_open_second_stores.py`.

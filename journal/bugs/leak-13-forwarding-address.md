@@ -20,7 +20,12 @@ does it. The address left by an earlier release is emptied only by a `move` in a
 **Later.** An erasure does the same at each place on its server that the store or the checkout knows to have been left,
 and says what to delete there. It warns if one does not answer in 5 s. `tests/maintenance/test_second_passes.py` shows it.
 
-Still open: Releases up to 0.3.0 recorded no departure. If one left a last `head` in its address, only an erasure in a
+Left open in 0.4.0: Releases up to 0.3.0 recorded no departure. If one left a last `head` in its address, only an erasure in a
 checkout that saw the move finds it. Nor does any reach another server, where a killed move must be run again.
 The move's message in the log was not tried, since it goes with the history. The
 test of this is in `tests/known_issues/test_open_erasures.py`.
+
+Since [format 4](../format-4.md): Every store's `upgrade` records the older moves that it can find, so any checkout's erasure reaches
+them. The test is in `tests/copies/test_erasure_during_a_move.py`.
+
+Still open: No erasure reaches another server. The test of this is in `tests/known_issues/test_open_erasures.py`.

@@ -1,6 +1,6 @@
 # loss-79: a `head` from before a collection takes a write
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -25,12 +25,15 @@ Amazon S3, one more GET, beside the spare's, for each poll that finds new rounds
 
 Test: `tests/copies/test_head_from_before_a_collection.py` and `tests/copies/test_heads_without_spares.py`.
 
-Still open: After a collection by 0.3.0, such a `head` takes a write if it is under a minute old. So it does from a
+Left open in 0.4.0: After a collection by 0.3.0, such a `head` takes a write if it is under a minute old. So it does from a
 process that has stayed open, if its one look for that spare fails, or from the next writer if that process is killed
 just after storing its own. Listing for a young round was tried: it slowed each takeover by a trip, or made it depend on
-listings. Looking before each swap until there is an answer stopped writes where reads take 20 s. The test is in
-`tests/known_issues/test_open_rollbacks.py`.
+listings. Looking before each swap until there is an answer stopped writes where reads take 20 s.
 
 Three seconds in place of the minute was tried too, since 0.3.0 waits four before it drops history. That test then passed,
 and so did 265 of spares, takeovers and outages. It is not yet adopted: the rest of the suite has not run on it, and it adds
 a GET to most lone writes. It would only narrow the bug, since a collection that drops no history does not wait.
+
+Closed by [format 4](../format-4.md): an older `head` takes no write, `upgrade` refuses one that was put back, and it raises the anchor. The
+look for the spare, and the listing for an old round, are deleted with their GET. The test is
+`test_an_older_head_from_before_a_collection_that_stated_nothing_takes_no_write_and_no_upgrade`.

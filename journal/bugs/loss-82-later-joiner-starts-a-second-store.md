@@ -29,8 +29,7 @@ It asks no former place. That costs one record for each move, and one commit if 
 Rounds that a damaged segment hides from it are still missed. `upgrade` also took a move's `-m` message for part of the new
 URL, and an emptied place's first move for its last. The tests are in `tests/copies/test_former_places.py`.
 
-Still open: A later joiner can start a second store until `upgrade` has run. The test is in
-`tests/known_issues/test_open_second_stores.py`. Two mends were weighed, and not built:
+Left open in 0.4.0: A later joiner can start a second store until `upgrade` has run. Two mends were weighed, and not built:
 
 - Upkeep could read the history once for each store. Every store that never moved would pay for that.
 - A collection could write `left/` itself. A message names no server, so it would have to wait for the old place, or record
@@ -39,3 +38,8 @@ Still open: A later joiner can start a second store until `upgrade` has run. The
 No fix exists only if an older release has dropped that commit, and no checkout that followed the move is left. Older
 releases name the old place only in that commit and in those checkouts, and it may be any prefix of any bucket. The tester
 `race`, a model, checked this: after 0.3.0's `gc --keep-history 0`, no object at the new place held the old URL.
+
+Since [format 4](../format-4.md): No store takes a write until `upgrade` has looked for such moves, and so no collection of this
+release comes first. Collections therefore keep nothing. `upgrade` itself keeps a move under `older-moves/` if its place does not answer.
+What is left has no fix, and [Copies](../../docs/copies.md) states it: the recovery of a store that was never upgraded, whose history
+may be lost with it, and a move that an older release has dropped from the history.

@@ -1,6 +1,6 @@
 # ness-06: a move leaves behind output that is sent late
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `ness`, a model.
 
@@ -18,5 +18,8 @@ Cost: One more listing of `output/`. In the pause, one for each job with late ou
 Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs`, in `tests/copies/test_job_output.py`, and
 `test_a_move_has_taken_it_by_the_time_that_the_new_place_opens`, in `tests/copies/test_late_output.py`.
 
-Still open: If 0.3.0 has changed the job's record, and the mover is killed or fails just after the opening, that output
-stays at the old place, and a second run does not fetch it. The test is in `tests/known_issues/test_open_late_output.py`.
+Left open in 0.4.0: If 0.3.0 has changed the job's record, and the mover is killed or fails just after the opening, that output
+stays at the old place, and a second run does not fetch it.
+
+Closed by [format 4](../format-4.md): release 0.3.0 can change no record, so the second listing and its test are deleted. Output that was
+still unsent at the upgrade, of a job whose record 0.3.0 had changed, can be left behind by a move during which it arrives.

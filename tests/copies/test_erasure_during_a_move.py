@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from maintenance.test_erasure import SECRET
+from maintenance.test_erasure import SECRET, holds_secret
 from places import FAR, open_places, start_at
 from test_erasure_after_recovery import erase, holding
 from test_job_output import outputs, run_job
@@ -120,3 +120,18 @@ async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_
         assert open_places(world) == [NEW] and mover.crashed
         assert not holding(new) and not outputs(new)
         await (await start_at(world, "c", NEW)).db.verify(bucket=True)
+
+
+@virtual
+async def test_after_the_upgrade_any_checkouts_erasure_empties_an_address_that_an_older_release_left(monkeypatch):
+    with World() as world:
+        [mover] = await idle(world, "mover")
+        await mover.db.put("token", SECRET)
+        with monkeypatch.context() as older_release:
+            older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+            die_as_the_new_place_opens(world, mover)  # which leaves the address as that release did
+            await asyncio.wait([mover.spawn(mover.db.move(NEW))], timeout=60)
+        await (await start_at(world, "upgrader", NEW)).db.upgrade()
+        assert holds_secret(world.bucket.read("head"))
+        await erase((await start_at(world, "b", NEW)).db)
+        assert not holds_secret(world.bucket.read("head"))

@@ -1,16 +1,18 @@
 """Which places a store remembers having left, and where those lead after a race."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import die_before_opening, idle
+from msgspec import json
 from upkeep_helpers import ON_REQUEST, fill, head_of, records
 
 from bucketlog import Conflict, Error, NotLive
-from bucketlog.maintenance.collection import collect
-from bucketlog.maintenance.snapshots import take_snapshot
+from bucketlog.places.departures import OLDER_MOVES
 from bucketlog.protocol import names
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import END, Writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.request_faults import Fault
@@ -82,7 +84,8 @@ async def test_an_upgrade_finds_where_an_emptied_place_led(world, monkeypatch, r
     await move_as_an_older_release(a, monkeypatch, *route, message="a secret")
     world.bucket.objects.clear()
     if is_history_dropped:
-        await a.db.put("k", 1)
+        steps = list(map(json.encode, pairwise([HOME, *route])))  # as release 0.4.0's collection kept them
+        await a.db._checkout.commit(Request(Writes([OLDER_MOVES + b"%020d" % n for n in range(len(steps))], steps)))
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
     await (upgrader := await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
@@ -90,21 +93,20 @@ async def test_an_upgrade_finds_where_an_emptied_place_led(world, monkeypatch, r
     await require_refusal_after_a_rollback(world, earlier, NEW)
 
 
-@pytest.mark.parametrize("collector", ["an erasure", "upkeep"])
 @virtual
-async def test_a_collection_keeps_an_older_move_for_the_upgrade_and_asks_no_former_place(world, monkeypatch, collector):
+async def test_an_upgrade_keeps_an_older_move_whose_place_does_not_answer_for_another_try(world, monkeypatch):
     [a] = await idle(world, "a")
     await a.db.put("k", 1)
-    earlier, asked = dict(world.bucket.objects), []
+    earlier = dict(world.bucket.objects)
     await move_as_an_older_release(a, monkeypatch, NEW)
     await a.db.close()
     b = await start_at(world, "b", NEW, follow=False)
-    await b.db.put("k", 2)
-    await take_snapshot(b.db._checkout, as_base=True)
-    with monkeypatch.context() as watched:
-        watched.setattr(world.bucket, "fault_for", lambda *request: asked.append(request))
-        await collect(b.db._checkout, history_s=0, is_asked_for=collector == "an erasure")
-    assert not asked and not [commit async for commit in b.db.log() if commit.message.startswith("move")]
+    with monkeypatch.context() as outage:
+        outage.setattr(world.bucket, "fault_for", lambda *_: Fault("internal"))
+        await b.db.upgrade()
+    await b.db.snapshot()
+    await b.db.gc(keep_history=0)
+    assert not [commit async for commit in b.db.log() if commit.message.startswith("move")]
     await (await start_at(world, "upgrader", NEW, follow=False)).db.upgrade()
     await require_refusal_after_a_rollback(world, earlier, NEW)
 

@@ -11,6 +11,7 @@ from upkeep_helpers import ON_REQUEST, fill, joined_records
 
 from bucketlog import Conflict, JoinRefused, NeedsUpgrade, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -195,3 +196,17 @@ async def test_a_paused_recovery_stops_no_store_that_has_moved_there_meanwhile(w
     with pytest.raises(Conflict):
         await resume()
     assert await behind.db.put("k", 2)
+
+
+@virtual
+async def test_an_older_head_from_before_a_collection_that_stated_nothing_takes_no_write_and_no_upgrade(world):
+    (behind, ahead), head = await older_store(world, "behind", "ahead"), world.bucket.read("head")
+    await ahead.db.upgrade()
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.write("head", head)
+    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)  # as release 0.3.0's collections left it
+    with pytest.raises(NeedsUpgrade):
+        await behind.db.put("owner", "second", if_absent=True)
+    with pytest.raises(Unavailable, match="was put back"):
+        await behind.db.upgrade()

@@ -361,24 +361,3 @@ async def test_a_backup_is_sound_though_jobs_are_deleted_during_each_pass():
         db = (await start_at(world, "c", BACKUP)).db
         await db.verify(bucket=True)
         assert "was deleted before the backup" in "".join([part.text async for part in db.jobs.logs(last_deleted)])
-
-
-async def move_beside_late_output(world):
-    """Gives the mover, its move, and the output. That arrives just before the closing, and changes no record."""
-    a = await world.start("a", follow=False)
-    await run_job(world, "one")
-    closing = world.bucket.inject("hold", "PUT", "head", when=lambda _: bool(outputs(world.bucket.place(NEW))))
-    moving = a.spawn(a.db.move(NEW))
-    await closing.reached()
-    for key, body in outputs(world.bucket).items():
-        world.bucket.write(key.replace(folder_of("one") + "0", folder_of("one") + "1"), body)
-    world.bucket.heal(closing)
-    return a, moving, outputs(world.bucket)
-
-
-@virtual
-async def test_a_move_takes_output_that_is_sent_late_while_it_runs():
-    with World(tuning=ON_REQUEST) as world:
-        _, moving, sent = await move_beside_late_output(world)
-        await moving
-        assert outputs(world.bucket.place(NEW)) == sent

@@ -5,9 +5,13 @@ from contextlib import suppress
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
 from copies.test_endpoints import OWN, THIRD_NAME, alias, takes_writes
+from msgspec import json
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Conflict, NotLive
+from bucketlog.protocol.places import HOME_KEY
+from bucketlog.protocol.records import Writes
+from bucketlog.resets import noted_home
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -154,8 +158,8 @@ async def test_another_servers_endpoints_are_not_taken_for_the_remembered_ones(w
     assert await takes_writes(world, FAR, NEW)
 
 
-async def renamed_after_a_move(world):
-    """Gives a checkout from before both. `head` is lost."""
+async def renamed_after_a_move(world, loses_head=True):
+    """Gives a checkout from before both."""
     world.bucket.endpoint = THIRD_NAME  # one that can be removed
     world.bucket.places = {(THIRD_NAME, HOME): world.bucket}
     a = await world.start("a", follow=False)
@@ -166,7 +170,8 @@ async def renamed_after_a_move(world):
     await (b := await start_at(world, "b", NEW, FAR, follow=False)).db.endpoints(remove=[THIRD_NAME])
     world.bucket.place(NEW, other := "http://other.example").objects = world.bucket.place(NEW).objects
     await b.db.endpoints(add=[other])
-    world.bucket.place(NEW).delete("head")
+    if loses_head:
+        world.bucket.place(NEW).delete("head")
     return op
 
 
@@ -177,3 +182,18 @@ async def test_a_renaming_of_the_server_since_a_move_is_kept(world):
         await recover_to(op, NEW)
     await recover_to(world.machine("b").nodes[0], None)
     assert await takes_writes(world, FAR, NEW)
+
+
+@virtual
+async def test_the_upgrade_notes_the_names_that_an_older_releases_renaming_removed(world, monkeypatch):
+    with monkeypatch.context() as older_release:
+        older_release.setattr(noted_home, "noting", noting_as_0_3_0)
+        op = await renamed_after_a_move(world, loses_head=False)
+    await world.machine("b").nodes[0].db.upgrade()
+    world.bucket.place(NEW).delete("head")
+    with pytest.raises(NotLive, match="is not among the store's endpoints"):
+        await recover_to(op, NEW)
+
+
+def noting_as_0_3_0(state, before, home):
+    return Writes([HOME_KEY], [json.encode(home)])

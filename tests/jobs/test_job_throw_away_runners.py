@@ -11,7 +11,7 @@ from bucketlog import JobDefinition
 from bucketlog.errors import CannotStart
 from bucketlog.jobs.runner import chores
 from bucketlog.jobs.runner.execution import Executor
-from bucketlog.leases.election import SweeperElection, _Seat
+from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import true_time, virtual
@@ -277,23 +277,6 @@ async def test_an_outage_does_not_keep_a_runner_that_has_finished(world, starts,
     world.bucket.inject("outage", failing)
     await until(brief.working.done, longest_s)
     await brief.working
-
-
-@virtual
-async def test_the_seat_of_an_older_release_relieves_no_runner(world, starts):
-    async def pass_through(checkout):
-        for number in itertools.count(2):
-            _, etag = await (election := SweeperElection(checkout))._read()
-            await election._write([_Seat(1 / number, checkout.clock.time())], etag)
-            await asyncio.sleep(1)
-
-    await take(dead := await world.start("dead"), "x", TTL)
-    dead.crash()
-    await asyncio.sleep(TTL / 2)
-    old = await world.start("old", max_staleness=0)
-    passing = old.spawn(pass_through(old.db._checkout))
-    await ThrowAways(world, starts.definition()).run_one()
-    assert not passing.done() and not await old.db.leases()
 
 
 @pytest.mark.parametrize("seconds", [13, 13.5, 14])

@@ -5,7 +5,7 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from copies.places import NEW, open_places, start_at
+from copies.places import FAR, NEW, start_at
 from copies.test_erasure_after_recovery import erase, holding
 from copies.test_left_out import idle
 from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
@@ -13,8 +13,7 @@ from open_bugs import expect, open_bug
 from upkeep_helpers import ON_REQUEST
 
 from bucketlog import Unfinished
-from bucketlog.copies import move
-from bucketlog.protocol.records import Writes
+from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog_lab.simulation import virtual
 
 
@@ -41,20 +40,15 @@ async def test_a_late_upload_of_a_killed_process_brings_no_erased_value_back(wor
     expect(not holding(world.bucket), "the value is back in the bucket")
 
 
-def die_as_the_new_place_opens(world, mover):
-    world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
-
-
 @open_bug("leak-13")
 @virtual
-async def test_an_erasure_empties_a_forwarding_address_that_an_older_release_left(world, monkeypatch):
-    monkeypatch.setattr(move, "recording", lambda _: Writes())
-    [mover] = await idle(world, "mover")
+async def test_an_erasure_empties_the_address_that_a_killed_move_to_another_server_left(world):
+    [mover], new = await idle(world, "mover"), world.bucket.place(NEW, FAR)
     await mover.db.put("token", SECRET)
-    die_as_the_new_place_opens(world, mover)  # which leaves the address as an older release did
-    await asyncio.wait([mover.spawn(mover.db.move(NEW))], timeout=60)
+    new.on_write = lambda key, body: key == "head" and kind_of(body) == Kind.FRONT and mover.crash()
+    await asyncio.wait([mover.spawn(mover.db.move(NEW, endpoint=FAR))], timeout=60)
     with suppress(Unfinished):
-        await erase((await start_at(world, "b", NEW)).db)
+        await erase((await start_at(world, "b", NEW, FAR)).db)
         expect(not holds_secret(world.bucket.read("head")), "the old place's head holds the value")
 
 

@@ -5,30 +5,15 @@ from contextlib import suppress
 import pytest
 from copies.places import HOME, NEW, open_places, recover_to, start_at
 from copies.test_former_places import sleeper_at_an_emptied_place
-from copies.test_head_from_before_a_collection import go_on
 from copies.test_left_out import head_lost_after_a_rewound_rival, idle
 from copies.test_recovery_numbers import recover_and_write
-from copies.test_rival_rounds import in_step
 from open_bugs import expect, expect_no, open_bug
 from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
-from bucketlog import Diverged, HistoryGone, NotLive, OutcomeUnknown, Unavailable
+from bucketlog import Diverged, HistoryGone, NotLive
 from bucketlog.protocol import names
-from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog.resets import recovery
 from bucketlog_lab.simulation import virtual
-
-
-@open_bug("loss-79")
-@virtual
-async def test_a_head_that_is_put_back_within_a_minute_of_a_collection_by_0_3_0_takes_no_write(world):
-    (behind, ahead), head = await in_step(world, "behind", "ahead")
-    await go_on(ahead)
-    await ahead.db.gc(keep_history=0)
-    world.bucket.write("head", head)
-    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
-    with suppress(OutcomeUnknown, Unavailable):
-        expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
 
 
 @open_bug("recover-22")

@@ -1,21 +1,16 @@
 """Open bugs in which two servers or places both take writes."""
 
-import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, NEW, open_places, recover_to, start_at
+from copies.places import FAR, NEW, recover_to
 from copies.test_endpoints import takes_writes
 from copies.test_left_out import idle
-from copies.test_outdated_recoverers import renamed_after_a_move
+from copies.test_outdated_recoverers import noting_as_0_3_0, renamed_after_a_move
 from copies.test_rival_rounds import in_step
-from msgspec import json
 from open_bugs import expect, open_bug
 
 from bucketlog import Error, NotLive
-from bucketlog.places.departures import recording
-from bucketlog.protocol.places import HOME_KEY
-from bucketlog.protocol.records import Writes
 from bucketlog.resets import noted_home
 from bucketlog_lab.simulation import virtual
 
@@ -48,29 +43,15 @@ async def test_a_server_that_ignores_the_conditions_of_a_swap_and_its_spare_give
     expect(not await wins(b), "two writers won one key")
 
 
-@open_bug("loss-82")
-@virtual
-async def test_a_later_joiner_knows_of_a_move_by_an_older_release(world, monkeypatch):
-    [a] = await idle(world, "a")
-    await a.db.put("k", 1)
-    earlier = dict(world.bucket.objects)
-    with monkeypatch.context() as older_release:
-        older_release.setattr("bucketlog.copies.move.recording", lambda _: recording([]))
-        await a.run(a.db.move(NEW))
-    joiner = await start_at(world, "joiner", NEW, follow=False)
-    await asyncio.sleep(1)
-    world.bucket.objects = earlier
-    world.bucket.place(NEW).objects.clear()
-    with suppress(NotLive):
-        await recover_to(joiner, None)
-    expect(len(open_places(world)) == 1, "two places are live")
-
-
 @open_bug("holm-09")
 @virtual
-async def test_a_recovery_keeps_an_older_releases_renaming_of_the_server_since_a_move(world, monkeypatch):
-    monkeypatch.setattr(noted_home, "noting", lambda _, before, home: Writes([HOME_KEY], [json.encode(home)]))
-    op = await renamed_after_a_move(world)
+async def test_a_recovery_keeps_an_older_releases_move_and_renaming_of_the_server(world, monkeypatch):
+    with monkeypatch.context() as older_release:
+        older_release.setattr(noted_home, "noting", noting_as_0_3_0)
+        older_release.setattr("bucketlog.copies.move.recording", lambda _: None)
+        op = await renamed_after_a_move(world, loses_head=False)
+    await world.machine("b").nodes[0].db.upgrade()
+    world.bucket.place(NEW).delete("head")
     with suppress(NotLive):
         await recover_to(op, NEW)
         expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")

@@ -96,7 +96,7 @@ async def _require_alias(client: BucketClient, name: str, force: bool) -> None:
 
 
 class _Relisting(LargeWrite):
-    """No edit that is posted could do this, since a combiner of an older release would not know it."""
+    """It changes the index and a record together, which no edit does."""
 
     def __init__(self, at: Position, before: Home, after: Home, force: bool) -> None:
         super().__init__(at)

@@ -162,7 +162,6 @@ class _Mover:
         self._copier = Copier(checkout, old, to, progress)
         self._may_be_closed = False
         self._last_view: LocalView | None = None  # if it was this run that closed the old place
-        self._may_lack_output = False
         self._pruned_floor = 0  # of the `head` by which this run pruned the new place
         self._last_head: tuple[BucketClient, Head] | None = None  # with its place, from the closing or later
         self._etags: dict[tuple[BucketClient, str], str] = {}  # of the heartbeats at both places
@@ -215,8 +214,6 @@ class _Mover:
                     if retry.failures == _RESTOCKING_TRIES:
                         raise
                     await retry.pause()
-            if self._may_lack_output:
-                await copier.copy_outputs([names.OUTPUTS])
         except Error as error:
             return error
         return None
@@ -510,7 +507,6 @@ class _Mover:
 
     async def _copy_last_outputs(self, view: LocalView) -> None:
         """Listing all of them again would lengthen the pause with every job that the ledger keeps."""
-        self._may_lack_output = True  # release 0.3.0 drops `is_output_late` from a record that it changes
         records = Records(self._checkout, view)
         ids = set(await records.read(partial(_jobs_with_output_after, commit=self._copier.outputs_commit)))
         ids.update(grant.name.removeprefix(JOB_LEASES) for grant in open_grants(view, JOB_LEASES))

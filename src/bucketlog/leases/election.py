@@ -50,7 +50,7 @@ class _Seat(Struct, frozen=True, array_like=True, omit_defaults=True):
     rank: float
     refreshed_at: float  # by the bucket's clock
     where: tuple[int, ...] = ()  # hashes of its machine, of its name there, and of its process
-    watching_since: float = 0.0  # by the bucket's clock. Older releases leave it out, and drop it from others' seats.
+    watching_since: float = 0.0  # by the bucket's clock
 
     @property
     def seniority(self) -> tuple[float, float]:
@@ -196,7 +196,7 @@ class SweeperElection:
         if refreshed:
             self._still_since = self._env.now()
             self._note_write()
-        if any(seat.watching_since and seat.seniority < own.seniority for seat in refreshed):
+        if any(seat.seniority < own.seniority for seat in refreshed):
             self.relieved_at = self._read_at
         self._others, self._read_at = {seat.rank: seat.refreshed_at for seat in others}, asked_at
 

@@ -138,7 +138,7 @@ class Heartbeat:
         return await self.renew(counter, found.exclusions, found.etag, timeout_s)
 
     async def place_marker(self, number: int) -> Stored | Unknown:
-        """Where there is no heartbeat. A holder of any release renews over it. No two may have the same number."""
+        """Where there is no heartbeat. Its holder renews over it. No two may have the same number."""
         return await self._put(_marker(number), CREATE, REQUEST_TIMEOUT_S)
 
     async def revoke(self, replaces: str) -> Stored | Unknown:

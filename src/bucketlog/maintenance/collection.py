@@ -31,7 +31,6 @@ from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
 from bucketlog.maintenance.floor import state_floor
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, retire_mirrors, sweep_mirror
-from bucketlog.maintenance.older_moves import DroppedMoves
 from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.snapshots_due import is_base_old
@@ -167,7 +166,6 @@ class _Collector:
         self._oldest = self._as_planned(before).index.snapshots[0]
         self._drops_history = self._oldest != before.index.snapshots[0]
         self._done = done
-        self._dropped_moves = DroppedMoves()
         self._passes: dict[bytes, int] = {}  # the second passes that were due as it began
 
     async def rehearse(self) -> Collection:
@@ -189,7 +187,7 @@ class _Collector:
             await state_opening(self._client, checkout.store_id, Opening(lineages))
         place, trail, dates = self._client.bucket, None, DateTable(checkout.clock.widest_bounds()[0])
         if self._drops_history:
-            trail = await _let_go(checkout, self._before, self._oldest.position, dates, self._dropped_moves)
+            trail = await _let_go(checkout, self._before, self._oldest.position, dates)
         recoveries = await unfinished_recoveries(self._client, self._before) if self._is_erasure else Remains()
         swept = await checkout.read(lambda view: leftovers.sweeping(view, leftovers.LINES, self._client.time()), None)
         if swept.writes.keys:
@@ -202,7 +200,7 @@ class _Collector:
             if self._floor.fits((await checkout.head()).index) and self._client.bucket is place:
                 raise
             return None
-        if trail and self._client.bucket is not place:  # the move of an older release records no departure
+        if trail and self._client.bucket is not place:  # the move may have copied the trail before it was extended
             await extend_trail(self._client, checkout.store_id, *trail)
         await self._client.delete([entry.key for entry in recoveries.abandoned])
         if await self._cut_oldest_segment() or self._drops_history:
@@ -291,7 +289,6 @@ class _Collector:
             news = news or [f"erase what is left from before commit {self._oldest.commit}"]
         if self._drops_history:
             notes += await self._checkout.read(partial(dates.noting, costs_a_commit=not news), None)
-            notes += await self._checkout.read(self._dropped_moves.noting, None)
         # A move may have copied the trail before it was extended.
         unmoved = [await self._checkout.read(partial(none_since, commit=self._before.position.commit), None)]
         ranges = unmoved if self._drops_history else []
@@ -422,7 +419,7 @@ async def _leftovers(client: BucketClient, head: Head, history_s: float, is_eras
 
 
 async def _let_go(
-    checkout: Checkout, head: Head, last: Position, dates: DateTable, moves: DroppedMoves
+    checkout: Checkout, head: Head, last: Position, dates: DateTable
 ) -> tuple[Stretch, list[Receipt]] | None:
     """Leave a trail of the rounds up to there, and wait for those who may still be on their way to the newest."""
     chains: list[bytes] = []
@@ -432,7 +429,6 @@ async def _let_go(
             async for frame, saved_by in rounds:
                 chains[-1:] = frame.chain, frame.previous
                 dates.add(frame.commit, saved_by)
-                moves.add(frame)
                 if room > 0:
                     receipts.append(Receipt.of(frame))
                     room -= receipts[-1].size

@@ -4,7 +4,7 @@
 2. Swap `head` for a new one, one commit further on. Older releases refuse it, and their swaps name another ETag.
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
-4. Note a history setting and former places among the records, where a recovery finds them.
+4. Note a history setting, former places and former endpoints among the records, where a recovery finds them.
 5. State in the anchor how far the log has come, since older releases may have collected spares, or stored none.
 """
 
@@ -25,8 +25,7 @@ from bucketlog.leases.heartbeat import outdating
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.floor import state_floor
-from bucketlog.maintenance.older_moves import unrecorded_moves
-from bucketlog.places.departures import recording_noted
+from bucketlog.maintenance.older_moves import Moves, unrecorded_moves
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
@@ -36,6 +35,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Request, new_id
+from bucketlog.resets import noted_home
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back
@@ -60,7 +60,7 @@ class Upgrader:
         self._looked_at = -math.inf  # when the last look began
         self._watched_since: dict[str, float] = {}  # by grant: with no gap in which its holder may have been cut off
         self._dead: set[str] = set()
-        self._moves: dict[str, str] = {}
+        self._moves = Moves({}, {})
         self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
@@ -107,6 +107,7 @@ class Upgrader:
             await self._checkout.confirm(head)
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
             await self._checkout.update(self._recording_moves, max_staleness_s=None)
+            await self._checkout.update(lambda view: noted_home.mending(view, head), max_staleness_s=None)
             await self._state_older_floor(head)
         except Unavailable as error:
             if not self._may_have_landed:
@@ -116,7 +117,7 @@ class Upgrader:
         return at
 
     def _recording_moves(self, view: LocalView) -> Request | None:
-        return recording_noted(view, self._checkout.folder, self._moves)
+        return self._moves.noting(view, self._checkout.folder)
 
     async def _state_older_floor(self, head: Head) -> None:
         stated = await read_anchor(self._client, head.position.store_id) or Reached()

@@ -20,7 +20,8 @@ from bucketlog.protocol.proposals import RangeCheck, Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end
 
 DEPARTURES: Final = SYSTEM + b"left/"
-OLDER_MOVES: Final = SYSTEM + b"older-moves/"  # what dropped commits said, which only `upgrade` checks
+OLDER_MOVES: Final = SYSTEM + b"older-moves/"  # what older releases' commits said, which `upgrade` has yet to check
+NOTED_PLACES: Final = "note the places that the store has left"
 _NOTE = "departures"
 
 
@@ -77,11 +78,21 @@ def recording_noted(state: State, folder: Path, found: dict[str, str]) -> Reques
     """For the moves of older releases that this checkout has seen or `found`, so that later joiners know them too."""
     recorded, steps = recorded_places(state), found | _recall(folder)
     noted = [Departure(left, went_to, 0, b"") for left, went_to in steps.items() if left not in recorded]
-    return Request(recording(noted), message="note the places that the store has left") if noted else None
+    return Request(recording(noted), message=NOTED_PLACES) if noted else None
 
 
 def recorded_places(state: State) -> set[str]:
     return {each.url for each in _recorded(state)}
+
+
+def earlier_endpoints(state: State, url: str, round: int) -> list[str]:
+    """The names of this server at each move that led to that place, back to a recovery or another server."""
+    endpoints: list[str] = []
+    for each in reversed(_recorded(state)):
+        if each.went_to != url or round - each.round >= RECOVERY_GAP:
+            break
+        endpoints, url = endpoints + each.endpoints, each.url
+    return endpoints
 
 
 def last_round_at(state: State, url: str) -> int:

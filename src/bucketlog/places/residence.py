@@ -41,7 +41,7 @@ async def new_home(client: BucketClient, endpoints: Sequence[str] = (), anchor: 
             if client.was_denied or await client.look_up(names.ANCHOR) is not None:
                 raise
             await client.swap(names.ANCHOR, CLEARED_ANCHOR, WHATEVER)  # MinIO hides one whose metadata has rotted
-    id = -client.clock.fine_time()  # older releases take a place whose anchor has this date for the home
+    id = -client.clock.fine_time()  # so that it is lower than any of format 1 or 2, which is the anchor's date
     return Home(client.bucket.url, "", id).listing(endpoints or [client.bucket.endpoint])
 
 

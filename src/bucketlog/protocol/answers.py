@@ -22,7 +22,7 @@ class Answer(Struct, array_like=True, omit_defaults=True):
     lineage: bytes
     round: int
     rulings: list[Ruling]
-    chain: bytes = b""  # of that round, from format 3 on
+    chain: bytes = b""  # of that round
 
     @classmethod
     def of(cls, frame: Frame, proposals: list[Proposal]) -> "Answer":

@@ -34,7 +34,7 @@ _AMAZON_S3: Final = (
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
-    """Where the store takes writes. Older writers drop a field that they do not know, so it has only theirs."""
+    """Where the store takes writes."""
 
     url: str
     joined_endpoints: str = field(name="endpoint")  # the names of its server; an empty one is Amazon S3

@@ -184,7 +184,7 @@ class Confirmer:
             return
         notice = unsaved_notice(frame.round, spare) if is_own else stop_notice(frame.round, "was put back")
         if may_stop and not await self._stop_store(frame, etag, is_own, notice) and is_own:
-            await _answered(self._client.delete([spare]))  # or an older release's recovery would follow it
+            await _answered(self._client.delete([spare]))  # or a recovery that lacks the notice would follow it
         raise RivalRound(
             f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
             advice="Run `bucketlog recover`, which finds them.",
@@ -272,11 +272,11 @@ class Confirmer:
         return reply
 
     async def _stop_store(self, frame: Frame, etag: str, is_own: bool, notice: bytes) -> bool:
-        """Older releases would take that `head` for the log. True if it has already been replaced."""
+        """So that nobody takes that `head` for the log. True if it has already been replaced."""
         client = self._client
         logger.warning("the server accepted two writes of round %d: run `bucketlog recover`", frame.round)
         with suppress(Unavailable):  # the next writer tries again
-            if not is_own:  # an older release may have reported that round
+            if not is_own:  # that round may have been reported before its spare was lost
                 key = names.new_object("heads", frame.position(self._replica.store_id), client.env.random)
                 found = await client.until_answered(Action.READ, "read head", lambda: client.get(names.HEAD))
                 if found.etag != etag:
