@@ -140,7 +140,6 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written(form
             partial(db.set_poll_budget, 5),
             partial(db.rewind, db.position.commit - 20),
             partial(db.gc, keep_history=0),
-            partial(db.backup, BACKUP),
             partial(db.move, NEW),
             db.lease("deploy").__aenter__,
             db.runners.list,
@@ -565,3 +564,20 @@ async def test_force_does_not_make_a_clone_live(format, has_used_the_original):
         with pytest.raises(NotLive):
             await db.upgrade(force=True, **{"same_server": True} if has_used_the_original else {})
         assert clone.read("head") == world.bucket.read("head")
+
+
+@in_each_older_format
+@pytest.mark.parametrize("url", [BACKUP, "s3://virtual/second"])
+@virtual
+async def test_a_store_is_backed_up_before_its_upgrade_and_recovered_from_that(format, url):
+    async with released(format=format) as (world, expected):
+        db, before = (await world.start("checkout", follow=False)).db, dict(world.bucket.objects)
+        await db.backup(url)
+        assert world.bucket.objects == before
+        node = await start_at(world, "reader", url)
+        await assert_whole(node.db, expected)
+        assert (await node.db.status()).bucket.format == 3  # since its writers did not keep the rules of 4
+        world.bucket.objects.clear()
+        await aio.recover(node.machine.path, to=NEW, environment=node.machine.new_node().env, bucket=node.bucket)
+        db = (await start_at(world, "new", NEW)).db
+        assert (await describe(db))["records"] == expected["records"] and await db.put("k", 1)

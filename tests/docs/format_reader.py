@@ -88,7 +88,8 @@ def read_store(get):
     assert head[4] == 4 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
     assert xxh3_64_digest(store_id + last_chain + trailer[:-9], seed=4) == trailer[-9:-1]
     inline = head[log_bytes - frames_bytes - origin : log_bytes - origin]
-    _, snapshots, segments, *_ = decode(payload(INDEX, head[50 + len(front) :]))
+    _, snapshots, segments, *rest = decode(payload(INDEX, head[50 + len(front) :]))
+    assert rest[11][0] == [], "it needs a feature that this reader lacks"
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)
 
     _, parts, layers = filled(decode(decompress(payload(MANIFEST, get(manifest)))) if manifest else [], None, [], [])

@@ -32,6 +32,7 @@ from bucketlog.local.state import CopyState, ManifestRef
 from bucketlog.protocol import (
     answers,
     encoding,
+    features,
     format_1,
     frames,
     head,
@@ -191,7 +192,8 @@ def exact_bytes():
         "trailer 2": HEADER.trailer(2),
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, verdict.UNLISTED]),
-        "verdicts 4": bytes([verdict.UNKNOWN_TERM, len(verdict)]),
+        "verdicts 4": bytes([verdict.UNKNOWN_TERM, verdict.LACKS_FEATURE, len(verdict)]),
+        "features 4": lines(features.FEATURES_KEY, features.Features(("r",), ("w",)).encode()),
         "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
         "job states": lines(*sorted(get_args(model.JobState))),
         "attempt outcomes": lines(*sorted(get_args(model.Outcome))),

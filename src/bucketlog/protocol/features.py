@@ -78,8 +78,7 @@ def require_readable(names: Iterable[str]) -> None:
 
 
 def cannot_write(lacking: str) -> NeedsUpgrade:
-    problem = f"This store uses {lacking}, without which this release only reads it. Nothing was written"
-    return NeedsUpgrade(problem, advice=_ADVICE)
+    return NeedsUpgrade(f"This store uses {lacking}, without which this release only reads it", advice=_ADVICE)
 
 
 def _decode(value: bytes) -> Features:

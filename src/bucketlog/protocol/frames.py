@@ -73,6 +73,7 @@ class Verdict(enum.IntEnum):
     ANNOUNCED = 11  # it only names an attachment or manifest that is about to be proposed
     UNLISTED = 12  # it came through an endpoint that the store does not list
     UNKNOWN_TERM = 13  # it is a later release's, and asks for something that this judge cannot check
+    LACKS_FEATURE = 14  # its writer lacks one that the store lists
 
 
 class Note(Struct, array_like=True, gc=False, omit_defaults=True):

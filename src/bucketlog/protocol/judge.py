@@ -5,8 +5,11 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import islice, repeat
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent
+from bucketlog.protocol.features import FEATURES_KEY, unknown
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.json_text import merge_patch
@@ -196,6 +199,8 @@ class Judge:
 
     def refusal(self, request: Request) -> Refusal | None:
         """Why the request's preconditions fail now, if they do."""
+        if request.uses and unknown(request.uses):  # so that its writer makes the round
+            return Verdict.TOO_COSTLY, None
         if request.later_terms:
             return Verdict.UNKNOWN_TERM, None
         if request.fences and (key := self._first_unmet(request.fences)) is not None:
@@ -225,6 +230,7 @@ class Judge:
         waiting: set[bytes] = set()  # writers
         (round_reads, round_bytes), write, cheap_write = self._budget
         half_reads, half_bytes, round = round_reads / 2, round_bytes / 2, self._position.round + 1
+        features = index.features
         for proposal in proposals:
             id, reads, size = proposal.id, self._reads, self._bytes
             if (is_open := windows.get(stamp := id[:_WINDOW_BYTES])) is None:
@@ -235,7 +241,8 @@ class Judge:
                 self.put_off.append(proposal)
                 continue
             is_early = reads < half_reads and size < half_bytes
-            if not is_early and (reads >= round_reads or size >= round_bytes or proposal.writer in waiting):
+            is_full = not is_early and (reads >= round_reads or size >= round_bytes or proposal.writer in waiting)
+            if is_full or index.features is not features:  # a commit that lists a feature ends its round
                 self.put_off.append(proposal)
                 continue
             more_reads, more_bytes = write if is_early else cheap_write
@@ -268,6 +275,8 @@ class Judge:
             draft.decide(proposal.id, Verdict.CANCELLED, Note())
         elif proposal.endpoints and index.home and not any(map(index.home.lists, proposal.endpoints)):
             draft.decide(proposal.id, Verdict.UNLISTED, Note())
+        elif proposal.writer and (listed := index.features.names) and (lacking := unknown(listed, proposal.knows)):
+            self._refuse(draft, proposal, Verdict.LACKS_FEATURE, lacking.encode())
         elif refusal := self.refusal(request) or (remainder.refusal if remainder else None):
             self._refuse(draft, proposal, *refusal)
         elif request.announces:
@@ -281,13 +290,13 @@ class Judge:
             draft.decide(proposal.id, Verdict.COLLECTED, Note())
         elif remainder:
             self._spend(remainder.settled.inline.size())
-            self._commit(draft, proposal, request, {request.attachment: remainder.attached})
+            index = self._commit_listing(draft, proposal, request, {request.attachment: remainder.attached}, index)
             if draft.verdicts[-1] is Verdict.COMMITTED:
                 self._add_settled(draft, remainder.settled)
         elif request.forejudged:
             draft.decide(proposal.id, Verdict.TOO_COSTLY, Note())
         else:
-            self._commit(draft, proposal, request, attached)
+            index = self._commit_listing(draft, proposal, request, attached, index)
         return index
 
     def _add_settled(self, draft: Draft, settled: Settled) -> None:
@@ -307,6 +316,17 @@ class Judge:
     def _refuse(self, draft: Draft, proposal: Proposal, verdict: Verdict, key: bytes | None) -> None:
         self._spend(len(key or b""))
         draft.decide(proposal.id, verdict, Note(key=key))
+
+    def _commit_listing(
+        self, draft: Draft, proposal: Proposal, request: Request, attached: Mapping[str, Writes], index: Index
+    ) -> Index:
+        """The commit also lists the features that it is the first to use."""
+        if not request.uses or (listed := index.features.using(request.uses)) == index.features:
+            self._commit(draft, proposal, request, attached)
+            return index
+        writes = Writes([*request.writes.keys, FEATURES_KEY], [*request.writes.values, listed.encode()])
+        self._commit(draft, proposal, replace(request, writes=writes), attached)
+        return replace(index, features=listed) if draft.verdicts[-1] is Verdict.COMMITTED else index
 
     def _commit(self, draft: Draft, proposal: Proposal, request: Request, attached: Mapping[str, Writes]) -> None:
         keys, values = request.writes.keys, request.writes.values

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Final
 from msgspec import Meta, Struct, field
 
 from bucketlog.errors import Corrupt, InvalidInput
+from bucketlog.protocol import features
 from bucketlog.protocol.encoding import (
     ENVELOPE_BYTES,
     FORMAT_VERSION,
@@ -76,6 +77,7 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     announces: str = ""  # an object that followers may fetch ahead, instead of any change
     attachment_index: Annotated[bytes, Meta(max_length=POINTER.size)] = b""  # for its outline
     forejudged: Forejudged | None = None  # set by the writer, in place of the terms that make a judge read records
+    uses: list[str] = []  # features. The commit lists those that the store does not yet
     later_terms: dict[str, Any] | None = None  # where a later release of this format adds its own, by name
 
     def changes(self) -> list[bytes]:
@@ -133,6 +135,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     follows: tuple[bytes, ...] = ()  # it is not decided until these ids are committed
     ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
     endpoints: tuple[str, ...] = ()  # of the post that it came in
+    knows: tuple[str, ...] = ()  # likewise
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:
@@ -158,6 +161,7 @@ class Post(Struct, array_like=True, gc=False):
     wants_answer: bool = False  # its writer's copy is behind
     can_deputise: bool = False  # its writer is staying, and is about as near the bucket as the combiner
     endpoints: tuple[str, ...] = ()  # its writer's names for the server. The store must list one, if there are any
+    knows: tuple[str, ...] = field(default_factory=lambda: tuple(features.KNOWN))  # its writer's features
 
     def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)
@@ -188,7 +192,7 @@ def unpack_post(payload: bytes) -> Post:
         raise Corrupt("a post holds no proposal")
     for entry in post.entries:
         if isinstance(entry, Proposal):
-            entry.writer, entry.endpoints = post.writer, post.endpoints
+            entry.writer, entry.endpoints, entry.knows = post.writer, post.endpoints, post.knows
     return post
 
 

@@ -239,7 +239,6 @@ class RecoverySurvey:
                         raise Conflict(f"{place.url} takes writes again, so nothing was recovered.")
 
     def require_nothing_lost(self) -> None:
-        self._checkout.local.view().status.features.require_writable()
         if self.waivers.plan:
             self.waivers.require_planned(self._effects())
         elif not self.waivers.discard:

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, NotLive, Unavailable
+from bucketlog.protocol.features import cannot_write
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, show_key
@@ -37,6 +38,8 @@ def refusal(decision: Decision, request: Request) -> Error:
                 "This checkout's endpoint is no longer among the store's, so nothing was written",
                 advice="Point the AWS settings at one that `bucketlog endpoints` lists.",
             )
+        case Verdict.LACKS_FEATURE:
+            return cannot_write(key or "a feature")
         case Verdict.UNKNOWN_TERM:
             return Unavailable(
                 "A writer of an earlier release could not check this write, so nothing was written",
