@@ -67,6 +67,8 @@ class Actor:
         self.plan: Any = None  # whatever `prepare` leaves for `act`
         self.may_be_killed = False  # if so, each write is noted on disk before it is sent
         self.likely_new_ranks: Callable[[], Iterable[int]] = lambda: HOTTEST_RANKS  # of keys that were just written
+        self.home_area: int | None = None  # in a fleet of teams, where it looks for news,
+        self.draw_area: Callable[[], int | None] = lambda: None  # and where it commits or reads next
         self._role = role
         self._exit = contextlib.AsyncExitStack()
         self._is_open = False
@@ -90,8 +92,8 @@ class Actor:
                 await self.sleep_until(moment)
                 tasks.create_task(step())
 
-    def key(self, rank: int) -> str:
-        return dataset.run_key(self.run, rank)
+    def key(self, rank: int, area: int | None = None) -> str:
+        return dataset.run_key(self.run, rank, self.home_area if area is None else area)
 
     async def open(self, *, follow: bool) -> None:
         """A checkout that follows is awake: it notes when each commit shows, and samples reads."""
@@ -137,9 +139,10 @@ class Actor:
 
     def three_records(self, first_rank: int | None = None) -> Changes:
         """With keys drawn Zipf."""
-        records: Changes = {self.key(first_rank): self.value()} if first_rank else {}
+        area = self.draw_area()
+        records: Changes = {self.key(first_rank, area): self.value()} if first_rank else {}
         while len(records) < RECORDS_A_COMMIT:
-            records[self.key(dataset.zipf_rank(self.random))] = self.value()
+            records[self.key(dataset.zipf_rank(self.random), area)] = self.value()
         return records
 
     async def commit_typical(self, label: str = "", first_rank: int | None = None) -> Write:
@@ -260,7 +263,7 @@ class Actor:
                     number = rng.randrange(self._role.seeded_records)
                     await self.read(dataset.seeded_record(number)[0], number)
                 else:
-                    await self.read(self.key(dataset.zipf_rank(rng)))
+                    await self.read(self.key(dataset.zipf_rank(rng), self.draw_area()))
 
     async def _read_the_news(self) -> int:
         """Returns the commit that was read. A position alone, or any other key, may leave the new rounds undecoded."""

@@ -67,9 +67,15 @@ def seeded_record(number: int, large: bool = False) -> tuple[str, dict[str, Any]
     return _key(AREAS[name % 16], name), value
 
 
-def run_key(run: str, rank: int) -> str:
+def run_key(run: str, rank: int, area: int | None = None) -> str:
     """A key that no other run uses, so a store can be reused and the model still starts from nothing."""
-    return f"{_key(BUSY_AREA, xxh3_64_intdigest(rank.to_bytes(8), 2))}.{run}"
+    name = xxh3_64_intdigest(rank.to_bytes(8), 2)
+    return f"{_key(BUSY_AREA, name)}.{run}" if area is None else f"{area_prefix(area)}{name:016x}.{run}"
+
+
+def area_prefix(area: int) -> str:
+    """One of 200 within the busy area."""
+    return f"{BUSY_AREA}/p{area:03d}/"
 
 
 def written_value(rng: random.Random, by: str, large: bool = False) -> dict[str, Any]:

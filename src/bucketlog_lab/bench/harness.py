@@ -7,12 +7,15 @@ import shutil
 import sysconfig
 import tempfile
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
 import bucketlog
 from bucketlog import aio
+from bucketlog.environment import Environment
+from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import cpu
 from bucketlog_lab.bench.dataset import Checksum, Seed, append_records
 from bucketlog_lab.bench.layout import Layout, links_of
@@ -55,6 +58,7 @@ class BenchHarness(Harness):
         self.struck: dict[int, str] = {}  # members that the harness hit with "kill" or "pause"
         self.members: list[int] = []  # this host's
         self.more_links: dict[str, SiteLink] = {}  # of sites that a workload adds
+        self.seeding_sizes: dict[str, int] = {}  # of `Tuning`
 
     def find_product(self) -> None:
         self.record.product, scripts = self.call(_find_product, None)
@@ -153,7 +157,7 @@ class BenchHarness(Harness):
             for everything, busy_area in self.fleet.map(append_records, launches, CORES, SET_UP_TIMEOUT_S):
                 seed.everything.merge(Checksum(*everything))
                 seed.busy_area.merge(Checksum(*busy_area))
-            seed.commit = self.call(_import, (self.url, f"{scratch}/checkout", path))
+            seed.commit = self.call(_import, (self.url, f"{scratch}/checkout", path, self.seeding_sizes))
         return seed
 
 
@@ -165,10 +169,10 @@ async def _is_installed(_: Link, package: str) -> bool:
     return importlib.util.find_spec(package) is not None
 
 
-async def _import(_: Link, task: tuple[str, str, str]) -> int:
-    url, checkout, path = task
+async def _import(_: Link, task: tuple[str, str, str, dict[str, Any]]) -> int:
+    url, checkout, path, sizes = task
     await aio.init(url, checkout)
-    async with aio.open(checkout) as db:
+    async with aio.open(checkout, environment=Environment(Tuning(**sizes))) as db:
         await db.import_file(path)
         await db.snapshot()
         return (await db.sync()).commit

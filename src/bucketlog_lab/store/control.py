@@ -98,6 +98,10 @@ class StoreControl:
         """Put each of these sites behind its link, and no other. The client `far.alice` is at the site `far`."""
         self._call("configure", {"links": links})
 
+    def set_read_weights(self, weights: Mapping[str, float]) -> None:
+        """By client or site. Against the profile's limit, each of its reads counts as that many."""
+        self._call("configure", {"read_weights": weights})
+
     def set_idle_close(self, seconds: float | None) -> None:
         self._call("configure", {"idle_close_s": seconds})
 

@@ -140,6 +140,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     clock_offset_s: float = 0.0
     links: dict[str, SiteLink] = {}  # by site
     session_s: float = 300.0
+    read_weights: dict[str, float] = {}  # by client or else by site: how many reads one counts as, against the limit
 
     def __post_init__(self) -> None:
         if self.profile is not None and self.profile not in PROFILES:
@@ -148,6 +149,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("the clock can be set off by 30 years at most")
         if not 0 < self.session_s < 1e9:
             raise ValueError("a session lasts more than no time, and 30 years at most")
+        if not all(0 <= weight < math.inf for weight in self.read_weights.values()):
+            raise ValueError("a read's weight is finite, and not negative")
         if len(self.links) > MAX_LINKS:
             raise ValueError(f"at most {MAX_LINKS} sites can have links")
 

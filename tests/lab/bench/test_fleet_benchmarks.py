@@ -1,14 +1,17 @@
 """The large fleet, cold starts and recovery from faults, small. Each must fail a product that answers wrongly."""
 
+import random
+
 import pytest
 from bench_runs import SMALL, figures, problems_with
 
+from bucketlog_lab.bench.large_fleet import teams
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, Plan
 from bucketlog_lab.bench.layout import THROWAWAY
 
 SIZES = """
 --share 0.0005 --stand-ins 1 --lead-in-s 0 --seconds 3 --life-s 2 3 --poll-budget 20000 --rate 5 --peak-rate 20
---peak-s 0.3 --batch-records 20 40 --records-a-day 2000000 --jobs-a-day 2000 --seed 1
+--peak-s 0.3 --batch-records 20 40 --records-a-day 2000000 --jobs-a-day 2000 --arrivals 2 --seed 1
 """
 LARGE_FLEET = ["bench", "large-fleet", *SIZES.split()]
 COLD_START = ["bench", "cold-start", "--hours=1", "--commits=5", "--repeats=1", *SMALL]
@@ -38,6 +41,7 @@ def test_the_large_fleet_has_every_figure_beside_its_floor():
     assert run["passed"] and run["jobs_done"] > 0 and run["results_counts"] > 0 and run["seeded_counts"] > 0
     for name in "visible_p99_s", "far_visible_p99_s", "together_p50_s", "monthly_dollars", "far_peak_mb":
         assert run[name] > 0 and run[f"floor_{name}"] > 0
+    assert run["pace_ms"] > 0 and run["reads_per_s"] > 0 and run["manifest_kb"] > 0
     parts = [run[f"monthly_{part}_dollars"] for part in ("reads", "writes", "listings", "transfer")]
     assert sum(parts) == pytest.approx(run["monthly_dollars"], abs=3)
 
@@ -95,3 +99,9 @@ def test_everyday_requests_can_fail_with_503():
     options = "--checkouts=3", "--runners=0", "--seconds=2", "--peak-s=0.3", "--failing=0.2", "--failing-with=slow_down"
     run = figures("bench", "everyday", *options, *SMALL)
     assert run["passed"] and run["throttled"] > 0
+
+
+def test_laptops_keep_the_share_of_the_commits_that_the_floor_assumes():
+    rng = random.Random(0)
+    kept = [teams.draw_area(rng, []) in {*teams.laptops_teams(rng), teams.SHARED} for _ in range(50_000)]
+    assert sum(kept) / len(kept) == pytest.approx(teams.KEPT_SHARE, rel=0.1)

@@ -15,7 +15,7 @@ from bucketlog_lab.store import Fault, SiteLink, StoreError
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.server import tallies
 from bucketlog_lab.store.server.injector import Injector
-from bucketlog_lab.store.settings import PROFILES
+from bucketlog_lab.store.settings import PROFILES, Settings
 
 S3 = PROFILES["s3"]
 
@@ -50,6 +50,13 @@ def test_the_rate_limit_is_for_the_whole_bucket(clock, kinds, keys, per_second):
         clock.now += 0.0001
         admitted += workers[number % 4].admit(S3, requests[number % len(requests)])
     assert admitted == pytest.approx(per_second * (4 + tallies.BURST_S), abs=2)
+
+
+@pytest.mark.parametrize(("weights", "weight"), [({"far": 50}, 50), ({"far": 50, "far.ann": 2}, 2), ({"near": 50}, 1)])
+def test_a_read_counts_for_its_clients_weight_or_else_its_sites(clock, weights, weight):
+    injector, request = Injector(tallies.Tallies(1), 0), request_of("GET")
+    injector.settings, request.client = Settings(read_weights=weights), "far.ann"
+    assert sum(injector.admit(S3, request) for _ in range(2000)) == pytest.approx(1100 / weight, abs=1)
 
 
 def test_writes_do_not_use_up_reads_and_idleness_saves_up_little(clock):

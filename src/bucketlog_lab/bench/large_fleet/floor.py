@@ -40,17 +40,16 @@ def visible_p99_s(setting: Setting, plan: Plan) -> dict[str, float]:
 def peak_backlog_s(plan: Plan, site: str) -> float:
     """How far the site's link has fallen behind at the end of a peak, with the small commits alone."""
     size = FULL_SIZE.sizes[site] * plan.options["peak_rate"] * plan.options["peak_s"] * _commit_bytes(plan)
-    return float(max(0.0, size / LINKS[site].bytes_per_s - plan.options["peak_s"]))
+    return float(max(0.0, size * plan.kept_share / LINKS[site].bytes_per_s - plan.options["peak_s"]))
 
 
 def monthly_dollars(plan: Plan, has_links: bool) -> dict[str, float]:
-    """By the bill's parts. Laptops get every small commit, dashboards the batches too, and nobody far the jobs."""
+    """By the bill's parts. Laptops get the commits that they keep, dashboards all, and nobody far the jobs."""
     options, laptops = plan.options, sum(FULL_SIZE.sizes[site] for site in LINKS)
     commits = options["rate"] + COMMITS_A_JOB * plan.jobs_per_s
     cold_starts = FULL_SIZE.sizes[THROWAWAY] / (sum(options["life_s"]) / 2)
-    sent = laptops * (
-        options["rate"] * _commit_bytes(plan) + POLL_BYTES * plan.full_size_polls_per_s / FULL_SIZE.machine_count
-    )
+    sent = laptops * POLL_BYTES * plan.full_size_polls_per_s / FULL_SIZE.machine_count
+    sent += (DASHBOARDS + (laptops - DASHBOARDS) * plan.kept_share) * options["rate"] * _commit_bytes(plan)
     sent += DASHBOARDS * options["records_a_day"] / DAY_S * _commit_bytes(plan) / RECORDS_A_COMMIT
     get_dollars, put_dollars = MIRRORS_DOLLARS if options["mirror"] else (GET_DOLLARS, PUT_DOLLARS)
     copies = ROUNDS_PER_S * options["mirror"]

@@ -5,18 +5,19 @@ import contextlib
 from functools import partial
 from typing import Any, NamedTuple
 
-from bucketlog import OutcomeUnknown, Unavailable
+from bucketlog import LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog_lab.bench.actor import Actor, TimedStep
 from bucketlog_lab.bench.dataset import FIRST_TS, TS_BITS
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
-from bucketlog_lab.bench.large_fleet import practice
+from bucketlog_lab.bench.large_fleet import absent, practice, teams
 from bucketlog_lab.bench.large_fleet.plan import SLOTS_A_STAND_IN, STAND_IN_SITES, Plan, batches_prefix, job_name
 from bucketlog_lab.bench.layout import CLOUD, LINKS
 
 NARROWEST_SHARE = 0.001  # of the records' dates that a question covers. The narrow ones suit an index
 QUESTION_EVERY_S = 5.0
 SUBMIT_AGAIN_S = 1.0
+LOCKED_SHARE = 0.02  # of a laptop's commits, which is assumed
 LINKS_GONE_S = 1.0  # for the harness to remove them
 
 
@@ -28,12 +29,24 @@ class Answer(NamedTuple):
     seconds: float
 
 
+def take_part(actor: Actor, own_teams: list[int]) -> None:
+    actor.home_area = own_teams[0] if own_teams else teams.TEAMS[0]
+    actor.draw_area = partial(teams.draw_area, actor.random, own_teams)
+    absent.scale_the_line_of_sweepers(actor.options["share"])
+
+
 async def prepare(actor: Actor) -> None:
     actor.trace.notes["unopened_mb"] = resident_mb()
-    plan, runner = Plan(actor.options), None
+    plan, runner, idle = Plan(actor.options), None, None
     site = plan.lasting.site_of(actor.index)
+    take_part(actor, plan.teams_of(actor.index))
     await actor.open(follow=site in STAND_IN_SITES)
-    steps: list[TimedStep] = [(at, actor.commit_typical) for at, member in plan.commits if member == actor.index]
+    commit = partial(_commit_from_a_laptop, actor) if plan.is_laptop(actor.index) else actor.commit_typical
+    steps: list[TimedStep] = [(at, commit) for at, member in plan.commits if member == actor.index]
+    if actor.index == plan.writers[0]:
+        idle = absent.IdleRunners(actor.db, actor.random)
+        await idle.come(plan.idle_runners)
+        steps += [(at, idle.come) for at in plan.arrivals("come")] + [(at, idle.go) for at in plan.arrivals("go")]
     if actor.index in plan.writers:
         for number, job in list(enumerate(plan.jobs))[plan.writers.index(actor.index) :: len(plan.writers)]:
             if job.moment is not None:
@@ -51,11 +64,11 @@ async def prepare(actor: Actor) -> None:
         runner = Runner(actor, job_name(actor.run, is_for_sample=False), SLOTS_A_STAND_IN)
     elif site == CLOUD:
         runner = Runner(actor, job_name(actor.run, is_for_sample=True))
-    actor.plan = steps, runner, plan
+    actor.plan = steps, runner, idle, plan
 
 
 async def act(actor: Actor) -> None:
-    steps, runner, plan = actor.plan
+    steps, runner, idle, plan = actor.plan
     stepping = asyncio.create_task(actor.take_steps(steps))
     await actor.sleep_until(plan.leaves)
     if plan.lasting.site_of(actor.index) in LINKS:
@@ -69,9 +82,20 @@ async def act(actor: Actor) -> None:
         await stepping
     if runner:
         await runner.finish()
+    if idle:
+        await idle.all_go()
     if actor.index == plan.publisher:
         await practice.set_expiry(actor.db, actor.checkout, {})
         await actor.save(actor.three_records())  # the audit reads the log only as far as the newest record
+
+
+async def _commit_from_a_laptop(actor: Actor) -> None:
+    if actor.random.random() >= LOCKED_SHARE:
+        await actor.commit_typical()
+        return
+    with contextlib.suppress(Unavailable, OutcomeUnknown, LeaseHeld, LeaseLost):
+        async with actor.db.lease(f"{actor.run}-{actor.index}-{actor.now()}"):
+            await actor.commit_typical()
 
 
 async def _submit(actor: Actor, plan: Plan, numbers: list[int]) -> None:

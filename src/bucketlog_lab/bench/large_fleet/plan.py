@@ -10,13 +10,16 @@ import random
 from functools import cached_property
 from typing import Any, NamedTuple
 
+from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import everyday_jobs
 from bucketlog_lab.bench.dataset import BUSY_AREA, random_moments
+from bucketlog_lab.bench.large_fleet import teams
 from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, FAR, OFFICE, THROWAWAY, Layout
 
 FULL_SIZE = Layout({CLOUD: 1400, OFFICE: 2000, FAR: 1000, THROWAWAY: 5600})
 STAND_IN_SITES = {CLOUD: "rest_cloud", OFFICE: "rest_office", FAR: "rest_far"}
 BACKGROUND = "rest_background"  # the stand-ins that publish batches and run jobs, beside the bucket
+FULL_SIZE_RECORDS = 400_000_000
 DASHBOARDS = 100  # of the office's checkouts at full size, which is assumed
 STARTING_TOGETHER = 600
 PEAK_RECORDS_PER_S = 10_000
@@ -79,18 +82,39 @@ class Plan:
         return Layout(self.lasting.sizes | {THROWAWAY: CHECKOUTS_A_MACHINE[THROWAWAY] * len(self.visits)})
 
     @property
-    def share_of_machines(self) -> float:
-        return (self.lasting.machine_count + self._machines(FULL_SIZE.sizes[THROWAWAY])) / FULL_SIZE.machine_count
-
-    @property
-    def polls_per_s(self) -> float:
-        """The budget that gives each machine of the model what it would have at full size."""
-        return float(max(1, self.options["poll_budget"] * self.share_of_machines))
-
-    @property
     def full_size_polls_per_s(self) -> float:
-        """Of the mirror, if there is one."""
-        return float(self.options["poll_budget"] * self.options.get("tuning", {}).get("mirror_budget_factor", 1))
+        """The budget that the floors assume: of the mirror, if there is one."""
+        usual, budget = Tuning(), self.options["poll_budget"]
+        if self.options["mirror"]:
+            return float(usual.mirror_budget_factor * budget if budget else usual.most_mirror_polls_per_s)
+        return float(budget or usual.most_polls_per_s)
+
+    @property
+    def kept_share(self) -> float:
+        """Of the small commits, by a laptop."""
+        return 1.0 if self.options["keep_all"] else teams.KEPT_SHARE
+
+    @property
+    def idle_runners(self) -> int:
+        """Those that are not run, and that no stand-in has a slot for."""
+        runners = FULL_SIZE.sizes[CLOUD] + FULL_SIZE.sizes[THROWAWAY]
+        return max(0, round((1 - self.share) * runners) - SLOTS_A_STAND_IN * len(self.job_stand_ins))
+
+    @cached_property
+    def read_weights(self) -> dict[str, float]:
+        """By site. The sample has its share of the commits and jobs, so its reads stand for the stand-ins' too."""
+        stand_ins = dict.fromkeys([*STAND_IN_SITES.values(), BACKGROUND], 0.0)
+        return stand_ins | {site: 1 / self.share_of(site) for site in FULL_SIZE.sizes}
+
+    def is_laptop(self, member: int) -> bool:
+        return self.lasting.site_of(member) in (OFFICE, FAR) and member not in self.dashboards
+
+    def teams_of(self, member: int) -> list[int]:
+        return teams.laptops_teams(self._random(f"teams/{member}")) if self.is_laptop(member) else []
+
+    def arrivals(self, purpose: str) -> list[float]:
+        """When the runners that are not run come, or when they go."""
+        return list(random_moments(self._random(purpose), (1 - self.share) * self.options["arrivals"], self.ends))
 
     def share_of(self, site: str) -> float:
         """Of its checkouts at full size, after rounding, in the time that is billed."""

@@ -6,13 +6,13 @@ from pathlib import Path
 from bucketlog import aio
 from bucketlog_lab.bench.dataset import BUSY_AREA
 
-KEPT_PREFIX = f"{BUSY_AREA}/p"  # a sixteenth of the seeded records, and all that small commits write
+EVERY_TEAM = f"{BUSY_AREA}/p"  # a sixteenth of the seeded records, and all that small commits write
 SEEDED_PREFIX = "tests/"
 
 
-async def join_laptop(url: str, checkout: Path) -> int:
+async def join_laptop(url: str, checkout: Path, keep: list[str]) -> int:
     """Returns the commit that it shows."""
-    return (await aio.join(url, checkout, on_demand=True, keep=[KEPT_PREFIX])).commit
+    return (await aio.join(url, checkout, on_demand=True, keep=keep)).commit
 
 
 async def join_runner(url: str, checkout: Path) -> None:

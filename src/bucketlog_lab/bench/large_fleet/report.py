@@ -1,6 +1,7 @@
 """The model's figures, each beside its floor, and the checks of what only this workload asks."""
 
 from collections import defaultdict
+from http import HTTPStatus
 from statistics import median
 
 import msgspec
@@ -45,11 +46,12 @@ class FleetReport(Report):
 
     def add_scale(self) -> None:
         options, marks = self.results.options, self.results.lead.marks
-        text = f"checkouts, the links' bandwidth, and the poll budget: {self.plan.polls_per_s:,.0f} a second for "
-        self.add("scaled down", f"{text}{options['poll_budget']:,}; also the store, to the records above")
+        self.add("scaled down", "checkouts, the links' bandwidth, the bucket's limit on reads, and the store")
         text = f"{options['rate']} commits a second, {options['peak_rate']:,} for {options['peak_s']:g} s, "
         text += f"{options['records_a_day']:,} results and {options['jobs_a_day']:,} jobs a day, "
-        self.add("not scaled", f"{text}and the bucket's limits")
+        manifest_kb = self.results.lead.notes["manifest_bytes"] / 1e3
+        self.add("not scaled", f"{text}the census, and a manifest of {manifest_kb:,.0f} kB", manifest_kb=manifest_kb)
+        self.add("a laptop keeps", f"{100 * self.plan.kept_share:.0f}% of the small commits, at the mean")
         first_ms, last_ms = marks["timed"].pace_ms, marks["billed"].pace_ms
         self.add("the pace", f"{first_ms:,} ms at the start, and {last_ms:,} at the end", pace_ms=last_ms)
 
@@ -119,6 +121,7 @@ class FleetReport(Report):
         parts["writes"]["their heartbeats"] = (
             (1 - self.plan.share) * MONTH_S * floor.heartbeats_dollars_per_s(self.plan)
         )
+        self._add_reads(traffic, months * MONTH_S)
         floors, total = floor.monthly_dollars(self.plan, has_links), sum(sum(part.values()) for part in parts.values())
         self.add("a month's bill", f"${total:,.0f}, modelled at full size", monthly_dollars=round(total))
         self.add_floor("monthly_dollars", sum(floors.values()), "modelled floor ${:,.0f}")
@@ -174,6 +177,16 @@ class FleetReport(Report):
             if stay is None or (stay.opened <= called <= stay.left - BEFORE_LEAVING_S and saved <= stay.left):
                 waits.append(trace.shown_s(write.commit) - called)
         return waits
+
+    def _add_reads(self, traffic: Stats, seconds: float) -> None:
+        """Of the store's own bucket, weighted as they were against its limit."""
+        asked = refused = 0.0
+        for row in (row for row in traffic.rows if BILLED_AS[row.kind] != "writes" and not row.is_express):
+            count = row.requests * self.plan.read_weights.get(row.site, 1)
+            asked, refused = asked + count, refused + count * (row.status == HTTPStatus.SERVICE_UNAVAILABLE)
+        per_s, percent = asked / seconds, 100 * refused / max(1, asked)
+        text = f"{per_s:,.0f} a second at full size, and {percent:.1f}% refused"
+        self.add("the bucket's reads", text, reads_per_s=round(per_s), refused_reads_percent=percent)
 
     def _add_downloads(self, traffic: Stats, seconds: float) -> None:
         for site, size in FULL_SIZE.sizes.items():

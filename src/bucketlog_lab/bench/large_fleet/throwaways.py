@@ -11,6 +11,7 @@ from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.large_fleet import practice
+from bucketlog_lab.bench.large_fleet.members import take_part
 from bucketlog_lab.bench.large_fleet.plan import Plan, Visit, job_name
 from bucketlog_lab.bench.layout import THROWAWAY
 from bucketlog_lab.bench.records import Trace
@@ -60,6 +61,7 @@ async def _visit(link: Link, task: Any) -> Trace:
     role, url, visit = msgspec.convert(task, tuple[Role, str, Visit])
     actor, cold_start_s = Actor(role), None
     actor.trace.notes["unopened_mb"] = resident_mb()
+    take_part(actor, [])
     if visit.arrives is None:
         await _start(actor, url, role.seeded_records)
     actor.start = await link.ask()
@@ -83,5 +85,5 @@ async def _start(actor: Actor, url: str, seeded_records: int) -> None:
     await actor.read(seeded_record(number)[0], number)
     for _ in range(ABSENT_READS):
         await actor.read(f"{seeded_record(actor.random.randrange(seeded_records))[0]}.absent")
-    await actor.read(actor.key(zipf_rank(actor.random)))
+    await actor.read(actor.key(zipf_rank(actor.random), actor.draw_area()))
     await actor.save(actor.three_records())

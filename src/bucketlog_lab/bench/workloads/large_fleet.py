@@ -4,11 +4,14 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from bucketlog import aio
+from msgspec.structs import astuple
+
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.polling import Polling
 from bucketlog.tuning import Tuning
 from bucketlog_lab.bench.harness import BenchHarness
-from bucketlog_lab.bench.large_fleet import members, practice
-from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STAND_IN_SITES, Plan
+from bucketlog_lab.bench.large_fleet import absent, members, practice, teams
+from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE_RECORDS, STAND_IN_SITES, Plan
 from bucketlog_lab.bench.large_fleet.report import FleetReport
 from bucketlog_lab.bench.large_fleet.throwaways import Throwaways
 from bucketlog_lab.bench.layout import LINKS
@@ -17,17 +20,18 @@ from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.trial import Scenario, run_trial
 from bucketlog_lab.fleet import FleetError, Link
 from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S, count
-from bucketlog_lab.store.settings import site_of
+from bucketlog_lab.store.stats import Row, Stats
 
 FINISH_S = 300.0
-FEW_LISTINGS = 10
+SET_UP_S = 190
+WEIGHING_S = 2  # a sweeper lists this often
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     pair = "LEAST", "MOST"
     parser.add_argument("--share", type=float, default=0.05, help="of the checkouts that are run (%(default)s)")
     parser.add_argument("--seconds", type=count, default=300, help="that are timed (%(default)s)")
-    parser.add_argument("--lead-in-s", type=float, default=120, help="of load before, for the census (%(default)s)")
+    parser.add_argument("--lead-in-s", type=float, default=120, help="of load before (%(default)s)")
     parser.add_argument("--stand-ins", type=count, default=10, help="that write for all the others (%(default)s)")
     parser.add_argument("--keep-s", type=count, default=100, help="until a batch expires (%(default)s)")
     full = parser.add_argument_group("the fleet at full size")
@@ -40,7 +44,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     full.add_argument("--jobs-a-day", type=count, default=500_000, help="(%(default)s)")
     full.add_argument("--life-s", type=count, nargs=2, metavar=pair, default=[300, 1200], help="of a throw-away runner")
-    full.add_argument("--poll-budget", type=count, default=1875, help="a second (%(default)s, the product's default)")
+    full.add_argument("--poll-budget", type=count, help="a second (the product's default)")
+    full.add_argument("--arrivals", type=float, default=7.5, help="of throw-away runners, a second (%(default)s)")
+    full.add_argument("--keep-all", action="store_true", help="laptops keep every team's prefix, the worst case")
 
 
 def measure(harness: BenchHarness) -> None:
@@ -50,30 +56,33 @@ def measure(harness: BenchHarness) -> None:
         raise FleetError("The model sets its own machines and links. Leave out the option for them.")
     harness.options["link_share"] = harness.args.share
     plan = Plan(harness.options)
-    if harness.args.mirror:  # the model sets a budget, so its mirror would otherwise get less than by default
-        usual = Tuning()
-        harness.options["tuning"] = {
-            "mirror_budget_factor": usual.most_mirror_polls_per_s / usual.most_polls_per_s,
-            "mirror_checks_per_s": usual.mirror_checks_per_s * plan.share_of_machines,
-        }
+    if plan.share < 1 and plan.leaves > absent.MARKERS_LAST_S - SET_UP_S:
+        raise FleetError(f"A scale model runs for {absent.MARKERS_LAST_S - SET_UP_S:.0f} s at most.")
+    usual = Tuning()
+    part_records = usual.part_records * harness.args.records // FULL_SIZE_RECORDS  # as many parts as at full size
+    harness.seeding_sizes = {"part_records": max(usual.block_records, part_records)}
 
-    def set_budget(polls_per_s: float | None) -> None:
+    def set_count(count: Polling) -> None:
         if harness.hosts.leads:
-            harness.call(_set_budget, (str(harness.checkout(harness.members[0])), polls_per_s))
+            harness.call(absent.set_count, (str(harness.checkout(harness.members[0])), astuple(count)))
+
+    def kept_by(laptop: int) -> list[str]:
+        return [practice.EVERY_TEAM] if harness.args.keep_all else teams.kept_prefixes(plan.teams_of(laptop))
 
     def join() -> int:
-        laptops = [n for n in harness.members if plan.lasting.site_of(n) in LINKS and n not in plan.dashboards]
+        laptops = list(filter(plan.is_laptop, harness.members))
         commit = harness.join(member for member in harness.members if member not in laptops)
-        launches = [((harness.url, str(harness.checkout(n))), harness.environ("harness")) for n in laptops]
+        launches = [((harness.url, str(harness.checkout(n)), kept_by(n)), harness.environ("harness")) for n in laptops]
         commits = harness.fleet.map(_join_laptop, launches, 2 * CORES, SET_UP_TIMEOUT_S)
-        set_budget(plan.polls_per_s)
+        if harness.hosts.leads:
+            absent.leave_markers(harness, plan)
+        set_count(absent.full_count(harness.args.poll_budget))
         return max([commit, *commits])
 
     def during(*_: object) -> None:
         throwaways.start()
         if harness.hosts.leads:
             _count_traffic(harness, plan)
-            harness.hosts.sleep_until(harness.record.start + plan.leaves)
             harness.store.set_links({})
         harness.record.traces += throwaways.wait_for_traces()
 
@@ -92,28 +101,34 @@ def measure(harness: BenchHarness) -> None:
             give_up_s=plan.leaves + FINISH_S,
         )
         run_trial(harness, scenario)
-    set_budget(None)
+    harness.forget_earlier_fleets()
+    set_count(Polling())
 
 
 def _count_traffic(harness: BenchHarness, plan: Plan) -> None:
-    """A checkout that lists is combining or sweeping. A fleet of any size has few, so their traffic is noted apart."""
-    harness.mark("timed", harness.record.start + plan.begins)
-    before = harness.store.stats_by_client()
-    harness.mark("billed", harness.record.start + plan.peak_at)
-    after = harness.store.stats_by_client()
-    traffic = [own - before[client] for client, own in after.items() if site_of(client) in FULL_SIZE.sizes]
-    harness.record.notes["serving"] = [
-        row for own in traffic if own.requests("LIST") > FEW_LISTINGS for row in own.rows
-    ]
+    """A checkout that lists is combining or sweeping. A fleet of any size has few, so it stands only for itself."""
+    store, start, serving = harness.store, harness.record.start, list[Row]()
+    before = store.stats_by_client()
+    store.set_read_weights(plan.read_weights)
+    for moment in sorted({*range(WEIGHING_S, int(plan.leaves), WEIGHING_S), plan.begins, plan.peak_at, plan.leaves}):
+        harness.hosts.sleep_until(start + moment)
+        if moment in (plan.begins, plan.peak_at):
+            harness.mark("timed" if moment == plan.begins else "billed")
+        after = store.stats_by_client()
+        traffic = {client: own - before[client] for client, own in after.items()}
+        listers = {client: own for client, own in traffic.items() if own.requests("LIST")}
+        store.set_read_weights(plan.read_weights | dict.fromkeys(listers, 1.0))
+        if plan.begins < moment <= plan.peak_at:
+            serving += [row for own in listers.values() for row in own.rows]
+        before = after
+    store.set_read_weights({})
+    newest = HeadBytes(store.read(f"{harness.url}/head") or b"").whole().index.snapshots[-1]
+    manifest_bytes = len(store.read(f"{harness.url}/{newest.key}") or b"")
+    harness.record.notes |= {"serving": Stats(serving).rows, "manifest_bytes": manifest_bytes}
 
 
-async def _join_laptop(_: Link, task: tuple[str, str]) -> int:
-    return await practice.join_laptop(task[0], Path(task[1]))
-
-
-async def _set_budget(_: Link, task: tuple[str, float | None]) -> None:
-    async with aio.open(task[0], follow=False) as db:
-        await db.set_poll_budget(task[1])
+async def _join_laptop(_: Link, task: tuple[str, str, list[str]]) -> int:
+    return await practice.join_laptop(task[0], Path(task[1]), task[2])
 
 
 def report(results: Results) -> Report:

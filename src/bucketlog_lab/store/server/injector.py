@@ -13,7 +13,7 @@ from bucketlog_lab.store.faults import Fault, bucket_in, key_in_bucket
 from bucketlog_lab.store.s3.messages import Request
 from bucketlog_lab.store.server.links import Route, Wire
 from bucketlog_lab.store.server.tallies import EXPRESS_LIMIT_SLOTS, LIMIT_SLOTS, LINK_SLOTS, Slot, Tallies
-from bucketlog_lab.store.settings import EXPRESS_PROFILES, PROFILES, Profile, Settings
+from bucketlog_lab.store.settings import EXPRESS_PROFILES, PROFILES, Profile, Settings, site_of
 
 READS = ("GET", "HEAD", "LIST", "SESSION")
 
@@ -146,5 +146,7 @@ class Injector:
     def admit(self, profile: Profile, request: Request) -> bool:
         reads, writes = self._express_limits if request.is_express else self._limits
         if request.kind in READS:
-            return reads.admit(profile.reads_per_s, 1)
+            weights = self.settings.read_weights
+            weight = weights.get(request.client, weights.get(site_of(request.client), 1)) if weights else 1
+            return reads.admit(profile.reads_per_s, weight)
         return writes.admit(profile.writes_per_s, len(request.subjects))

@@ -50,7 +50,7 @@ class Slot:
         for index in range(len(self._cells)):
             self._cells[index] = 0
 
-    def admit(self, per_second: float, cost: int) -> bool:
+    def admit(self, per_second: float, cost: float) -> bool:
         """A token bucket. A large batch is let in on one token and leaves a debt, or it could never be let in."""
         unspent = per_second * time.monotonic() - self._admitted.total()
         tokens = unspent - self._cells[-1]  # the last cell holds the tokens that have overflowed
