@@ -388,7 +388,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [standin-04](standin-04-neighbour-failed-as-timeout.md) | a job is timed out for a neighbour that kept the GIL | fixed |
 | [standin-05](standin-05-hung-runner-keeps-other-jobs.md) | a runner that hangs with the GIL keeps its other jobs | fixed |
 | [standin-06](standin-06-helper-module-fails-the-job.md) | a helper module's set-up makes a missing library fail the job | fixed |
-| [recover-22](recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | partly fixed |
+| [recover-22](recover-22-numbers-of-a-lost-recovery.md) | a recovery can repeat the commit numbers of one that was lost whole | fixed |
 | [dates-04](dates-04-blocking-writes-starve-an-async-write.md) | blocking writes in a coroutine starve an async write | fixed |
 | [dates-05](dates-05-failed-look-at-sending.md) | a failed look at `sending/` lets a killed put land on the next | fixed |
 | [dates-06](dates-06-polled-feed-hides-its-error.md) | a feed that is polled briefly never raises its error | fixed |
@@ -1022,7 +1022,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
 | [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
 | [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | fixed |
-| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | open |
+| [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | fixed |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [hazel-02](hazel-02-rewind-restarts-every-keep.md) | a rewind over a new base restarted the `keep` of every record | fixed |
@@ -1065,8 +1065,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [nutmeg-06](nutmeg-06-former-place-brings-back-its-key.md) | a former place that had lost its `head` too brought back its key | fixed |
 | [nutmeg-07](nutmeg-07-refused-key-gets-wrong-advice.md) | an unencrypted backup whose server lacks the store's key fails with the wrong advice | open |
 | [pine-01](pine-01-numbered-jobs-starve-a-transaction.md) | transactions that numbered their jobs from a counter did not take turns | fixed |
-| [larch-03](larch-03-sleepers-rehearsal-closes-the-original.md) | a rehearsal at a sleeper's own emptied place closes the original | partly fixed |
-| [larch-05](larch-05-leap-to-a-rivals-rewind.md) | recover` leaps to a rival history's rewind, and drops its checkout's writes | partly fixed |
+| [larch-03](larch-03-sleepers-rehearsal-closes-the-original.md) | a rehearsal at a sleeper's own emptied place closes the original | fixed |
+| [larch-05](larch-05-leap-to-a-rivals-rewind.md) | recover` leaps to a rival history's rewind, and drops its checkout's writes | fixed |
 | [maple-02](maple-02-commits-that-share-a-counter-take-a-round-each.md) | commits with different prefixes that share a key take a round each | partly fixed |
 | [maple-03](maple-03-timeouts-of-a-line-add-up.md) | the timeouts of a line of wide writes added up | fixed |
 | [maple-04](maple-04-small-writes-wait-for-an-unread-attachment.md) | small writes wait while the combiner reads their process's large value | open |
@@ -1084,9 +1084,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-66](job-66-half-a-character-in-fail.md) | half a character in `fail` costs a job its result | fixed |
 | [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | open |
 | [quince-05](quince-05-prefixes-are-compared-in-pairs.md) | 2,000 commits of 50 prefixes each blocked the loop for 50 s | fixed |
-| [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | open |
-| [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | open |
-| [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | open |
+| [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | fixed |
+| [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | fixed |
+| [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | open |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |

@@ -1,6 +1,6 @@
 # cedar-01: `recover` advises `--discard` in a checkout that missed a recovery
 
-State: open
+State: fixed
 
 Found by: the tester `cedar`, a model. 0.3.0 has it too.
 
@@ -15,4 +15,8 @@ Tried: Crossing gaps if that `head` is ahead of the checkout, and is proven to g
 The tester `larch`, a model, then tried going only as far as `head`. That mended larch-01's case. But if `head` follows a recovery,
 a rival history's restored spares were passed over, where a refusal had protected them. Going to `head` first left them unread.
 
-Test: `test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write`, in `tests/known_issues/test_open_rollbacks.py`.
+Fix: A gap is now crossed only on proof, so the survey may cross one at any place. It does not go to a live `head`, which may end in a rival.
+Spares that were stored after a recovery had opened are not counted as judged by it. See [the rules of recovery](../rules-of-recovery.md).
+
+Tests: `test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write` and
+`test_a_rivals_spares_that_were_restored_after_a_recovery_are_not_passed_over`, in `tests/copies/test_gaps.py`.

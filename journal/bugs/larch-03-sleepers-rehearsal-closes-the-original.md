@@ -1,6 +1,6 @@
 # larch-03: a rehearsal at a sleeper's own emptied place closes the original
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `larch`, a model. It is what the fixes of race-05 left.
 
@@ -13,9 +13,7 @@ Fix: A live former place does not count as rolled back if its log or trail prove
 rewind of this history, later than the store's last departure from it. No rollback gives it that round. `recover` then refuses
 as for race-05. The other way, to delete the records in the forced recovery, removes checks, as in race-01, so it was not taken.
 
-Left: If the original has collected that round and lost its trail too, nothing proves it, and `--discard` still closes it.
+Second fix: That proof was missing if the original had collected and lost its trail. Now a live former place is closed only if its `head`
+is no later than the round at which the store left it. See [the rules of recovery](../rules-of-recovery.md).
 
-Cost: A recovered store's `recover` may read a segment or the trail at such a place, and refuses if it cannot.
-
-Tests: `test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_that_moved_back`, in `tests/copies/test_former_places.py`, and
-`test_a_sleepers_rehearsal_spares_an_original_that_has_collected_and_lost_its_trail`, in `tests/known_issues/test_open_rollbacks.py`.
+Test: `test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_that_moved_back`, in `tests/copies/test_former_places.py`.

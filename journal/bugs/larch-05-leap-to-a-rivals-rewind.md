@@ -1,6 +1,6 @@
 # larch-05: `recover` leaps to a rival history's rewind, and drops its checkout's writes
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `larch`, a model. 0.3.0 has it too.
 
@@ -13,10 +13,7 @@ one, and the survey then guesses by the records. They show nothing after a rewin
 Fix: It makes no such guess if the trail has another round in place of the one with the checkout's last commit. It then refuses,
 as it does where the log shows that. A snapshot from after a recovery is judged as before, since that one chose between the two.
 
-Left: Where neither the log nor the trail has that round, as when the trail is lost too, it still guesses. The bucket then looks
-as it does to a checkout that is only old, so refusing would have that one discard the store's newer writes. That was not tried.
+Second fix: Where neither the log nor the trail had that round, it still guessed. Now a gap is crossed only on proof, and a checkout
+that is only old may `--set-aside` its copy. See [the rules of recovery](../rules-of-recovery.md).
 
-Cost: One more read of the trail for each guess.
-
-Tests: `test_a_recovery_guesses_no_way_over_a_gap_where_the_trail_shows_a_rival_history`, in `tests/copies/test_left_out.py`, and
-`test_a_recovery_keeps_its_checkouts_write_though_the_trail_of_a_rival_history_is_lost`, in `tests/known_issues/test_open_rollbacks.py`.
+Tests: `tests/copies/test_gaps.py`.

@@ -1,6 +1,6 @@
 # recover-22: a recovery can repeat the commit numbers of one that was lost whole
 
-State: partly fixed
+State: fixed
 
 Found by: a seeded test of chained recoveries, and the model that checked its changes. 0.2.0 has it too.
 
@@ -30,16 +30,8 @@ numbers is among the guarantees' assumptions.
 
 Test: `tests/copies/test_recovery_numbers.py`.
 
-Still open: Within that limit, commit numbers and fencing tokens can repeat, and `sync --to` a bare number succeeds for
-a lost write (wrong-15). No fix exists for either that keeps the promises of 0.3.0:
+Second fix: Release 0.4.0 kept the jump of a billion for the sake of 0.3.0, so the limit stood. Format 4 does without it: the date alone
+gives the number, and `sync --to` needs the lineage in a recovered store. See [the rules of recovery](../rules-of-recovery.md).
 
-- Without the jump of a billion, the date alone would order all recoveries. But that jump is part of the format, and
-  0.3.0's `require_kept` needs it to refuse a number that an unknown recovery skipped.
-- Take two stores that were lost whole, and recovered from the same checkout at the same date. Only one had had further
-  recoveries. Their buckets and checkouts are now alike, and so is `sync --to N`, for an N that both have since given. In
-  the one that had none it waits for a saved write, and must succeed. So refusing bare numbers would fail every such wait, for
-  ever, in any store that was once restored.
-
-The tester `race`, a model, checked this proof by reading. It holds as long as the jump of a billion must stay.
-
-The test is in `tests/known_issues/test_open_rollbacks.py`.
+What is left is an assumption. Under a wrong date, numbers and fencing tokens can repeat those of a recovery that was lost whole. Two such stores have the same
+bucket, checkout and date, however many commits were lost, so no numbering can tell them apart.

@@ -1,6 +1,6 @@
 # rowan-03: `recover` can leap to a rival history though the trail is intact
 
-State: open
+State: fixed
 
 Found by: the tester `rowan`, a model.
 
@@ -10,4 +10,6 @@ Cause: As larch-05, if the trail ends before the checkout's last commit and the 
 
 Tried: The tester's patch closed its script. It came too late for the test suite, and is not adopted.
 
-Test: none. There was no time to write one.
+Fix: A gap is crossed only on proof. See [the rules of recovery](../rules-of-recovery.md).
+
+Test: `test_a_recovery_keeps_its_checkouts_write_though_the_trail_ends_before_it`, in `tests/copies/test_gaps.py`.

@@ -6,7 +6,7 @@ from copies.test_head_from_before_a_collection import go_on
 from copies.test_rival_rounds import in_step
 from upkeep_helpers import joined_records
 
-from bucketlog import Conflict, Diverged, Error, Unavailable
+from bucketlog import Conflict, Error, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -26,13 +26,10 @@ async def put_back(world, is_collected):
 @virtual
 async def test_it_is_refused_and_the_advised_recovery_finds_the_writes(command, is_collected):
     with World() as world:
-        behind, ahead = await put_back(world, is_collected)
+        behind, _ = await put_back(world, is_collected)
         with pytest.raises(Unavailable, match=r"was put back.*bucketlog recover"):
             await (behind.db.verify(bucket=True) if command == "verify" else behind.db.backup(NEW))
-        if is_collected:
-            with pytest.raises(Diverged, match="a checkout that has them"):
-                await recover_to(behind, None)
-        await recover_to(ahead if is_collected else behind, None)
+        await recover_to(behind, None)
         assert set(await joined_records(world)) == {"first", "owner", "later"}
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from places import NEW, recover_to, start_at
 from spare_helpers import roll_back_unnoticed
-from test_left_out import forked, idle
+from test_left_out import forked, idle, lose_footprints
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Diverged, HistoryGone, OutcomeUnknown
@@ -52,6 +52,7 @@ async def test_a_refusal_over_an_older_recovery_does_not_send_the_operator_back_
         await lose_spares(world)
         world.bucket.objects.clear()
         await fail_to_recover(world, behind)
+        lose_footprints(a)
         with pytest.raises(Diverged, match="add --discard here"):
             await recover_to(a, None)
 
@@ -135,7 +136,7 @@ async def test_a_second_recovery_remembers_which_rounds_the_first_disputed():
 async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(second):
     with World() as world:
         a, b, stale = await idle(world, "a", "b", "stale")
-        kept = (await b.db.put("kept", 1)).commit
+        kept = await b.db.put("kept", 1)
         lost = (await a.db.put("k", "lost")).commit
         await lose_spares(world)
         for node in b, b if second == "the same checkout" else stale:
@@ -146,7 +147,7 @@ async def test_a_wait_for_a_commit_that_the_first_of_two_recoveries_lost_fails(s
         with pytest.raises(HistoryGone):
             await c.db.sync(to=lost)
         if second == "the same checkout":
-            await c.db.sync(to=kept)
+            await c.db.sync(kept.commit, lineage=kept.lineage)
 
 
 @virtual

@@ -191,13 +191,11 @@ async def test_a_forced_recovery_of_a_lost_store_keeps_its_earlier_places(world)
     await asyncio.sleep(1)
     world.bucket.objects = earlier
     world.bucket.place(THIRD).objects.clear()
-    with pytest.raises(NotLive, match=f"had left {HOME}"):
+    with pytest.raises(NotLive, match=f"--to {THIRD}`, which closes it"):
         await recover_to(joiner, None)
     assert open_places(world) == [HOME]
-    with pytest.raises(Conflict, match="already takes"):
-        await recover_to(joiner, HOME)
-    await recover_to(joiner, THIRD, force=True)
-    assert set(await records((await start_at(world, "c", THIRD)).db)) == {"k"}
+    await recover_to(joiner, THIRD)
+    assert open_places(world) == [THIRD] and set(await joined_records(world)) == {"k"}
 
 
 @virtual
@@ -286,7 +284,7 @@ async def sleeper_at_an_emptied_place(world):
     return a, sleeper
 
 
-@pytest.mark.parametrize("then", ["nothing", "collection", "recovery", "move"])
+@pytest.mark.parametrize("then", ["nothing", "collection", "lost trail", "unread trail", "recovery", "move"])
 @virtual
 async def test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_that_moved_back(world, then):
     a, sleeper = await sleeper_at_an_emptied_place(world)
@@ -294,10 +292,15 @@ async def test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_t
         world.bucket.delete("head")
         await recover_to(a, None)
     await recover_to(sleeper, NEW, force=True)
-    if then == "collection":
+    if then in ("collection", "lost trail", "unread trail"):
         await fill(a.db, 300)
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
+    if then == "lost trail":
+        world.bucket.delete(names.TRAIL)
+    elif then == "unread trail":
+        world.bucket.place(NEW).faults = []
+        world.bucket.inject("slow_down", "GET", names.TRAIL)
     elif then == "move":
         await a.run(a.db.move(THIRD))
     world.bucket.place(NEW).delete("head")
@@ -310,7 +313,7 @@ async def test_a_rehearsal_at_a_sleepers_own_emptied_place_spares_the_original_t
 
 @pytest.mark.parametrize("writes", [0, 20])
 @virtual
-async def test_a_place_that_was_rolled_back_is_still_closed_after_a_forced_recovery_at_the_stores_own(world, writes):
+async def test_a_place_that_was_rolled_back_is_closed_only_up_to_the_round_at_which_it_was_left(world, writes):
     a, b = await idle(world, "a", "b")
     await a.db.put("k", 1)
     earlier = dict(world.bucket.objects)
@@ -323,8 +326,33 @@ async def test_a_place_that_was_rolled_back_is_still_closed_after_a_forced_recov
     for n in range(writes):
         await b.db.put("k", n)
     world.bucket.place(NEW).delete("head")
-    await recover_to(a, NEW, discard=True)
-    assert open_places(world) == [NEW]
+    if writes:  # nothing tells those rounds from the rounds of a store that has moved back
+        with pytest.raises(NotLive, match="has gone on since"):
+            await recover_to(a, NEW, discard=True)
+    else:
+        await recover_to(a, NEW)
+    assert open_places(world) == [HOME if writes else NEW]
+
+
+@virtual
+async def test_the_advice_recovers_the_real_store_beside_a_rehearsal_at_a_former_place(world):
+    a, drill = await idle(world, "a", "drill")
+    await a.db.put("k", 1)
+    await a.run(a.db.move(NEW))
+    await drill.db.sync()
+    await drill.db.close()
+    world.bucket.objects.clear()
+    await recover_to(drill, HOME, force=True)
+    await a.db.put("real", 1)
+    await a.db.close()
+    await (a := await start_at(world, "a", NEW, follow=False)).db.close()
+    world.bucket.place(NEW).delete("head")
+    rehearsal = dict(world.bucket.objects)
+    for to in None, NEW:
+        with pytest.raises(NotLive, match=f"a rehearsal.*recover --to {NEW} --force"):
+            await recover_to(a, to)
+    await recover_to(a, NEW, force=True)
+    assert await (await start_at(world, "joiner", NEW)).db.get("real") and world.bucket.objects == rehearsal
 
 
 @virtual

@@ -407,7 +407,9 @@ async def test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_com
                 await b.db.gc(keep_history=0)
         expected = await records(b.db)
         world.bucket.delete("head")
-        await recover_to(stale, None)
+        with pytest.raises(Diverged, match="earlier recovery"):  # it holds a write that the rollback took
+            await recover_to(stale, None)
+        await recover_to(stale, None, discard=True)
         assert await joined_records(world) == expected
 
 

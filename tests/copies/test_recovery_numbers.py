@@ -41,15 +41,42 @@ async def test_a_recovery_starts_above_the_numbers_of_one_that_was_lost_whole(sh
             await recover(a)
 
 
+@pytest.mark.parametrize("missed", [2, 5])
 @virtual
-async def test_a_recovery_starts_above_two_that_were_lost_some_hours_ago():
+async def test_a_recovery_starts_above_several_that_were_lost_a_moment_ago(missed):
     with World(tuning=ON_REQUEST) as world:
         a, b = [await world.start(name, follow=False) for name in "ab"]
         await a.db.put("shared", 1)
         await b.db.sync()
-        lost = [await recover_and_write(world, a) for _ in range(2)][-1]
-        await asyncio.sleep(3 * 3600)
+        lost = [await recover_and_write(world, a) for _ in range(missed)][-1]
         assert await recover_and_write(world, b) > lost
+
+
+@virtual
+async def test_a_recovery_starts_above_the_lost_ones_of_release_0_4_0(monkeypatch):
+    def as_released(date, highest_known, jump):
+        return max(highest_known + jump, int(100_000 * (date - 1_767_225_600)) + 10**9)
+
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await b.db.put("shared", 1)
+        with monkeypatch.context() as older_release:
+            older_release.setattr(recovery, "commit_before", as_released)
+            lost = [await recover_and_write(world, a) for _ in range(5)][-1]
+        assert await recover_and_write(world, b) > lost
+
+
+@virtual
+async def test_a_recovery_jumps_over_lost_commits_after_one_whose_date_was_ahead():
+    with World(tuning=ON_REQUEST) as world:
+        a, b = [await world.start(name, follow=False) for name in "ab"]
+        await a.db.put("shared", 1)
+        world.bucket.clock_error_s = 86400
+        await recover_and_write(world, a)
+        await b.db.sync()
+        lost = await a.db.put("lost", 1)
+        world.bucket.clock_error_s = 0
+        assert await recover_and_write(world, b) > lost.commit + 10**9
 
 
 @pytest.mark.parametrize("error_s", [-50 * YEAR_S, 1000 * YEAR_S])
@@ -74,11 +101,26 @@ async def test_its_lineage_shows_that_a_commit_was_lost_with_two_recoveries(is_n
             await recover_and_write(world, a)
         lost = await a.db.put("lost", 1)
         if is_number_given_again:  # as when the dates fall just so
-            monkeypatch.setattr(recovery, "lowest_commit", lambda *_: lost.commit - 2)
+            monkeypatch.setattr(recovery, "commit_before", lambda *_: lost.commit - 2)
         assert (await recover_and_write(world, b) == lost.commit) == is_number_given_again
         began_at = true_time()
         with pytest.raises(HistoryGone, match=lost.lineage):
             await b.db.sync(lost.commit, lineage=lost.lineage)
+        with pytest.raises(InvalidInput if is_number_given_again else HistoryGone):
+            await b.db.sync(lost.commit)
+        assert true_time() - began_at < 1
+
+
+@virtual
+async def test_a_wait_in_a_recovered_store_needs_the_lineage_and_says_so_at_once():
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        first = (await a.db.put("k", 1)).commit
+        await a.db.sync(first)
+        last, began_at = await recover_and_write(world, a), true_time()
+        for commit in first, last, last + 1:
+            with pytest.raises(InvalidInput, match="--lineage"):
+                await a.db.sync(commit)
         assert true_time() - began_at < 1
 
 

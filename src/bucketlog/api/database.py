@@ -241,7 +241,7 @@ class AsyncDatabase(AsyncAdministration):
     async def sync(self, to: int | None = None, *, lineage: str | None = None) -> Position:
         """The position, confirmed now. With `to`, it waits up to the timeout for that commit.
 
-        It raises `HistoryGone` if a recovery left that out. Give its `lineage` too, and no other can pass for it.
+        It raises `HistoryGone` if a recovery left that out. A store that has been recovered needs its `lineage` too.
         """
         checkout = self._checkout
         if to is not None:
@@ -251,13 +251,18 @@ class AsyncDatabase(AsyncAdministration):
         position = await checkout.sync()
 
         async def require_in_log() -> None:
-            if to is not None and (lineage is not None or position.commit > max(to, RECOVERY_GAP)):
+            if to is not None and (lineage is not None or position.commit > RECOVERY_GAP):
                 lineages = (await checkout.head()).index.lineages
                 if lineage is not None:
                     require_lineage(to, bytes.fromhex(lineage), lineages)
                 require_kept(to, lineages)
+                if lineage is None and any(each.cause == "recover" for each in lineages):
+                    raise InvalidInput(
+                        f"This store has been recovered, so a lost commit may have had the number {to} too",
+                        advice="Give the lineage that its write reported, with --lineage or lineage=.",
+                    )
 
-        if lineage is not None and to is not None and position.commit < to:  # which might never come
+        if to is not None and position.commit < to:  # which might never come
             await require_in_log()
         left_s = checkout.env.patience(checkout.timeout_s)
         while to is not None and position.commit < to:

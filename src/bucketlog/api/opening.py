@@ -124,6 +124,7 @@ async def recover_async(
     profile: str | None = None,
     force: bool = False,
     discard: bool = False,
+    set_aside: bool = False,
     without: Sequence[str] = (),
     output_from: str | None = None,
     sse: str | None = None,
@@ -139,7 +140,8 @@ async def recover_async(
 
     Saved writes that neither holds are lost. Raises `Conflict` if the store is healthy. If the bucket holds commits
     that it cannot keep, it raises `Diverged`, unless `discard`. It fails if an object, a former place or an endpoint
-    does not answer, unless `without` names that.
+    does not answer, unless `without` names that. With `set_aside`, it starts from a later snapshot in the bucket even
+    if nothing proves that to have this checkout's commits, and keeps the checkout's records in `.bucketlog/kept`.
 
     `plan` is the result of a dry run. It agrees to the commits that this would discard, and to its other `effects`.
     Any further effect raises `Conflict`.
@@ -170,7 +172,7 @@ async def recover_async(
         raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
     is_chosen = sse is not None or sse_kms_key_id is not None
     encryption = Traits(None if sse == "none" else sse, sse_kms_key_id) if is_chosen else None
-    waivers, outputs = Waivers(force, discard, without, plan), JobOutputs(shared_in, late_in, pruned_in)
+    waivers, outputs = Waivers(force, discard, without, plan, set_aside), JobOutputs(shared_in, late_in, pruned_in)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:

@@ -113,23 +113,6 @@ def places_before(state: State, folder: Path, urls: Collection[str], endpoints: 
     return [place for place in _leading_to([*urls, *named], steps) if place not in urls]
 
 
-def came_from(state: State, folder: Path, url: str, urls: Collection[str], at_round: int) -> bool:
-    """Whether closings lead from the store's last stay at `url` to one of `urls`. None leads to a rehearsal."""
-    departures, steps = _recorded(state), set(_recall(folder).items())
-    if at_round >= RECOVERY_GAP:  # it may be a rehearsal, and a step with no round may have been undone before that
-        departures, steps = [each for each in departures if each.round], set()
-    moves: list[tuple[str, str, int]] = []
-    stays = [(each.url, each.round) for each in departures] + [(here, at_round) for here in urls]
-    for each in departures:
-        # Its place on another server is the next that it has had, unless a recovery came between.
-        later = (place for place, round in stays if 0 < round - each.round < RECOVERY_GAP)
-        if went_to := each.went_to or next(later, None):
-            steps -= {(left, to) for left, to, round in moves if left == went_to and round < each.round}
-            steps.add((each.url, went_to))
-            moves.append((each.url, went_to, each.round))
-    return url in _leading_to(urls, steps)
-
-
 def _leading_to(urls: Iterable[str], steps: Collection[tuple[str, str]]) -> list[str]:
     places = list(dict.fromkeys(urls))
     for place in places:

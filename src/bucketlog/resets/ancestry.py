@@ -1,17 +1,12 @@
 """Whether one state of the store descends from another, for a recovery, which has no `head` to say so."""
 
-import threading
 from collections.abc import Sequence
-from itertools import compress
 
 from bucketlog.checkout import Checkout
-from bucketlog.local.view import LocalView
-from bucketlog.local.workers import until
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import MARK_BYTES
-from bucketlog.protocol.records import END, SYSTEM
 from bucketlog.stored_log.trail import Stretch
 
 
@@ -20,6 +15,18 @@ class Ancestry:
 
     def __init__(self, checkout: Checkout) -> None:
         self._clock = checkout.clock
+        self._set_aside: list[Stretch] = []
+        self._begin(checkout)
+
+    def start_again(self, checkout: Checkout) -> None:
+        """The copy has been set aside, and the one in its place need not descend from it."""
+        self._set_aside += self._stretches
+        self._begin(checkout)
+
+    def was_set_aside(self, at: Position) -> bool:
+        return any(each.has(at.round, at.chain) for each in self._set_aside)
+
+    def _begin(self, checkout: Checkout) -> None:
         self._stretches: list[Stretch] = []
         self._last: Position | None = None
         self._states: set[tuple[bytes, int, float]] = set()
@@ -104,22 +111,3 @@ def stretch_of(frames: Sequence[Frame]) -> Stretch:
 def of_unknown_origin(id: bytes) -> Lineage:
     """With no fork, it proves nothing about a checkout that is on an earlier one."""
     return Lineage(id, None, "init")
-
-
-def descends(newer: LocalView, older: LocalView, commit: int, stop: threading.Event) -> bool | None:
-    """Slow. By their records, for when the rounds between them are gone. The older shows that commit.
-
-    A record whose version is no later than the older state must be the same in both, unless a rewind brought it back.
-    None if a record is gone that is newer than all that they share: it was deleted since, or is of another history.
-    """
-    shared = 0
-    for batch in until(stop, newer.stream(b"", END)):
-        is_old = [version <= commit for version in batch.versions]
-        entries = list(compress(zip(batch.values, batch.versions, strict=True), is_old))
-        if list(older.get_many(list(compress(batch.keys, is_old)))) != entries:
-            return False
-        shared = max([shared, *compress(batch.versions, is_old)])
-    for batch in until(stop, older.stream(b"", SYSTEM)):  # grants and places in line come and go all the time
-        if None in newer.get_many(list(compress(batch.keys, (version > shared for version in batch.versions)))):
-            return None
-    return True

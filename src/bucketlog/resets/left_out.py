@@ -5,15 +5,14 @@ from functools import partial
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import DamagedObject, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.local.state_db import has_come_from
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.ancestry import Ancestry, descends
-from bucketlog.snapshots.folding import in_thread
+from bucketlog.resets.noted_lineages import last_noted_in
+from bucketlog.resets.salvage import Remains, Salvage
 
 _CLOCK_LAG_S = 1.0
 
@@ -23,16 +22,16 @@ class _Branch(Struct, frozen=True):
     tip: Position
     shared_round: int  # the last that is known to be the local copy's too
     is_older_recovery: bool = False  # only its snapshot is left, which was made from an older state than the copy's
-    is_unproven: bool = False  # its records fit the local copy's, and nothing more is known
+    is_unproven: bool = False  # nothing shows whether the local copy came through it
 
 
 class LeftOut:
-    """Show it each trace of a commit once the local copy has come as far as it can."""
+    """Show it each trace of a commit once the local copy has come as far as it can. Only proof clears one."""
 
-    def __init__(self, checkout: Checkout, ancestry: Ancestry) -> None:
+    def __init__(self, checkout: Checkout, salvage: Salvage) -> None:
         self._checkout = checkout
-        self._ancestry = ancestry
-        self._began_at = checkout.position
+        self._salvage = salvage
+        self._ancestry = salvage.ancestry
         self._branches: list[_Branch] = []
         self._proofs: dict[Position, bool] = {}
 
@@ -45,36 +44,54 @@ class LeftOut:
             except Diverged:
                 self._proofs[earlier.position] = False
 
-    async def note_snapshot(
-        self, url: str, head: Head, held: Position, stored_at: float, unopened_from: Position | None
-    ) -> None:
-        """`head` would restore it. The client must be at its place.
+    def oldest_in_doubt(self, held: Position) -> int | None:
+        """The round back to which the copy's past must be traced, to judge the remains."""
+        tips = map(self._held_by, self._remains(held))
+        return min((at.round for at in tips if self._has_passed(at, held) is None), default=None)
 
-        That of a recovery which never opened is just a snapshot of the position from which it was begun.
-        """
-        tip = head.position
-        if tip.digest == held.digest or self._ancestry.has_contents_of(tip):
-            return
-        if tip.round < held.round + RECOVERY_GAP or self._ancestry.is_later(tip, held):
-            self.note_remains(url, tip, held)
-        # A recovery's, from an older state. It is of no account if the store went on without it, or came from it.
-        elif stored_at > held.time and not await self._came_from(url, head, unopened_from):
-            is_beyond = not self._ancestry.is_contradicted
-            self._branches.append(_Branch(url, tip, held.round if is_beyond else 0, is_older_recovery=True))
+    async def note_remains(self, held: Position) -> None:
+        """The rounds that hold a commit, and the snapshots, which no sound `head` need refer to."""
+        for remains in self._remains(held):
+            url, tip, at = remains.url, remains.tip, self._held_by(remains)
+            branches = [each for each in self._branches if each.url == url and not each.is_unproven]
+            if any(each.shared_round < tip.round <= each.tip.round for each in branches):
+                continue
+            is_ours = self._has_passed(at, held)
+            if is_ours or (is_ours is None and await self._has_footprints_from(at)):
+                continue
+            is_older_recovery = tip.round >= held.round + RECOVERY_GAP and not self._ancestry.is_later(tip, held)
+            shared = held.round if tip.round > held.round and not self._ancestry.is_contradicted else 0
+            self._branches.append(_Branch(url, tip, shared, is_older_recovery, is_unproven=is_ours is None))
 
-    def note_remains(self, url: str, tip: Position, held: Position) -> None:
-        """A round that holds a commit, or a snapshot, which no sound `head` need refer to."""
-        is_ours = self._ancestry.has(tip.round, tip.chain)
-        since = held if is_ours is None else self._began_at
-        if not is_ours and tip.round + RECOVERY_GAP <= since.round:  # that recovery has dealt with what came before
-            is_ours = not self._ancestry.is_dated_later(tip, held)
-        elif is_ours is None:
-            is_ours = not (tip.round > held.round or self._ancestry.is_later(tip, held))
-        branches = [each for each in self._branches if each.url == url and not each.is_unproven]
-        is_noted = any(each.shared_round < tip.round <= each.tip.round for each in branches)
-        if not (is_ours or is_noted):
-            is_beyond = tip.round > held.round and not self._ancestry.is_contradicted
-            self._branches.append(_Branch(url, tip, held.round if is_beyond else 0))
+    def _remains(self, held: Position) -> list[Remains]:
+        salvage, ancestry = self._salvage, self._ancestry
+        noted = {each.id: each.cause for each in last_noted_in(self._checkout.local.view())}
+        own = [id for id in [*ancestry.lineages, *noted] if id in salvage.first_rounds and noted.get(id) != "rewind"]
+        opened = [id for id in own if not salvage.origins.source_of_unopened(id)]
+        openings = [(salvage.first_rounds[id], salvage.opened_at[id]) for id in opened]
+
+        def needs_proof(each: Remains) -> bool:
+            """Not if it lay in the bucket when one of the copy's own recoveries opened there, which has judged it."""
+            if each.is_snapshot and (each.tip.digest == held.digest or ancestry.has_contents_of(each.tip)):
+                return False
+            return not any(each.tip.round + RECOVERY_GAP <= round and each.stored_at <= at for round, at in openings)
+
+        return list(filter(needs_proof, salvage.remains))
+
+    def _held_by(self, remains: Remains) -> Position:
+        """The snapshot of a recovery that never opened holds just the position from which that was begun."""
+        source = self._salvage.origins.source_of_unopened(remains.tip.lineage)
+        return source if source and remains.is_snapshot and source.digest == remains.tip.digest else remains.tip
+
+    def _has_passed(self, at: Position, held: Position) -> bool | None:
+        if self._ancestry.was_set_aside(at):
+            return True
+        known = self._ancestry.has(at.round, at.chain)
+        return False if known is None and (at.round > held.round or self._ancestry.is_later(at, held)) else known
+
+    async def _has_footprints_from(self, at: Position) -> bool:
+        checkout = self._checkout
+        return await checkout.env.offload(partial(has_come_from, checkout.folder, checkout.env, at, self._ancestry.has))
 
     def goes_on_from(self, before: Head, head: Head) -> bool:
         """Whether it continues a `head` that is left out."""
@@ -84,19 +101,13 @@ class LeftOut:
     def is_in_doubt(self, head: Head, held: Position) -> bool:
         return self._is_ours(head, held) is None
 
-    async def note_head(self, url: str, head: Head, held: Position, *, is_copy: bool, is_closed: bool) -> None:
-        """The client must be at its place."""
+    async def note_head(self, url: str, head: Head, held: Position) -> None:
         is_ours = self._is_ours(head, held)
-        trace = partial(has_come_from, self._checkout.folder, self._checkout.env, head.position, self._ancestry.has)
-        if is_ours is None and await self._checkout.env.offload(trace):
-            is_ours = self._proofs[head.position] = True
-        needs_proof = is_copy or not is_closed  # a rollback may have brought back another history
-        if is_ours is None and not is_closed:
-            # The records show nothing of a commit whose keys have all been written since.
-            is_ours = not self._ancestry.has_skipped(head.position) and await self._has_records_of(url, head)
-            if is_ours and needs_proof:
-                self._branches.append(_Branch(url, head.position, 0, is_unproven=True))
-        if is_ours is False or (is_ours is None and needs_proof):
+        if is_ours is None and await self._has_footprints_from(head.position):
+            self._proofs[head.position] = True
+        elif is_ours is None and not self._ancestry.has_skipped(head.position):
+            self._branches.append(_Branch(url, head.position, 0, is_unproven=True))
+        elif not is_ours:
             self._add(url, head, held)
 
     def note_new_head(self, url: str, head: Head, before: Head | None, held: Position) -> None:
@@ -105,36 +116,14 @@ class LeftOut:
         if has_new_commits and not self._is_ours(head, held):
             self._add(url, head, held)
 
-    async def _came_from(self, url: str, head: Head, source: Position | None) -> bool | None:
-        """Only its source says which commit a recovery's snapshot shows, since its own numbers have jumped."""
-        if source and self._ancestry.has(source.round, source.chain) is False:
-            return False
-        return await self._has_records_of(url, head, source)
-
-    async def _has_records_of(self, url: str, head: Head, at: Position | None = None) -> bool | None:
-        """Slow. Whether they show that the local copy descends from it; None if they do not tell."""
-        try:
-            theirs = await self._checkout.view_at(head, head.index.snapshots[-1], head.position.round)
-            return await in_thread(
-                self._checkout, partial(descends, self._checkout.local.view(), theirs, (at or head.position).commit)
-            )
-        except (Missing, DamagedObject):
-            return None
-        except Unavailable as error:  # it may have rotted, which must not stop a recovery for ever
-            logger.warning("%s could not be compared with this checkout: %s", url, error)
-            return False
-
     def _is_ours(self, head: Head, held: Position) -> bool | None:
         at = head.position
         if not at.commit or _state(at) == _state(held) or self._shared(head)[1] == at.commit:
             return True
-        if (
-            at.round > held.round
-            or self._ancestry.is_later(at, held)
-            or self._ancestry.has(at.round, at.chain) is False
-        ):
+        if self._ancestry.is_later(at, held):
             return False
-        return self._proofs.get(at)
+        known = self._has_passed(at, held)
+        return self._proofs.get(at) if known is None else known
 
     def _shared(self, head: Head) -> tuple[int, int]:
         """The last round that is known to be the local copy's too, and its commit."""
@@ -196,8 +185,13 @@ class LeftOut:
                     "If that recovery finished, recover in a checkout that followed it. If not, add --discard here: "
                     "running it again there would drop this checkout's later writes."
                 )
+            elif any(at.round > self._checkout.position.round for at in self._salvage.unproven):
+                advice = (
+                    "Recover in a checkout that has them. Or add --set-aside, which starts from the bucket's later "
+                    "snapshot and keeps this checkout's records in a folder. --discard would lose the bucket's."
+                )
             elif all(branch.is_unproven for branch in self._branches):
-                advice = f"Its records fit this checkout's, but the log that would prove it is lost. {advice}"
+                advice = f"This checkout may have them all, but the log that would prove it is lost. {advice}"
             raise Diverged(f"Nothing was recovered: {self}", advice=advice)
 
 

@@ -37,8 +37,8 @@ from bucketlog.resets.encryption import settle_encryption
 from bucketlog.resets.head_status import HeadStatus, examine, is_same_address, occupied, replace_head
 from bucketlog.resets.lineages import ancestors, beyond_trail
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.noted_lineages import last_noted_in, noted_in, noting
-from bucketlog.resets.numbering import lowest_commit
+from bucketlog.resets.noted_lineages import last_noted_in, noting
+from bucketlog.resets.numbering import commit_before
 from bucketlog.resets.old_heads import last_replaced_head
 from bucketlog.resets.origins import Opening, state_opening, state_origin
 from bucketlog.resets.recovered_outputs import JobOutputs, RecoveredOutputs, output_source
@@ -182,7 +182,7 @@ class _Recovery:
             held,
             lineage=env.random.randbytes(8),
             round=max(salvage.highest_round, fork.round) + gap,
-            commit=max(max(salvage.highest_commit, fork.commit) + gap, lowest_commit(client.time(), noted_in(view))),
+            commit=commit_before(client.time(), max(salvage.highest_commit, fork.commit), gap),
             chain=env.random.randbytes(16),
         )
         commit, closings = start.commit + 1, recovery_writes(view)

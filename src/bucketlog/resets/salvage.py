@@ -13,7 +13,6 @@ from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.divergence import after_last_commit
 from bucketlog.protocol.encoding import FORMATS, Kind, envelope_start, unpack, unwrap, unwrap_first
 from bucketlog.protocol.format_1 import old_index
 from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
@@ -22,12 +21,10 @@ from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import Forward, forward_in, is_end_mark, unsaved_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.resets.ancestry import Ancestry, descends, of_unknown_origin, stretch_of
+from bucketlog.resets.ancestry import Ancestry, of_unknown_origin, stretch_of
 from bucketlog.resets.head_status import sound_head
-from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.origins import Origins
 from bucketlog.resets.waivers import Waivers, unread
-from bucketlog.snapshots.folding import in_thread
 from bucketlog.stored_log.anchor import last_stated_round
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
@@ -46,13 +43,17 @@ class _Span(Struct, frozen=True):
     lineage: bytes  # of the last
 
 
-class FoundSnapshot(Struct, frozen=True):
-    head: Head  # one that would restore it
-    stored_at: float  # at the latest
+class Remains(Struct, frozen=True):
+    """An object's last round with a commit, or a snapshot. No sound `head` need refer to it."""
+
+    url: str
+    tip: Position
+    stored_at: float
+    is_snapshot: bool = False
 
 
 class Salvage:
-    """A round that is damaged or gone ends it there. It looks for a way past unread ones that are waived."""
+    """It crosses a gap in the log only to a snapshot that is proven to descend from the local copy."""
 
     def __init__(self, checkout: Checkout, waivers: Waivers) -> None:
         self._waivers = waivers
@@ -67,8 +68,10 @@ class Salvage:
         self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
-        self.last_commits: dict[Position, str] = {}  # the last round with a commit in each span, and its place
-        self.snapshots: list[FoundSnapshot] = []  # at the place of the last run
+        self.opened_at: dict[bytes, float] = {}  # the date of each lineage's `opened`, or else of its oldest object
+        self.remains: dict[Remains, None] = {}
+        self.unproven: set[Position] = set()  # snapshots that it might have gone on from, but for lack of proof
+        self.set_aside: Position | None = None  # the copy that it gave up for one of those
         self.left_by: dict[tuple[str, str], Forward] = {}  # by URL and endpoint: the newest forwarding address there
         self.stated_rounds: dict[tuple[str, str], int] = {}  # likewise: the anchor's, from before the last run
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
@@ -79,9 +82,8 @@ class Salvage:
             return await self._leap_to(head)
         return False
 
-    async def run(self, heads: list[bytes], *, is_sound: bool, may_skip: bool) -> None:
-        """With `may_skip`, a snapshot can bridge rounds that are gone."""
-        held, self._spans, self._bridges, self.snapshots = self._checkout.position, [], [], []
+    async def run(self, heads: list[bytes], *, is_sound: bool) -> None:
+        held, self._spans, self._bridges = self._checkout.position, [], []
         address = self._client.bucket.url, self._client.bucket.endpoint
         self.stated_rounds[address] = await self.stated_round(self._client)
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
@@ -90,24 +92,27 @@ class Salvage:
         for key, round in named.items():
             lineage = names.lineage_of(key)
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
+            stored_at = self._listed.get(names.opened(lineage), self._listed[key]).modified
+            self.opened_at[lineage] = min(stored_at, self.opened_at.get(lineage, stored_at))
+        last = max((round for key, round in named.items() if _is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:
             """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
             if unsaved_notice(named[key], key) in heads:
                 return False
-            is_newer = not is_sound and self._listed[key].modified + _DATE_ROUNDING_S >= held.time
+            is_newer = named[key] == last or self._listed[key].modified + _DATE_ROUNDING_S >= held.time
             may_be_rival = named[key] == held.round and ("/heads/" in key or _is_segment(key))
-            return named[key] > held.round or is_newer or may_be_rival
+            return named[key] > held.round or (is_newer and not is_sound) or may_be_rival
 
         notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
         await run_each([*filter(may_have_news, named), *notes], self._note_object)
         for head in heads:
             await self._note_head(head)
-        if may_skip:  # the rounds that lead up to an earlier recovery may be those that it discarded
-            lineages = {span.lineage for span in self._spans if span.last >= held.round + RECOVERY_GAP}
-            await self._cross([bridge for bridge in self._bridges if bridge.position.lineage in lineages])
+        # The rounds that lead up to an earlier recovery may be those that it discarded.
+        lineages = {span.lineage for span in self._spans if span.last >= held.round + RECOVERY_GAP}
+        await self._cross([bridge for bridge in self._bridges if bridge.position.lineage in lineages])
         await self._follow_spans()
-        while may_skip and await self._cross(self._bridges):
+        while await self._cross(self._bridges) or await self._start_from_bucket():
             await self._follow_spans()
 
     async def stated_round(self, client: BucketClient, below: float = math.inf) -> int:
@@ -194,7 +199,7 @@ class Salvage:
             elif names.LINEAGE_NOTE.fullmatch(key):
                 await self.origins.read(self._client, key)
             elif is_kept_head:
-                await self._note_head(await self._read_kept_head(key))
+                await self._note_head(await self._read_kept_head(key), key)
 
     async def _read_kept_head(self, key: str) -> bytes:
         """It may have been damaged when it was kept, and then only the server can vouch for its bytes."""
@@ -206,16 +211,15 @@ class Salvage:
     async def _note_segment(self, key: str) -> None:
         try:
             if frames := await self._read(key):
-                self._note(frames, key)
+                self._note(frames, key, key)
         except DamagedObject as damaged:
-            await self._note_remains(damaged.body)
+            await self._note_remains(damaged.body, key)
 
     async def _note_snapshot(self, key: str) -> None:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.tables) == manifest.position.digest:  # or it is of an import or a rewind
-            self._bridges.append(head := self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
-            stored_at = entry.modified if (entry := self._listed.get(key)) else 0
-            self.snapshots.append(FoundSnapshot(head, stored_at + _DATE_ROUNDING_S))
+            self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
+            self._note_tip(manifest.position, key, is_snapshot=True)
 
     def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
@@ -223,24 +227,29 @@ class Salvage:
                 address = self._client.bucket.url, self._client.bucket.endpoint
                 self.left_by[address] = max(forward, self.left_by.get(address, forward), key=lambda it: it.round)
 
-    async def _note_head(self, data: bytes) -> None:
+    async def _note_head(self, data: bytes, key: str = names.HEAD) -> None:
         self._note_forward(data)
         if index := _intact_index(data, self._checkout.store_id):
             self.indexes.append(index)
-        await self._note_remains(data)
+        await self._note_remains(data, key)
 
-    async def _note_remains(self, data: bytes) -> None:
+    async def _note_remains(self, data: bytes, key: str) -> None:
         for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
-            self._note([frame], "")
+            self._note([frame], key)
 
-    def _note(self, frames: list[Frame], key: str) -> None:
+    def _note(self, frames: list[Frame], found_in: str, key: str = "") -> None:
+        """`key` is given if they can be read from there again."""
         last, kept = frames[-1], [] if key else frames
         self._spans.append(_Span(frames[0].round, last.round, key, kept, stretch_of(frames), last.lineage))
         self._bridges += [self._head_at_reset(frame) for frame in frames if frame.is_reset]
         if newest := next((frame for frame in reversed(frames) if Verdict.COMMITTED in frame.verdicts()), None):
-            self.last_commits[newest.position(self._checkout.store_id)] = self._client.bucket.url
+            self._note_tip(newest.position(self._checkout.store_id), found_in)
         self.highest_round = max(self.highest_round, last.round)
         self.highest_commit = max(self.highest_commit, last.commit)
+
+    def _note_tip(self, tip: Position, key: str, is_snapshot: bool = False) -> None:
+        stored_at = entry.modified if (entry := self._listed.get(key)) else math.inf
+        self.remains[Remains(self._client.bucket.url, tip, stored_at, is_snapshot)] = None
 
     async def _follow_spans(self) -> None:
         """Of two rival rounds, the one with a spare comes before one that only a `head` holds."""
@@ -272,23 +281,46 @@ class Salvage:
                 self.ancestry.add(applied[-1].position(checkout.store_id), applied)
 
     async def _cross(self, bridges: list[Head]) -> bool:
-        """By the newest that will do. The store may have gone on without a recovery that never finished."""
         self._compare_spans()
-        for bridge in sorted(bridges, key=lambda it: (self._may_be_unfinished(it.position), -it.position.round)):
-            held = self._checkout.position
-            if self._may_be_of_use(bridge.position, held):
-                stated = self.origins.ancestors_of([bridge.position.lineage])  # whose forks lead back through the trail
-                known = (each for each in stated if held.lineage in [lineage.id for lineage in each])
-                index = replace(bridge.index, lineages=next(known, [of_unknown_origin(held.lineage)]))
-                async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
-                    if await self._leap_to(replace(bridge, index=index)):
-                        return True
+        for bridge in self._ahead(bridges):
+            async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
+                if await self._leap_to(self._with_lineages(bridge)):
+                    return True
+                self.unproven.add(bridge.position)
         return False
 
-    def _may_be_of_use(self, at: Position, held: Position) -> bool:
-        if at.lineage != held.lineage and self.first_rounds.get(at.lineage, at.round) <= held.round:
-            return False  # that lineage began without the local copy
-        return not self._may_be_unfinished(at) or (at.digest != held.digest and self.ancestry.is_later(at, held))
+    async def _start_from_bucket(self) -> bool:
+        """Once, and only if the user has asked for that."""
+        checkout = self._checkout
+        for bridge in self._ahead(self._bridges) if self._waivers.set_aside and not self.set_aside else ():
+            async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
+                held = checkout.position
+                await checkout.rebuilder.keep_copy()
+                await checkout.rebuilder.restore(self._at_its_source(bridge))
+                if checkout.position != held:
+                    self.set_aside = held
+                    self.ancestry.start_again(checkout)
+                    return True
+        return False
+
+    def _ahead(self, bridges: list[Head]) -> list[Head]:
+        """Newest first, but the store may have gone on without a recovery that never finished."""
+        held = self._checkout.position
+
+        def has_news(at: Position) -> bool:
+            return not self._may_be_unfinished(at) or (at.digest != held.digest and self.ancestry.is_later(at, held))
+
+        ahead = (each for each in bridges if each.position.round > held.round and has_news(each.position))
+        return sorted(ahead, key=lambda each: (self._may_be_unfinished(each.position), -each.position.round))
+
+    def _with_lineages(self, bridge: Head) -> Head:
+        """Their forks lead back through the trail."""
+        own, held = bridge.position.lineage, self._checkout.position
+        for stated in *self.origins.ancestors_of([own]), *(index.lineages for index in self.indexes):
+            ids = [lineage.id for lineage in stated]
+            if own in ids and held.lineage in ids[: (end := ids.index(own) + 1)]:
+                return replace(bridge, index=replace(bridge.index, lineages=stated[:end]))
+        return replace(bridge, index=replace(bridge.index, lineages=[of_unknown_origin(held.lineage)]))
 
     def _may_be_unfinished(self, at: Position) -> bool:
         """Whether it is a recovery's snapshot that no round is known to follow."""
@@ -300,10 +332,8 @@ class Salvage:
         if head.position.round <= held.round:
             return False
         try:
-            if not await checkout.is_proven_prefix(held, head):
-                if not await self._may_lead_to(head):
-                    return False
-                await checkout.rebuilder.keep_copy()
+            if not (await checkout.is_proven_prefix(held, head) or await self._is_proven_by_origin(head)):
+                return False
             await checkout.rebuilder.restore(self._at_its_source(head))
         except Diverged:
             return False
@@ -322,31 +352,13 @@ class Salvage:
             else head
         )
 
-    async def _may_lead_to(self, head: Head) -> bool:
-        """Where the log no longer proves it either way."""
-        checkout, at = self._checkout, head.position
-        held = (ours := checkout.local.view()).position
-        if self.ancestry.is_contradicted or self.ancestry.is_later(held, at):
+    async def _is_proven_by_origin(self, head: Head) -> bool:
+        """A recovery holds all of the position from which it was begun, whether or not it opened."""
+        held, source = self._checkout.position, self.origins.made_from.get(head.position.lineage)
+        if source is None or source.round < held.round:
             return False
-        is_past_a_recovery = at.round >= held.round + RECOVERY_GAP
-        if not is_past_a_recovery and await self._has_rival_on_trail(held):  # only a recovery chooses between the two
-            return False
-        may_be_a_rewind = at.lineage != held.lineage and not is_past_a_recovery  # after which the records show nothing
-        if may_be_a_rewind and at.round < RECOVERY_GAP:
-            return True
-        theirs = await checkout.view_at(head, head.index.snapshots[-1], at.round)
-        if may_be_a_rewind:  # or a second recovery from the same past, whose numbers are close to the first's
-            return noted_in(theirs) == noted_in(ours)
-        verdict = await in_thread(checkout, partial(descends, theirs, ours, held.commit))
-        return not is_past_a_recovery if verdict is None else verdict
-
-    async def _has_rival_on_trail(self, held: Position) -> bool:
-        """Whether another history had a round in place of the one with the local copy's last commit."""
-        last = after_last_commit(held, self._checkout.local.recent_frames())
-        return any(
-            each.first_round <= last.round <= each.last_round and not each.has(last.round, last.chain)
-            for each in await read_stretches(self._client, held.store_id)
-        )
+        at_source = self._head_from(replace(head.index.snapshots[-1], position=source), [])
+        return source == held or await self._checkout.is_proven_prefix(held, self._with_lineages(at_source))
 
     def _head_at_reset(self, frame: Frame) -> Head:
         """Of the position before it, a restore needs only the round and the chain."""

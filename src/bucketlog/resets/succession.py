@@ -8,16 +8,14 @@ from msgspec import Struct
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Conflict, Corrupt, Diverged, Unavailable
-from bucketlog.places.departures import Departure, came_from, last_round_at, places_before
+from bucketlog.errors import Conflict, Unavailable
+from bucketlog.places.departures import Departure, last_round_at, places_before
 from bucketlog.places.whereabouts import listed_name, original_of
 from bucketlog.protocol import names
-from bucketlog.protocol.divergence import require_not_ahead
 from bucketlog.protocol.places import Forward, Handover, Home, closed_head, forward_in
 from bucketlog.protocol.position import Position
 from bucketlog.resets.head_status import HeadStatus, examine, forward_between, is_same_address, leads_to, replace_head
 from bucketlog.resets.noted_home import remembered_home
-from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import mark_end, read_end_mark
 
@@ -85,7 +83,7 @@ class Predecessors:
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
         self.unread: list[str] = []  # those of them that gave no answer
         self.left_unread: list[str] = []  # places that the store has left, and that gave no answer
-        self.maybe_originals: list[str] = []  # live places that it once left, but may not have come here from
+        self.gone_on: list[str] = []  # live places that it once left, and that have made later rounds
         self.has_met_target = False
 
     async def visit(self, target: Place) -> None:
@@ -109,7 +107,7 @@ class Predecessors:
         return bool(addresses)
 
     async def reopened(self) -> list[tuple[str, str]]:
-        """The URL and endpoint of each place that the store has left, and that takes its writes again.
+        """The URL and endpoint of each place that the store has left, and that has been rolled back and takes writes.
 
         Each is looked at once.
         """
@@ -122,39 +120,23 @@ class Predecessors:
         urls = places_before(self._checkout.local.view(), self._checkout.folder, known, self._names_of(server))
         leading_here = places_before(self._checkout.local.view(), self._checkout.folder, known, set())
         found: list[str] = []
-        passed: dict[str, str] = {}  # that only forwarding addresses name, each with the place where those begin
         for url in urls:
             if (url, endpoint) not in (*self._seen, *self._former):
                 self._former.add((url, endpoint))
                 try:
-                    place, first = await self._look_at(url, server), passed.get(url, url)
+                    place = await self._look_at(url, server)
                     is_ours, forward = place.found.store_id == self._checkout.store_id, place.found.forward
-                    if place.is_live and is_ours:
-                        view = self._checkout.local.view()
-                        is_left = came_from(view, self._checkout.folder, first, known, view.position.round)
-                        is_left = is_left and not await self._has_gone_on(place, last_round_at(view, first))
-                        (found if is_left else self.maybe_originals).append(url)
+                    if (head := place.found.head) and place.is_live and is_ours:
+                        is_as_left = head.position.round <= last_round_at(self._checkout.local.view(), url)
+                        (found if is_as_left else self.gone_on).append(url)
                     # A checkout that followed several moves at once noted only the first place.
-                    leads_here = is_ours and first in leading_here
+                    leads_here = is_ours and url in leading_here
                     if leads_here and forward and forward.endpoint is None and forward.url not in (*urls, *known):
                         urls.append(forward.url)
-                        passed[forward.url] = first
+                        leading_here.append(forward.url)
                 except Unavailable:  # its bucket may be long gone
                     self.left_unread.append(url)
         return found
-
-    async def _has_gone_on(self, place: Place, left_after: int) -> bool:
-        """Whether its log is proven to hold a round that the store made after it had left. No rollback gives it that.
-
-        Then the store has moved back, and this checkout's history parted from it at a recovery.
-        """
-        forks = (each.fork for each in noted_in(self._checkout.local.view()) if each.fork)
-        if (head := place.found.head) and (fork := next((at for at in forks if at.round > left_after), None)):
-            async with aclosing(place.client()) as client:
-                with suppress(Diverged, Corrupt):
-                    require_not_ahead(fork, head.position)
-                    return await self._checkout.is_proven_prefix(fork, head, client)
-        return False
 
     async def _look_at(self, url: str, server: BucketClient, remembered: Home | None = None) -> Place:
         """It is no copy if it takes writes under any name of its server, though not under the one in use."""

@@ -23,7 +23,6 @@ from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.mirroring import Mirroring
 from bucketlog.protocol.places import STOP_NOTICE, Home, forward_in, is_end_mark
-from bucketlog.protocol.position import Position
 from bucketlog.resets.erased import Dropped, Purge, plan_purge, rounds_below
 from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, guess_at_head, is_same_address, occupied
 from bucketlog.resets.left_out import LeftOut
@@ -31,7 +30,7 @@ from bucketlog.resets.lineages import best_index
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
-from bucketlog.resets.salvage import FoundSnapshot, Salvage
+from bucketlog.resets.salvage import Salvage
 from bucketlog.resets.second_names import may_be_live
 from bucketlog.resets.succession import Place, Predecessors, look_at
 from bucketlog.resets.targets import require_unused, was_going_to
@@ -40,6 +39,11 @@ from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.stored_log.spares import is_emptied
+
+_SET_ASIDE = (
+    " Nothing proves that the bucket has this checkout's commits, up to {}, so its records are SET ASIDE in"
+    " .bucketlog/kept."
+)
 
 
 class RecoveryOvertaken(Conflict):
@@ -56,6 +60,7 @@ class RecoverySurvey:
         self._client = checkout.client
         self._origin = origin
         self.is_elsewhere = to is not None
+        self._target_url = (to or origin).bucket.url
         self.is_target_new = False  # the store neither is there nor was going there
         self.waivers = waivers
         self.predecessors = Predecessors(checkout, origin, to or origin)
@@ -63,7 +68,7 @@ class RecoverySurvey:
         self.to_close: list[Place] = []
         self.salvage = Salvage(checkout, waivers)
         self._began_at = checkout.position
-        self.left_out = LeftOut(checkout, self.salvage.ancestry)
+        self.left_out = LeftOut(checkout, self.salvage)
         self.held = checkout.position  # from before the next look at a place: other processes may advance the copy
         self._findings: list[str] = []
         # An older format's writers may not wait for their spares, and then meet no end mark.
@@ -246,17 +251,19 @@ class RecoverySurvey:
 
     def _effects(self) -> tuple[str, ...]:
         purges = [f"delete the older objects at {self._client.bucket.url}"] if self.purge else []
-        return *self.left_out.effects, *(f"close {place.url}" for place in self.to_close), *purges
+        aside = [f"set aside this checkout's records at commit {at.commit}"] if (at := self.salvage.set_aside) else []
+        return *self.left_out.effects, *aside, *(f"close {place.url}" for place in self.to_close), *purges
 
     def report(self, found: HeadStatus) -> Recovery:
         held, abandoned = self.held, self.left_out.commit
-        salvaged = held.commit - self._began_at.commit
+        salvaged, aside = held.commit - self._began_at.commit, self.salvage.set_aside
         findings = self._findings if self.is_elsewhere else [self._trouble_at(found, self._client.bucket.url)]
         finding = (
             " ".join(dict.fromkeys(findings))
             + self._on_erasures
             + self.on_outputs
             + (f" {self.left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
+            + (_SET_ASIDE.format(aside.commit) if aside else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
@@ -279,11 +286,10 @@ class RecoverySurvey:
         heads = {place: head for place in places if (head := place.found.last_head)}
         for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
             await self._go_to(place)
-            if not place.is_live and await salvage.reach(head):
+            if not place.is_live and await salvage.reach(head):  # a live one may end in a rival
                 for other in heads.values():
                     if other.position.round < head.position.round:
                         await self.left_out.compare(other, head)
-        snapshots: dict[tuple[Place, Position], FoundSnapshot] = {}
         replaced, unread_versions = await self._replaced_heads(places)
         may_lead_on = True
         while may_lead_on:  # one place's rounds may continue another's
@@ -291,8 +297,7 @@ class RecoverySurvey:
             for place in places:
                 await self._go_to(place)
                 bodies = [place.found.body, replaced.get(place, b"")]
-                await salvage.run(bodies, is_sound=bool(place.found.head), may_skip=not place.is_live)
-                snapshots |= {(place, found.head.position): found for found in salvage.snapshots}
+                await salvage.run(bodies, is_sound=bool(place.found.head))
             may_lead_on = len(places) > 1 and checkout.position != before
             if not is_settled:
                 await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
@@ -310,16 +315,13 @@ class RecoverySurvey:
                 if self.left_out.is_in_doubt(head, held):
                     await self._go_to(witness)
                     await salvage.trace_back(head.position.round, witness.found.last_head)
-            await self._go_to(place)
-            is_copy, is_closed = bool(place.copy_of), bool(place.found.forward)
-            await self.left_out.note_head(place.url, head, held, is_copy=is_copy, is_closed=is_closed)
+            await self.left_out.note_head(place.url, head, held)
             salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
-        for tip, url in salvage.last_commits.items():
-            self.left_out.note_remains(url, tip, held)
-        for (place, _), snapshot in snapshots.items():
-            await self._go_to(place)
-            source = salvage.origins.source_of_unopened(snapshot.head.position.lineage)
-            await self.left_out.note_snapshot(place.url, snapshot.head, held, snapshot.stored_at, source)
+        for place in places:
+            if (round := self.left_out.oldest_in_doubt(held)) is not None:
+                await self._go_to(place)
+                await salvage.trace_back(round, place.found.last_head)
+        await self.left_out.note_remains(held)
         for place in places:
             found = place.found
             is_new = found.replaces == CREATE and place is places[-1] and not self.predecessors.has_met_target
@@ -356,12 +358,12 @@ class RecoverySurvey:
 
     def _require_former_places_read(self) -> None:
         """A rollback may have opened one again."""
-        for url in self.predecessors.maybe_originals:
+        for url in self.predecessors.gone_on:
             raise NotLive(
-                f"The store had left {url}, which takes writes again. It may be a healthy original that has moved "
-                "back, so nothing was changed",
-                advice="Recover with `--to EMPTY-PREFIX --force`, which leaves that place alone. Unless this is a "
-                "rehearsal, keep every writer away from there.",
+                f"The store had left {url}, which takes writes again and has gone on since. It may be a healthy "
+                "original that has moved back, a rehearsal, or a place that was rolled back, so nothing was changed",
+                advice=f"If that is the real store, work there. To recover this one all the same, keep its writers "
+                f"away from there, and run `bucketlog recover --to {self._target_url} --force`, which leaves that place alone.",
             )
         if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
             raise NotLive(

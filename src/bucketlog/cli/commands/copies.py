@@ -66,6 +66,7 @@ async def endpoints(session: Session) -> None:
     *_SERVER,
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
+    Option("--set-aside", "start from the bucket's later snapshot, and keep this checkout's records in a folder"),
     Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
     Option("--output-from URL", "with --to, also take jobs' shared output from this backup on that server"),
     Option("--sse KIND", "with --to, the encryption, if the settings disagree: none, AES256 or aws:kms"),
@@ -77,6 +78,7 @@ async def endpoints(session: Session) -> None:
 async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
+    place["set_aside"] = args.set_aside
     place |= {"output_from": args.output_from, "sse": args.sse, "sse_kms_key_id": args.sse_kms_key_id}
     without, plan = args.without or (), None
     run = partial(
