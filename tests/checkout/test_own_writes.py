@@ -178,15 +178,16 @@ async def test_a_wait_for_a_commit_that_a_recovery_left_out_fails(is_waiting):
             await world.start("b", follow=False),
             await world.start("c", follow=False),
         )
-        lost = (await a.db.put("k", "new")).commit
+        lost, lineage = (saved := await a.db.put("k", "new")).commit, saved.lineage
         await lose_spares(world)
         world.bucket.delete("head")
         waiting = c.spawn(c.db.sync(to=lost)) if is_waiting else c.db.sync(to=lost)
-        recovered = (await recover(b)).commit
+        recovered = await recover(b)
         with pytest.raises(HistoryGone, match="never arrive"):
             await waiting
-        later = (await c.db.put("k", "again")).commit
-        assert [(await c.db.sync(to=kept)).commit for kept in (lost - 1, recovered, later)] == [later] * 3
+        later = await c.db.put("k", "again")
+        for commit, its in (lost - 1, lineage), (recovered.commit, recovered.lineage), (later.commit, later.lineage):
+            assert (await c.db.sync(commit, lineage=its)).commit == later.commit
 
 
 @virtual

@@ -7,7 +7,7 @@ import pytest
 from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
 from copies.test_left_out import die_before_opening, idle
 from msgspec import json
-from upkeep_helpers import ON_REQUEST, fill, head_of, records
+from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records
 
 from bucketlog import Conflict, Error, NotLive
 from bucketlog.places.departures import OLDER_MOVES

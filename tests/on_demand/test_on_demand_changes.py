@@ -54,7 +54,8 @@ async def test_it_reads_and_writes_on_after(change, follow):
         await full.db.sync()
         await full.db.commit(put=rows("k/", range(2500, 3100), 9))
         await runner.db.sync()
-        await full.db.sync((await runner.db.put("k/3000", 1)).commit)
+        saved = await runner.db.put("k/3000", 1)
+        await full.db.sync(saved.commit, lineage=saved.lineage)
         assert await scanned(runner.db) == await scanned(full.db)
         checkout_of(full.db).local.check(thorough=True)
         assert not checkout_of(runner.db).is_whole

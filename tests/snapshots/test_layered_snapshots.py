@@ -293,7 +293,7 @@ async def test_a_recovery_crosses_lost_rounds_by_layers():
         await db.close()
         for key in ["head", *(key for key in world.bucket.keys("lineages/") if "/segments/" in key)]:
             world.bucket.delete(key)
-        await recover(behind, set_aside=True)
+        await recover(behind, set_aside=True, discard=True)  # no log proves that the layers have them
         assert await joined_records(world) == expected
 
 

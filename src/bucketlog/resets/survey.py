@@ -362,8 +362,8 @@ class RecoverySurvey:
             raise NotLive(
                 f"The store had left {url}, which takes writes again and has gone on since. It may be a healthy "
                 "original that has moved back, a rehearsal, or a place that was rolled back, so nothing was changed",
-                advice=f"If that is the real store, work there. To recover this one all the same, keep its writers "
-                f"away from there, and run `bucketlog recover --to {self._target_url} --force`, which leaves that place alone.",
+                advice="If that is the real store, work there. To recover this one all the same, keep its writers "
+                f"away from there, and use `recover --to {self._target_url} --force`, which leaves that place alone.",
             )
         if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
             raise NotLive(
