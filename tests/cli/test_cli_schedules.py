@@ -39,7 +39,7 @@ def test_list_apply_pause_and_resume(cli, teammate):
 
     (cli.folder / "empty.toml").touch()
     assert cli.json("schedule", "apply", "--config", "empty.toml")["action"] == "kept"
-    assert cli.json("schedule", "apply", "--config", "empty.toml", "--prune")["action"] == "removed"
+    assert cli.json("schedule", "apply", "--config", "empty.toml", "--prune", "--allow-removal")["action"] == "removed"
     assert teammate.jobs.list() == teammate.schedules.list() == []
 
 

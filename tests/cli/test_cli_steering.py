@@ -36,7 +36,7 @@ def test_apply_gives_the_store_a_files_schedule_limit_and_queue(cli, teammate):
     (cli.folder / "bucketlog.toml").write_text("")
     assert "No job is defined" in cli("work", code=2).err
     assert {line["action"] for line in cli.json_lines("apply")} == {"kept"}
-    assert {line["action"] for line in cli.json_lines("apply", "--prune")} == {"removed"}
+    assert {line["action"] for line in cli.json_lines("apply", "--prune", "--allow-removal")} == {"removed"}
 
 
 def test_max_jobs(cli, teammate):
@@ -120,3 +120,29 @@ def test_import_with_no_header(cli, teammate):
     (cli.folder / "airports.dat").write_text('1,"Goroka, PG",\\N\n2,"Madang",20\n')
     assert cli.json("import", "airports.dat", "--no-header", "--key", "column_1")["records"] == 2
     assert teammate.get("1").value == {"column_1": "1", "column_2": "Goroka, PG", "column_3": "\\N"}
+
+
+@pytest.mark.parametrize("command", [("apply",), ("schedule", "apply")])
+def test_an_old_branchs_file_removes_nothing_unless_that_is_agreed_to(cli, teammate, command):
+    define(cli.folder, command=["true"], schedule="@yearly")
+    cli("apply")
+    define(cli.folder, command=["true"])
+    assert "--allow-removal" in cli(*command, *["--yes"] * (command == ("apply",)), code=2).err
+    for answer, left in ("n", 1), ("y", 0):
+        terminal = cli.on_terminal(*command)
+        terminal.expect("remove the schedule of 'deploy'")
+        terminal.type(f"{answer}\n")
+        terminal.finish()
+        assert len(teammate.schedules.list()) == left
+
+
+def test_a_yes_covers_only_the_removals_that_were_shown(cli, teammate):
+    define(cli.folder, command=["true"], schedule="@yearly")
+    cli("apply")
+    define(cli.folder, command=["true"])
+    terminal = cli.on_terminal("apply")
+    terminal.expect("[y/N]")
+    teammate.apply({"deploy": bucketlog.JobDefinition(command=["true"], schedule="@yearly", limit=1)})
+    terminal.type("y\n")
+    terminal.finish()
+    assert [line["action"] for line in cli.json_lines("apply", "--dry-run")] == ["removed", "removed"]

@@ -34,7 +34,7 @@ async def start_runner(world, name, functions, **options):
 
 async def apply_and_start(world, name, functions, **options):
     node = await world.start(name)
-    await node.run(node.db.apply(functions))
+    await node.run(node.db.apply(functions, allow_removal=True))
     return _working(node, functions, options)
 
 

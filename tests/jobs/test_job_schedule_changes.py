@@ -123,7 +123,7 @@ async def test_a_pause_outlasts_restarts_and_changes_and_owes_nothing(world, sta
 async def test_only_apply_brings_back_a_removed_schedule(world, starts, caplog):
     definition, schedules = starts.definition(schedule="* * * * *"), (await world.start("engineer")).db.schedules
     await schedules.apply(definition)
-    assert await actions(schedules.apply(starts.definition())) == [("job", "removed")]
+    assert await actions(schedules.apply(starts.definition(), allow_removal=True)) == [("job", "removed")]
     await start_runner(world, "a", definition)
     await asyncio.sleep(130)
     assert (starts, await schedules.list(), await schedules.resume("job")) == ([], [], None)
@@ -144,8 +144,11 @@ async def test_a_schedule_that_the_file_does_not_know_is_removed_only_on_request
         with pytest.raises(InvalidInput):
             await db.schedules.apply({"a": job}, names=names)
     assert (await db.sync()).commit == commit
-    assert await actions(db.schedules.apply({"a": job}, names=["b"])) == [("b", "removed")]
-    assert await actions(db.schedules.apply({"a": job}, prune=True)) == [("a", "unchanged"), ("c", "removed")]
+    assert await actions(db.schedules.apply({"a": job}, names=["b"], allow_removal=True)) == [("b", "removed")]
+    assert await actions(db.schedules.apply({"a": job}, prune=True, allow_removal=True)) == [
+        ("a", "unchanged"),
+        ("c", "removed"),
+    ]
 
 
 async def leave_as_0_1_0(world, through_s, *slots_s):
@@ -232,12 +235,12 @@ async def test_a_runner_that_lacks_the_zone_leaves_the_schedule_to_others(world,
 async def test_a_paused_schedule_that_is_removed_comes_back_paused(world, starts):
     db = (await apply_and_start(world, "a", jobs := starts.definition(schedule="* * * * *"))).db
     await db.schedules.pause("job")
-    await db.apply(starts.definition())
+    await db.apply(starts.definition(), allow_removal=True)
     await db.apply(jobs)
     await asyncio.sleep(130)
     assert ([each.state for each in await db.schedules.list()], starts) == (["paused"], [])
     await db.schedules.resume("job")
-    await db.apply(starts.definition())
+    await db.apply(starts.definition(), allow_removal=True)
     await db.apply(jobs)
     await asyncio.sleep(60)
     assert len(starts) == 1

@@ -66,7 +66,7 @@ async def test_apply_loosens_a_limit_under_a_runner_whose_file_is_tighter(world,
     runner = await start_runner(world, "a", starts.definition(limit=1), concurrency=4)
     await asyncio.sleep(2)
     await runner.db.commit(submit=[{"name": "job", "args": {"seconds": 1000}}] * 4)
-    await (await world.start("engineer")).db.apply(starts.definition(limit=3))
+    await (await world.start("engineer")).db.apply(starts.definition(limit=3), allow_removal=True)
     await asyncio.sleep(60)
     assert len(starts) == 3
 
@@ -134,7 +134,7 @@ async def test_apply_is_one_commit_and_keeps_what_the_file_does_not_define(world
     await db.apply(jobs)
     assert rows(await db.apply({"a": full})) == each("a", "unchanged") + each("b", "kept")
     assert (await db.sync()).commit == 1
-    changes = await db.apply({"a": plain}, prune=True)
+    changes = await db.apply({"a": plain}, prune=True, allow_removal=True)
     assert rows(changes) == [*each("a", "removed")[:2], ("a", "queue", "changed"), *each("b", "removed")]
     assert [(change.before, change.after) for change in changes[1:3]] == [(Limit(2), None), ("ci", "default")]
     assert await db.apply({"a": plain}) == []
@@ -199,3 +199,31 @@ async def test_a_job_is_shown_with_the_queue_and_priority_that_it_ran_with(world
     runner.control.drain()
     assert (running.state, done.state) == ("running", "done")
     assert {(it.queue, it.priority) for it in (running, done, *done.attempts)} == {("gpu", 5)}
+
+
+NEWER = {"schedule": "@yearly", "overlap": "skip", "limit": 2, "queue": "ci"}
+
+
+@pytest.mark.parametrize(
+    ("older", "is_removal"),
+    [
+        ({"schedule": None, "overlap": "allow"}, True),
+        ({"overlap": "allow"}, True),
+        ({"limit": "none"}, True),
+        ({"limit": 3}, True),
+        ({"limit_by": "seconds"}, True),
+        ({"queue": "default"}, True),
+        ({"schedule": "@daily", "limit": 1, "queue": "other"}, False),
+    ],
+)
+@virtual
+async def test_apply_removes_or_loosens_only_if_that_is_allowed(world, starts, older, is_removal):
+    db = (await world.start("a")).db
+    await db.apply(starts.definition(**NEWER))
+    before, definitions = db.position.commit, starts.definition(**NEWER | older)
+    planned = rows(await db.apply(definitions, dry_run=True))
+    if is_removal:
+        with pytest.raises(InvalidInput, match="allow_removal"):
+            await db.apply(definitions, allow_expiry=True)
+        assert (await db.sync()).commit == before
+    assert rows(await db.apply(definitions, allow_removal=is_removal)) == planned

@@ -535,11 +535,13 @@ class AsyncDatabase(AsyncAdministration):
         prune: bool = False,
         dry_run: bool = False,
         allow_expiry: bool = False,
+        allow_removal: bool = False,
     ) -> list[SettingChange]:
         """Give the store the schedules, limits and queues that `work` would find here, and each prefix's `keep`.
 
         Those of a job or a prefix that `functions` and `config` lack are removed only with `prune`. A new or shorter
-        `keep` deletes records for good, so it needs `allow_expiry`. A dry run says how many.
+        `keep` deletes records for good, so it needs `allow_expiry`. A dry run says how many. To remove a setting or
+        loosen a limit needs `allow_removal`.
         """
         from bucketlog.jobs.definitions import find_config, find_definitions
         from bucketlog.jobs.steering import apply
@@ -547,7 +549,8 @@ class AsyncDatabase(AsyncAdministration):
 
         places = self._checkout.folder.parent, self._opened_at, config
         definitions, path = find_definitions(*places, functions), find_config(*places, is_needed=not functions)
-        return await apply(self._checkout, definitions, read_rules(path) if path else {}, prune, dry_run, allow_expiry)
+        rules = read_rules(path) if path else {}
+        return await apply(self._checkout, definitions, rules, prune, dry_run, allow_expiry, allow_removal)
 
     async def work(
         self,

@@ -5,6 +5,7 @@ from __future__ import annotations
 import builtins
 import os
 from collections.abc import Iterable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -15,6 +16,7 @@ from bucketlog.errors import InvalidInput
 
 if TYPE_CHECKING:
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
+    from bucketlog.jobs.schedules.removals import Agreed
     from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
 
 
@@ -41,21 +43,24 @@ class AsyncScheduleBook:
         config: str | os.PathLike[str] | None = None,
         prune: bool = False,
         dry_run: bool = False,
+        allow_removal: Agreed = False,
     ) -> builtins.list[ScheduleChange]:
         """Give the store the schedules that `work` would find with the same `functions` and `config`.
 
-        One whose job they do not define is removed only if it is in `names`, or with `prune`.
+        One whose job they do not define is removed only if it is in `names`, or with `prune`. To remove any, or to
+        let its runs overlap, needs `allow_removal`.
         """
         from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.schedules.schedule_changes import change
+        from bucketlog.jobs.schedules.schedule_changes import Planner, change
 
         checkout = self._database._checkout
         if isinstance(names, str):
             raise InvalidInput(f"`names` must be a list, such as [{names!r}].")
         chosen = None if names is None else [require_label(name, "job name") for name in names]
         jobs = find_definitions(checkout.folder.parent, self._opened_at, config, functions)
-        return await change(checkout, lambda plan: plan.applying(jobs, chosen, prune), "apply schedules", dry_run)
+        applying = partial(Planner.applying, jobs=jobs, names=chosen, prune=prune)
+        return await change(checkout, applying, "apply schedules", dry_run, allow_removal)
 
     @ordered
     async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:

@@ -127,11 +127,15 @@ class Session:
     @property
     def would_ask(self) -> bool:
         """Whether there is someone to ask before something is removed, who has not answered already."""
-        return not (self.args.yes or self.args.dry_run) and os.isatty(STDIN)
+        return not (self._has_said_yes or self.args.dry_run) and os.isatty(STDIN)
+
+    @property
+    def _has_said_yes(self) -> bool:
+        return bool(getattr(self.args, "yes", False))
 
     def require_consent(self, action: str, explanation: str) -> None:
         """With no terminal, only `--yes` will do."""
-        if not self.args.yes and not self.console.confirm(action, explanation):
+        if not self._has_said_yes and not self.console.confirm(action, explanation):
             raise Error("Nothing was changed.")
 
     def place(self, commit: int) -> str:

@@ -18,7 +18,8 @@ from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
 from bucketlog.jobs.ledger.holds import limit_of
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE
-from bucketlog.jobs.schedules.schedule_changes import Action, Planner
+from bucketlog.jobs.schedules.removals import Agreed, require_agreed
+from bucketlog.jobs.schedules.schedule_changes import Action, Planner, schedule_removal
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.expiry.expired import Expired, wait_out_rounding
@@ -63,6 +64,7 @@ async def apply(
     prune: bool,
     dry_run: bool,
     allow_expiry: bool | list[SettingChange],
+    allow_removal: Agreed,
 ) -> list[SettingChange]:
     """All in one commit. Names with no limit, no schedule and the default queue are left out of the answer."""
     await submit.learn_time(checkout)
@@ -78,6 +80,7 @@ async def apply(
             *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
         ]
         changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
+        require_agreed(removals_in(changes), dry_run or allow_removal)
         if not (dry_run or allow_expiry) and (warning := expiry_warning(changes)):
             raise InvalidInput(f"{warning} Nothing was changed: to agree, pass --yes, or allow_expiry=True.")
         if isinstance(allow_expiry, list) and expiry_warning(changes) and _keeps(changes) != _keeps(allow_expiry):
@@ -100,6 +103,29 @@ def expiry_warning(changes: list[SettingChange]) -> str:
         for change in changes
         if change.expiring is not None
     )
+
+
+def removals_in(changes: list[SettingChange]) -> list[str]:
+    return list(filter(None, map(_removal, changes)))
+
+
+def _removal(change: SettingChange) -> str:
+    """What it gives up, if anything. A job whose definition names no queue has the default one."""
+    name, before, after = change.name, change.before, change.after
+    match change.setting:
+        case "schedule":
+            return schedule_removal(name, before, after)
+        case "queue":
+            is_removed = before not in (None, DEFAULT_QUEUE) and after in (None, DEFAULT_QUEUE)
+            return f"take {name!r} out of the queue {before!r}" * is_removed
+        case _ if before is None:
+            return ""
+        case _ if after is None:
+            return f"remove the {change.setting} of {name!r}"
+        case "keep":  # a longer one saves records, and may be urgent
+            return ""
+        case "limit":
+            return f"loosen the limit of {name!r} to {after.most:,}" * (not _is_as_tight(after, before))
 
 
 def _keeps(changes: list[SettingChange]) -> list[SettingChange]:
@@ -219,9 +245,13 @@ def _limit_in(job: JobDefinition) -> holds.Limit | None:
     return holds.Limit(job.limit, job.limit_by, job.priority) if isinstance(job.limit, int) else None
 
 
+def _is_as_tight(new: holds.Limit | Limit, old: holds.Limit | Limit) -> bool:
+    """Whether it rules out all that `old` does. Limits by different arguments cannot be compared."""
+    return new.most <= old.most and new.by in (old.by, None)
+
+
 def _is_tighter(new: holds.Limit, old: holds.Limit) -> bool:
-    """Whether it rules out all that `old` does, and more. Limits by different arguments cannot be compared."""
-    return new.most <= old.most and new.by in (old.by, None) and (new.most, new.by) != (old.most, old.by)
+    return _is_as_tight(new, old) and not _is_as_tight(old, new)
 
 
 def _names_under(view: LocalView, prefix: bytes) -> Iterator[str]:

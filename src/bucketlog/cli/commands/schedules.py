@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from functools import partial
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.checkout import as_one_call
@@ -10,30 +11,41 @@ from bucketlog.cli.options import CONFIG, DRY_RUN, YES, Option, takes
 from bucketlog.cli.session import Session
 from bucketlog.jobs import steering
 from bucketlog.jobs.definitions import find_config, find_definitions
-from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange
+from bucketlog.jobs.schedules.removals import removal_warning
+from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange, removals_among
 from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
 from bucketlog.maintenance.expiry.rules import read_rules
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
+_ALLOW_REMOVAL = Option("--allow-removal", "remove or loosen settings without asking, which --yes does not imply")
 
 
-@takes(CONFIG, Option("--prune", "also remove the settings of jobs and prefixes that the file lacks"), DRY_RUN, YES)
+@takes(
+    CONFIG,
+    Option("--prune", "also remove the settings of jobs and prefixes that the file lacks"),
+    _ALLOW_REMOVAL,
+    DRY_RUN,
+    YES,
+)
 async def apply_all(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
         places = checkout_of(db).folder.parent, db._opened_at, args.config
         jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
         rules = read_rules(path) if path else {}
-        checkout, agreed = checkout_of(db), args.yes
+        checkout, expiry, removal = checkout_of(db), args.yes, args.allow_removal
 
-        async def run(dry_run: bool, allow_expiry: bool | list[SettingChange] = False) -> list[SettingChange]:
+        async def run(dry_run: bool) -> list[SettingChange]:
             with as_one_call(checkout.folder, checkout.begin_lineage()):
-                return await steering.apply(checkout, jobs, rules, args.prune, dry_run, allow_expiry)
+                return await steering.apply(checkout, jobs, rules, args.prune, dry_run, expiry, removal)
 
-        if session.would_ask and (warning := expiry_warning(shown := await run(dry_run=True))):
-            session.require_consent("Apply", warning)
-            agreed = shown
-        changes = await run(dry_run=args.dry_run, allow_expiry=agreed)
+        if session.would_ask:
+            shown = await run(dry_run=True)
+            removals = [] if removal else steering.removals_in(shown)
+            if warning := f"{removal_warning(removals)} {expiry_warning(shown)}".strip():
+                session.require_consent("Apply", warning)
+                expiry, removal = shown, removal or removals
+        changes = await run(dry_run=args.dry_run)
         _report(session, changes)
         if not changes:
             session.console.note("No job has a schedule, a limit or a queue of its own, and no prefix has a `keep`.")
@@ -54,14 +66,17 @@ def _row(it: Schedule) -> tuple[str, ...]:
     Option("[NAME]", "only this job's; it is removed if the file has none"),
     CONFIG,
     Option("--prune", "also remove the schedules of jobs that the file does not define"),
+    _ALLOW_REMOVAL,
     DRY_RUN,
 )
 async def apply(session: Session) -> None:
     args = session.args
     async with session.open_to_write() as db:
-        changes = await db.schedules.apply(
-            names=None if args.name is None else [args.name], config=args.config, prune=args.prune, dry_run=args.dry_run
-        )
+        names, removal = None if args.name is None else [args.name], args.allow_removal
+        run = partial(db.schedules.apply, names=names, config=args.config, prune=args.prune)
+        if session.would_ask and not removal and (removal := removals_among(await run(dry_run=True))):
+            session.require_consent("Apply", removal_warning(removal))
+        changes = await run(dry_run=args.dry_run, allow_removal=removal)
         _report(session, changes)
         if not changes:
             session.console.note("No job has a schedule.")

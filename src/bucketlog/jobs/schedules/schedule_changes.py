@@ -1,6 +1,6 @@
 """Listing, applying, pausing and resuming schedules."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -13,6 +13,7 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import ledger, submit
 from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.marks import SubmittedThrough
+from bucketlog.jobs.schedules.removals import Agreed, require_agreed
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleRecord, ScheduleTerms
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
@@ -120,8 +121,20 @@ class Planner:
         return self._progress(entry)
 
 
+def schedule_removal(name: str, before: Schedule | None, after: Schedule | None) -> str:
+    """What that change gives up, if anything."""
+    if before and not after:
+        return f"remove the schedule of {name!r}"
+    is_looser = before and after and before.overlap == "skip" != after.overlap
+    return f"let the scheduled runs of {name!r} overlap" if is_looser else ""
+
+
+def removals_among(changes: Iterable[ScheduleChange]) -> list[str]:
+    return [removal for it in changes if (removal := schedule_removal(it.name, it.before, it.after))]
+
+
 async def change(
-    checkout: Checkout, plan: Callable[[Planner], list[Step]], message: str, dry_run: bool
+    checkout: Checkout, plan: Callable[[Planner], list[Step]], message: str, dry_run: bool, agreed: Agreed = False
 ) -> list[ScheduleChange]:
     """All in one commit, planned again if a slot is submitted first."""
     await submit.learn_time(checkout)
@@ -129,6 +142,7 @@ async def change(
 
     def saving(view: LocalView) -> Request | None:
         steps[:] = plan(Planner(checkout.clock, view))
+        require_agreed(removals_among(step.shown() for step in steps), dry_run or agreed)
         request = ledger.in_one_commit((step.saving() for step in steps), message)
         return None if dry_run else request
 
