@@ -1,9 +1,9 @@
-"""What releases 0.2.0, 0.2.2 and 0.2.3 left: a store, its backup, an old place, two checkouts and a killed move."""
+"""What releases 0.2.0 to 0.4.0 left: a store, its backup, an old place, two checkouts and a killed move."""
 
 from functools import partial
 
 import pytest
-from compatibility.test_upgrade import assert_whole, start_at
+from compatibility.test_upgrade import FORMAT_3, assert_whole, start_at
 from compatibility.test_upgrade import released as released_places
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
 from upkeep_helpers import head_of, recover
@@ -13,7 +13,7 @@ from bucketlog.protocol.places import is_end_mark
 from bucketlog_lab.simulation import true_time, virtual
 
 
-@pytest.fixture(params=["067cb2b", "cef008b", "d2eef10"])
+@pytest.fixture(params=["067cb2b", "cef008b", "d2eef10", *FORMAT_3])
 def released(request):
     return partial(released_places, format=request.param)
 

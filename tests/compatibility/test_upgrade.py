@@ -1,4 +1,4 @@
-"""What c3467f6 and d2eef10 left, before, during and after `upgrade`. `write_places.py` made it."""
+"""What each release left, before, during and after `upgrade`. `write_places.py` made it."""
 
 import asyncio
 import io
@@ -19,10 +19,11 @@ from msgspec.structs import replace
 from upkeep_helpers import head_of, recover, until
 from xxhash import xxh3_64_digest
 
-from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, Unavailable, Unfinished, aio
+from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, OutcomeUnknown, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys
+from bucketlog.leases.grants import open_grants
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMAT_VERSION, NO_LINEAGE, Kind, pack, unwrap_first, wrap
 from bucketlog.protocol.frames import Draft, Note
@@ -32,7 +33,8 @@ from bucketlog.protocol.segments import encode_segment
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
-in_each_older_format = pytest.mark.parametrize("format", [1, "d2eef10"])
+FORMAT_3 = ["4384079", "186ecad2", "186ecad2-no-wait"]
+in_each_older_format = pytest.mark.parametrize("format", [1, "d2eef10", *FORMAT_3])
 
 
 @asynccontextmanager
@@ -147,7 +149,7 @@ async def test_before_the_upgrade_everything_is_read_and_nothing_is_written(form
         ]:
             with pytest.raises(NeedsUpgrade, match="Run `bucketlog upgrade`"):
                 await write()
-        assert (await db.upgrade(dry_run=True)).from_format == (1 if format == 1 else 2)
+        assert (await db.upgrade(dry_run=True)).from_format == {1: 1, "d2eef10": 2}.get(format, 3)
         assert contents(world) == before
         watching.cancel()
 
@@ -165,7 +167,8 @@ async def test_no_state_of_a_checkout_lets_a_put_upgrade_the_store(format, state
         else:
             monkeypatch.setattr("bucketlog.checkout.checkout.require_format", lambda *_: None)
         before = world.bucket.read("head")
-        with pytest.raises(NeedsUpgrade):
+        may_post = state != "damaged" and head_of(world).combining.combiner
+        with pytest.raises(OutcomeUnknown if may_post else NeedsUpgrade, match="Run `bucketlog upgrade`"):
             await (await world.start("checkout", follow=False)).db.put("k", 1)
         assert world.bucket.read("head") == before
 
@@ -181,11 +184,12 @@ async def test_an_older_recover_meets_the_new_format_from_the_upgrade_on(format)
     )
 
     def stops_it():
-        later = [key for key in world.bucket.keys() if (it := pattern.fullmatch(key)) and int(it[1]) > last_round]  # noqa: SIM118
+        keys = set(world.bucket.keys()) - {names.GUARDS[1]}  # which format 3 passes over
+        later = [key for key in keys if (it := pattern.fullmatch(key)) and int(it[1]) > last_round]
         return any(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).version == FORMAT_VERSION for key in later)
 
     async with released(format=format) as (world, _):
-        owner, last_round = await world.start("owner", follow=False), head_of(world).position.round
+        owner, last_round = await world.start("operator", follow=False), head_of(world).position.round
         swap = world.bucket.inject("hold", "PUT", "head", count=1)
         upgrading = owner.spawn(owner.db.upgrade(force=True))
         await swap.reached()
@@ -333,7 +337,7 @@ async def test_a_second_run_leaves_the_heartbeats_of_this_release_alone(format):
 
 
 @pytest.mark.parametrize("fault", ["hang", "hang_reply"])
-@in_each_older_format
+@pytest.mark.parametrize("format", [1, "d2eef10", "186ecad2-no-wait"])
 def test_an_upgrade_that_is_killed_at_any_request_is_finished_by_the_next(format, fault):
     @virtual
     async def attempt(requests):
@@ -485,14 +489,14 @@ async def test_an_old_move_that_was_killed_is_finished():
         assert await db.put("k", 1)
 
 
-@pytest.mark.parametrize("sent, read", [(2, 3), (3, 2)])
+@pytest.mark.parametrize("sent, read", [(2, 3), (3, 2), (3, 4), (4, 3)])
 @virtual
 async def test_no_trailer_passes_for_that_of_another_format(sent, read):
     """A poll reads nothing else, so an older follower would go on applying rounds."""
     async with released(format="d2eef10") as (world, _):
         header = head_of(world).header()
         at, trailer = header.position, header.trailer(sent)
-        seed = {2: 0, 3: 3}
+        seed = {2: 0, 3: 3, 4: 4}
         checksums = {it: xxh3_64_digest(at.store_id + at.chain + trailer[:-9], seed[it]) for it in (sent, read)}
         assert checksums[sent] == trailer[-9:-1] != checksums[read]
 
@@ -581,3 +585,27 @@ async def test_a_store_is_backed_up_before_its_upgrade_and_recovered_from_that(f
         await aio.recover(node.machine.path, to=NEW, environment=node.machine.new_node().env, bucket=node.bucket)
         db = (await start_at(world, "new", NEW)).db
         assert (await describe(db))["records"] == expected["records"] and await db.put("k", 1)
+
+
+@pytest.mark.parametrize("format", FORMAT_3)
+@virtual
+async def test_a_holder_of_format_3_takes_the_mark_for_a_departure(format):
+    """It takes one that starts with `left at the upgrade` for a renewal by a watcher, and renews over it."""
+    async with released(format=format) as (world, _):
+        db = (await world.start("new")).db
+        heartbeats = {it.heartbeat for it in open_grants(checkout_of(db).local.view())}
+        await db.upgrade(force=True)
+        marks = [unwrap_first(Kind.HEARTBEAT, world.bucket.read(key)) for key in heartbeats]
+        assert [(it.version, it.payload[16:]) for it in marks] == [(1, b"left at format 4")] * 2
+
+
+@pytest.mark.parametrize("format", FORMAT_3)
+@virtual
+async def test_format_3_is_upgraded_at_another_name_for_its_server_only_on_the_users_word(format):
+    async with released(format=format) as (world, _):
+        world.bucket.place(HOME, FAR).objects = world.bucket.objects
+        db = (await places.start_at(world, "new", HOME, FAR)).db
+        with pytest.raises(NotLive, match="--same-server"):
+            await db.upgrade(force=True)
+        await db.upgrade(force=True, same_server=True)
+        assert await db.put("k", 1)

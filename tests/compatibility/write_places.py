@@ -4,7 +4,8 @@
 
 Run it with the release that is to write them. c3467f6 wrote `1`, and drafts of their formats `2` and `3`. Later
 ones are named by their commit. Never rewrite a released one. From cef008b on, the server is like MinIO and the
-store has been recovered, so that there are spares, end marks and long commit numbers.
+store has been recovered, so that there are spares, end marks and long commit numbers. If NAME ends in `-no-wait`, the
+server is like Amazon S3, and the store does not wait for spares, which only format 3 allowed.
 """
 
 import asyncio
@@ -69,7 +70,7 @@ def save_places(world, folder):
 
 
 async def write(world, root):
-    world.bucket.is_like_minio = True
+    waits = world.bucket.is_like_minio = not sys.argv[1].endswith("-no-wait")
     away = await world.start("away", follow=False)
     await away.db.put("first", 1)
     await away.db.close()
@@ -79,6 +80,8 @@ async def write(world, root):
     helper = owner.machine.new_node()
     await aio.recover(owner.machine.path, environment=helper.env, bucket=world.bucket.place(HOME).client(helper.name))
     await asyncio.sleep(SMALL.max_ttl_s + 1)  # until leases are granted again
+    if not waits:
+        await owner.db.set_wait_for_spares(False)
     await write_history(owner.db)
     await (await world.start("checkout", follow=False)).db.close()
     await owner.db.jobs.submit("square", id="running", args=7)
@@ -89,7 +92,7 @@ async def write(world, root):
     await asyncio.sleep(12)
     await owner.db.jobs.submit("square", id="waiting", args=5)
     await owner.db.backup(BACKUP)
-    expected = {"store": await describe(owner.db), "time": world.bucket.time(), "is_like_minio": True}
+    expected = {"store": await describe(owner.db), "time": world.bucket.time(), "is_like_minio": waits}
     save_places(world, root / "settled")
     for name in "away", "checkout":
         shutil.copytree(world.machine(name).path, root / name)
