@@ -138,3 +138,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Throw-away runners](throw-away-runners.md) | What a brief runner finishes before it exits | |
 | [Waiting for spares by default](waiting-by-default.md) | Why every store waits for spares | |
 | [Converting values](converting-values.md) | When an import, an export or a typed read refuses a value | |
+| [Format 4](format-4.md) | What the upgrade mends, and how a store lists its features | |

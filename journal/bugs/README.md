@@ -348,7 +348,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [apis-07](apis-07-eager-tasks.md) | calls fail on a loop that starts tasks eagerly | fixed |
 | [recover-21](recover-21-sibling-recovery-taken-for-a-rewind.md) | a checkout of a lost recovery takes the next one for a rewind | fixed |
 | [admin-07](admin-07-move-carries-an-erased-value.md) | a value that is erased during a move stays at the new place | fixed |
-| [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | partly fixed |
+| [apis-10](apis-10-repeated-keys-poison-the-store.md) | a very large commit that repeats a key corrupts the store's digest | fixed |
 | [apis-02](apis-02-no-thread-fails-jobs.md) | a runner at its limit of threads fails jobs that never ran | fixed |
 | [apis-03](apis-03-finished-job-dropped.md) | a brief shortage drops the result of a job that exited 0 | fixed |
 | [ledger-01](ledger-01-outage-fails-job-under-lock.md) | a caller that begins after an outage takes a job's lock | fixed |

@@ -1,6 +1,6 @@
 # apis-10: a very large commit that repeats a key corrupts the store's digest
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -22,8 +22,13 @@ Second fix: A reader of an older format's pages keeps the last value of a repeat
 such a store gives one value, takes snapshots and verifies. This was checked on a store that 0.2.0 made. It costs one pass
 over those pages when a process opens them. The tests are in `tests/compatibility/test_repeated_keys.py`.
 
-Still open: If an older release has since written that key, it took the first value out of the digest, which is then
+Left open in 0.4.0: If an older release has since written that key, it took the first value out of the digest, which is then
 wrong for good. Only a new lineage from records that fail their digest could mend that, and such records cannot be told
-from damaged ones. The test of this is in `tests/known_issues/test_open_spoilt_stores.py`.
+from damaged ones.
 
 Checked: Stores in which 0.1.0 or 0.2.3 made such a commit upgrade, verify and take snapshots.
+
+Closed by [format 4](../format-4.md): they can be told apart. No base can be made while the digest is wrong, so the log still has the commit,
+and each repeated key gives one exact error. `upgrade` recounts the records, and corrects the digest in its own round only if a sum of those errors explains it.
+It looks only where the newest base is from before format 3, and only in a checkout that holds every record. It tries every subset of the first 18 repeated keys, and
+leaves any other store as it was. The test is in `tests/compatibility/test_repeated_keys.py`, and imitates those releases.

@@ -21,3 +21,5 @@ writes.
 Test: `test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_commits`, in `tests/copies/test_left_out.py`,
 and the tests of an unfinished or overtaken recovery in
 `tests/copies/test_erasure_after_recovery.py`.
+
+Since [format 4](../format-4.md): Older releases cannot recover such a store, so an erasure spares no upload and need not be run again.

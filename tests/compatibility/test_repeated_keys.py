@@ -2,10 +2,13 @@
 
 import pytest
 from msgspec.structs import replace
+from upkeep_helpers import head_of
 
+from bucketlog import Conflict
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.encoding import pack
+from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.records import Writes
 from bucketlog.tuning import Tuning
@@ -20,6 +23,7 @@ def older_pages(writes, is_read_by_page, of=Pages.of):
 async def with_repeated_key(world, monkeypatch):
     world.tuning = Tuning(large_keys=10**6)  # that release judged no commit ahead
     monkeypatch.setattr(Pages, "of", older_pages)
+    monkeypatch.setattr(AttachmentOutline, "of", lambda *_: None)
     db = (await world.start("a", follow=False)).db
     request = build_request({f"k{number:05}": "old" for number in range(50_000)})
     request.writes.keys.append(b"k00007")
@@ -36,6 +40,31 @@ async def test_such_a_store_has_one_value_for_the_key_and_takes_a_snapshot(monke
         await db.put("k00007", "later")
         await db.snapshot(full=True)
         assert not (await db.verify(bucket=True)).repaired
+
+
+@pytest.mark.parametrize("is_damaged_too", [False, True])
+@virtual
+async def test_the_upgrade_corrects_just_what_an_older_release_spoilt_by_writing_that_key(monkeypatch, is_damaged_too):
+    with World() as world:
+        with monkeypatch.context() as older_release:
+            older_release.setattr(Pages, "_repeats_a_key", lambda _: False)
+            async with await with_repeated_key(world, older_release) as db:
+                await db.put("k00007", "later")
+                if is_damaged_too:
+                    older_release.setattr("bucketlog.protocol.judge.record_hash", lambda *_: 1)
+                await db.put("other", 1)
+        world.bucket.write("head", replace(spoilt := head_of(world), format=3).encode())
+        db = (await world.start("b", follow=False)).db
+        await db.upgrade()
+        assert (db.position.digest == spoilt.position.digest.hex()) == is_damaged_too
+        if is_damaged_too:
+            with pytest.raises(Conflict, match="kept spoiling the snapshot"):
+                await db.snapshot(full=True)
+        else:
+            await db.snapshot(full=True)
+            assert not (await db.verify()).repaired and (await db.get("k00007")).value == "later"
+            await db.gc(keep_history=0)
+            await (await world.start("c")).db.verify(bucket=True)
 
 
 @pytest.mark.parametrize("repeats", [1, 2, 7])

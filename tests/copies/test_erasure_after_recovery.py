@@ -83,10 +83,7 @@ async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded():
         with pytest.raises(OutcomeUnknown):
             await recover_to(a, None, timeout=3)
         world.bucket.heal()
-        with pytest.raises(Unfinished, match="recovery"):
-            await b.run(erase(b.db))
-        await asyncio.sleep(610)
-        await b.run(b.db.gc(keep_history=0))
+        await b.run(erase(b.db))
         assert not holding(world.bucket)
 
 
@@ -97,7 +94,6 @@ async def test_a_recovery_that_an_erasure_has_overtaken_does_not_land_without_it
         paused = world.bucket.inject("hold", "PUT", "lineages/trail", client="a")
         recovering = asyncio.ensure_future(recover_to(a, None, discard=True, timeout=2000))
         await paused.reached()
-        await asyncio.sleep(610)
         await b.run(erase(b.db))
         assert not holding(world.bucket)
         world.bucket.heal()
@@ -145,10 +141,7 @@ async def with_a_rival_recovery(world):
 async def test_an_erasure_reaches_what_a_rival_recovery_uploaded():
     with World() as world:
         a = await with_a_rival_recovery(world)
-        with pytest.raises(Unfinished, match="recovery"):
-            await a.run(erase(a.db))
-        await asyncio.sleep(610)
-        await a.run(a.db.gc(keep_history=0))
+        await a.run(erase(a.db))
         assert not holding(world.bucket)
 
 

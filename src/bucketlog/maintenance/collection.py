@@ -35,7 +35,7 @@ from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.snapshots_due import is_base_old
 from bucketlog.maintenance.spared import erased_among_spared
-from bucketlog.maintenance.unfinished import SPARED_S, Remains, name_folders, unfinished_recoveries
+from bucketlog.maintenance.unfinished import Remains, name_folders, unfinished_recoveries
 from bucketlog.places.departures import none_since
 from bucketlog.protocol import names
 from bucketlog.protocol.dates import DateTable
@@ -234,11 +234,6 @@ class _Collector:
         if self._is_erasure:
             await shed_former_handovers(checkout)
             _warn_of_copies(checkout, recoveries)
-        if recoveries.are_some_spared:
-            raise Unfinished(
-                "The history is erased, but a recovery that may still be running has uploaded records of its own. "
-                f"Run this again in {SPARED_S / 60:g} minutes."
-            )
         return self._report(head, garbage, heartbeats, dry_run=False)
 
     async def _finish_passes(self, head: Head, former_mirrors: list[str]) -> None:

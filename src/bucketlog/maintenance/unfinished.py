@@ -14,12 +14,9 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP
 
-SPARED_S = 600.0  # the recovery of an older release would land all the same
-
 
 class Remains(NamedTuple):
     abandoned: Sequence[Listed] = ()
-    are_some_spared: bool = False  # for now
     landed: Sequence[str] = ()  # lineages that have rounds, and so may hold saved writes
 
 
@@ -27,8 +24,7 @@ async def unfinished_recoveries(client: BucketClient, head: Head) -> Remains:
     by_lineage = uploads_among(await client.whole_listing(names.LINEAGES), head)
     landed = [lineage for lineage, entries in by_lineage.items() if any("/segments/" in it.key for it in entries)]
     found = [entries for lineage, entries in by_lineage.items() if lineage not in landed]
-    old = [entries for entries in found if client.time() - max(entry.modified for entry in entries) > SPARED_S]
-    return Remains([entry for entries in old for entry in entries], len(old) < len(found), landed)
+    return Remains([entry for entries in found for entry in entries], landed)
 
 
 def name_folders(lineages: Iterable[str]) -> str:

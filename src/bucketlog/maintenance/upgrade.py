@@ -3,6 +3,7 @@
 1. Wait until no lease is held, since an older release can save nothing afterwards.
 2. Swap `head` for a new one, one commit further on. Older releases refuse it, and their swaps name another ETag.
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
+   That commit also corrects a digest that an older release spoilt.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
 4. Note a history setting, former places and former endpoints among the records, where a recovery finds them.
 5. State in the anchor how far the log has come, since older releases may have collected spares, or stored none.
@@ -26,6 +27,7 @@ from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.floor import state_floor
 from bucketlog.maintenance.older_moves import Moves, unrecorded_moves
+from bucketlog.maintenance.repeated_keys import digest_error
 from bucketlog.places.residence import new_home, not_home
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
@@ -61,6 +63,7 @@ class Upgrader:
         self._watched_since: dict[str, float] = {}  # by grant: with no gap in which its holder may have been cut off
         self._dead: set[str] = set()
         self._moves = Moves({}, {})
+        self._digest_error = 0
         self._may_have_landed = self._is_guarded = False
         self.holders: list[Grant] = []  # at the last look
 
@@ -97,6 +100,7 @@ class Upgrader:
                 await self._checkout.require_write_access()
                 await require_not_put_back(self._client, head)  # or a recovery could only discard the upgrade
                 home = self._listing_own(head.index.home or await new_home(self._client))
+                self._digest_error = await digest_error(self._checkout, head)
                 left_s = self._env.wait(wait_s)
                 while not await self._swap(home, force):
                     await self._wait_for_holders(left_s(), on_wait)
@@ -203,7 +207,8 @@ class Upgrader:
             note, id = Note(self._env.author(), f"upgrade to format {FORMAT_VERSION}"), self._new_id(head.position)
             index = replace(head.index, home=home)
             left = moves.writes if (moves := self._recording_moves(view)) else None
-            body = head.then_noting(id, note, index, client.clock.fine_time(), self._env.tuning, added=left).encode()
+            time, tuning = client.clock.fine_time(), self._env.tuning
+            body = head.then_noting(id, note, index, time, tuning, added=left, digest_error=self._digest_error).encode()
             reply = await client.bucket.put(names.HEAD, body, replaces=etag, timeout_s=REQUEST_TIMEOUT_S)
             self._may_have_landed |= isinstance(reply, Stored) or reply.hint is not Hint.UNSENT
             if isinstance(reply, Stored):

@@ -212,10 +212,12 @@ class Head(Struct, frozen=True):
         made_by: float = math.inf,
         previous_delay_s: float = 0.0,
         added: Writes | None = None,
+        digest_error: int = 0,
     ) -> "Head":
         """The head after the commit of a move or an upgrade. Any records that are `added` must be new, in order."""
         index = replace(index, waits_for_spares=True, opened_round=self.position.round + 1)
-        draft = Draft(self.position.lineage, self.position.commit, self.position.digest)
+        digest = digest_bytes(int.from_bytes(self.position.digest) + digest_error)
+        draft = Draft(self.position.lineage, self.position.commit, digest)
         draft.decide(id, Verdict.COMMITTED, note)
         if added:
             draft.changes = Changes(added.keys, added.values, [draft.commit] * len(added.keys))
