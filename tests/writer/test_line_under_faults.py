@@ -1,0 +1,96 @@
+"""Seeded runs of overlapping writes of every kind. The log must hold them once each, in the order of their calls."""
+
+import asyncio
+import os
+from random import Random
+
+import pytest
+from writer.test_windows import beside_two_writers
+
+from bucketlog import Conflict
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+SEEDS = int(os.environ.get("LINE_SEEDS", "4"))
+CALLS = 60
+FAULTS = {
+    "none": [],
+    "lost replies": [("lost_reply", 0.15, 0), ("internal", 0.1, 0), ("late_write", 0.1, 1.5)],
+    "slow requests": [("latency", 0.3, 0.8), ("slow_reply", 0.2, 0.6), ("hang", 0.05, 0)],
+}
+
+
+@pytest.fixture
+def world():
+    with World() as world:
+        yield world
+
+
+def call_of(db, n, random, returned):
+    """Each has its number as its message. `returned` is told of the moment at which it joins the line."""
+    key, message = random.choice(["hot", f"own/{n}"]), str(n)
+
+    def function(tx):
+        tx.put(key, [n, tx.get("hot").version])
+        returned(n)
+
+    kinds = {
+        lambda: db.put(key, n, message=message): 10,
+        lambda: db.put(key, n, if_absent=True, message=message): 3,
+        lambda: db.put(key, random.randbytes(50_000).hex(), message=message): 3,
+        lambda: db.commit(add={"count": 1}, at_most={"count": 3}, message=message): 2,
+        lambda: db.commit(put={f"many/{at}": n for at in range(2100)}, message=message): 0.7,
+        lambda: db.commit(delete_prefix=["many/"], put={key: n}, message=message): 1,
+        lambda: db.delete_prefix(random.choice(["own/", "many/"]), message=message): 1,
+        lambda: db.commit(put={key: n}, submit=[{"name": "job"}], message=message): 1,
+        lambda: db.transact(function, message=message): 2,
+    }
+    [call] = random.choices(list(kinds), list(kinds.values()))
+
+    async def calling():
+        returned(n)
+        return await call()
+
+    return calling()
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize("company", ["alone", "near", "far"])
+@virtual
+async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
+    random = Random(f"{company} {faults} {seed}")
+    laptop = await (world.start("laptop") if company == "alone" else beside_two_writers(world))
+    db, joined, tasks = laptop.db, {}, []
+    before = (await laptop.run(db.put("first", 1))).commit
+    for kind, probability, seconds in FAULTS[faults]:
+        world.bucket.inject(kind, "PUT", client="laptop", probability=probability, seconds=seconds)
+    if company == "far":
+        world.bucket.inject("latency", client="laptop", seconds=0.2)
+
+    def join(n):
+        joined.pop(n, None)
+        joined[n] = None
+
+    for n in range(CALLS):
+        tasks.append(laptop.spawn(call_of(db, n, random, join)))
+        if random.random() < 0.15:
+            asyncio.get_running_loop().call_later(random.expovariate(2), tasks[-1].cancel)
+        if random.random() < 0.3:
+            await asyncio.sleep(random.expovariate(5))
+    ends = await asyncio.gather(*tasks, return_exceptions=True)
+    world.bucket.heal()
+    await laptop.run(db.put("last", 1))
+    await asyncio.sleep(3)
+
+    async def logged():
+        return [int(commit.message) async for commit in db.log(after=before) if commit.message.isdigit()]
+
+    order = await laptop.run(logged())
+    assert order == [n for n in joined if n in order]
+    for n, end in enumerate(ends):
+        if isinstance(end, BaseException):
+            assert isinstance(end, Conflict | asyncio.CancelledError), end
+            assert n not in order or not isinstance(end, Conflict)
+        else:
+            assert n in order
