@@ -950,7 +950,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | fixed |
 | [inlet-02](inlet-02-slow-puts-shrink-the-window.md) | slow answers to PUTs hold up a burst on a wide link | partly fixed |
 | [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | fixed |
-| [inlet-04](inlet-04-release-waits-for-a-burst.md) | a lease's release and a small put wait for their process's earlier burst | partly fixed |
+| [inlet-04](inlet-04-release-waits-for-a-burst.md) | a lease's release and a small put wait for their process's earlier burst | a stated limit |
 | [inlet-05](inlet-05-short-wait-leaves-a-grant.md) | under heavy throttling, `lock -w 1` gives up on a free lease and leaves its grant open | fixed |
 | [jetty-02](jetty-02-lost-attempts-mark-blocks-the-next.md) | a lost attempt's mark keeps the next attempt from ending | fixed |
 | [jetty-03](jetty-03-jobs-given-up-slowly.md) | a runner that alone cannot commit gives up its finished jobs a few at a time | fixed |
@@ -993,7 +993,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [oxbow-05](oxbow-05-listing-awaited-after-a-loop.md) | a listing that was awaited after a loop gave `[]` | fixed |
 | [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md) | a program that was started outside every block, and cannot see its holder's file, is not fenced | open |
 | [pond-01](pond-01-small-put-passes-a-burst.md) | on a narrow uplink, a small put passes its process's earlier burst | fixed |
-| [pond-02](pond-02-overlapping-writes-out-of-order.md) | overlapping writes of one process land out of order | partly fixed |
+| [pond-02](pond-02-overlapping-writes-out-of-order.md) | overlapping writes of one process land out of order | fixed |
 | [pond-03](pond-03-short-wait-before-a-grant.md) | lock -w 1` takes 27 s if an outage begins just before its grant is sent | fixed |
 | [race-01](race-01-forced-recovery-forgets-places.md) | a forced recovery forgets the places that the store has left | fixed |
 | [race-02](race-02-recovery-in-place-beside-a-rival.md) | a recovery in place and a stalled rival both open a store | fixed |
@@ -1067,9 +1067,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [pine-01](pine-01-numbered-jobs-starve-a-transaction.md) | transactions that numbered their jobs from a counter did not take turns | fixed |
 | [larch-03](larch-03-sleepers-rehearsal-closes-the-original.md) | a rehearsal at a sleeper's own emptied place closes the original | fixed |
 | [larch-05](larch-05-leap-to-a-rivals-rewind.md) | recover` leaps to a rival history's rewind, and drops its checkout's writes | fixed |
-| [maple-02](maple-02-commits-that-share-a-counter-take-a-round-each.md) | commits with different prefixes that share a key take a round each | partly fixed |
+| [maple-02](maple-02-commits-that-share-a-counter-take-a-round-each.md) | commits with different prefixes that share a key take a round each | fixed |
 | [maple-03](maple-03-timeouts-of-a-line-add-up.md) | the timeouts of a line of wide writes added up | fixed |
-| [maple-04](maple-04-small-writes-wait-for-an-unread-attachment.md) | small writes wait while the combiner reads their process's large value | open |
+| [maple-04](maple-04-small-writes-wait-for-an-unread-attachment.md) | small writes wait while the combiner reads their process's large value | a stated limit |
 | [maple-05](maple-05-cancelled-write-lands-before-earlier-ones.md) | a cancelled write landed before earlier ones of its key | fixed |
 | [pine-02](pine-02-resubmission-ignores-its-timeout.md) | a far writer that submitted failing jobs again ignored its timeout | fixed |
 | [pine-03](pine-03-late-upload-replaces-a-live-trail.md) | a backup's plain upload replaced the trail of a place that had gone live | fixed |

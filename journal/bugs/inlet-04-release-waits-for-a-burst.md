@@ -1,6 +1,6 @@
 # inlet-04: a lease's release and a small put wait for their process's earlier burst
 
-State: partly fixed
+State: a stated limit
 
 Found by: the tester `inlet`, a model.
 
@@ -16,5 +16,5 @@ Cost: None known.
 
 Test: In `tests/writer/test_windows.py`.
 
-Still open: A small put or transaction waits for the burst. Letting it pass broke the order of writes
-([pond-01](pond-01-small-put-passes-a-burst.md)), and was undone. Its test is in `tests/known_issues/test_open_windows.py`.
+Now: A small put or transaction waits for the burst in [its own line](../one-line-of-writes.md), as the rule requires. Letting it pass broke the order of writes
+([pond-01](pond-01-small-put-passes-a-burst.md)). One that leads another line passes the window, as `test_a_put_in_its_own_line_does_not_wait_for_the_whole_of_an_earlier_burst` shows.

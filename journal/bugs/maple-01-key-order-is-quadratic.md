@@ -13,4 +13,4 @@ Those 500 then took 8 s, with a longest stall of 1.7 s.
 
 Cost: Each write's keys are counted as it begins and ends.
 
-Test: `test_a_crowd_of_unrelated_wide_writes_is_not_compared_key_by_key`, in `tests/writer/test_key_order.py`.
+Test: It went with the code. [The line](../one-line-of-writes.md) compares no keys.

@@ -1,6 +1,6 @@
 # maple-02: commits with different prefixes that share a key take a round each
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `maple`, a model. It came with the fix of pond-02.
 
@@ -8,7 +8,9 @@ Showed: 200 gathered commits, each replacing its own prefix and adding to one co
 
 Cause: A write with prefixes, or of over 2,000 keys, waited for the end of each earlier one that shared any key.
 
-Fix: It does not wait, and is not waited for, on a key that both only add to, with no bound or condition.
+Fix: No write waits for another's end. All are in [one line](../one-line-of-writes.md), and share rounds whatever their keys.
+
+First fix, in 0.4.0: It does not wait, and is not waited for, on a key that both only add to, with no bound or condition.
 
 Seconds on real processes, with 30 ms added to each request, beside two writers. One run each on a busy machine; the middle column is the tester's.
 
@@ -20,9 +22,6 @@ Seconds on real processes, with 30 ms added to each request, beside two writers.
 
 Under a heavier load, the last column was 2.3, 10.7 and 13.2.
 
-Cost: Such additions can land in either order. The sum is the same, but the totals that they return can be out of order.
+That let such additions land in either order, and those that put or patched one key still took a round each.
 
-Test: `test_commits_of_different_prefixes_that_add_to_one_counter_share_rounds` and `test_only_plain_additions_pass_each_other`, in `tests/writer/test_key_order.py`.
-
-Still open: Those that put or patch one key, or add to it within bounds, still take a round each, as `tests/known_issues/test_open_key_order.py` shows. Their order
-decides the value, and one that proves too costly for its round is sent anew, behind later ones. Once 2,000 are waiting, writes of other keys and leases wait too.
+Test: `test_commits_of_different_prefixes_that_change_one_key_share_rounds`, in `tests/writer/test_line.py`.

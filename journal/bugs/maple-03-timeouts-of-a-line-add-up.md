@@ -13,4 +13,6 @@ Counting only the decisions of writes that it meets was not tried: its predecess
 
 Cost: A write in such a line can take two timeouts to raise, and a small one behind them raises too, where it used to be saved at 50 s.
 
-Test: `test_unrelated_writes_do_not_keep_a_failing_line_waiting`, in `tests/writer/test_key_order.py`.
+Since [the line](../one-line-of-writes.md), their uploads fail side by side, and a wait is renewed only by its own line's progress.
+
+Test: `test_unrelated_writes_do_not_keep_a_failing_line_waiting`, in `tests/writer/test_line.py`.

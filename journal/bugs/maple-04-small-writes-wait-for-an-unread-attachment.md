@@ -1,6 +1,6 @@
 # maple-04: small writes wait while the combiner reads their process's large value
 
-State: open
+State: a stated limit
 
 Found by: the tester `maple`, a model. It came with the fix of pond-02.
 
@@ -12,7 +12,7 @@ Also, behind a proxy that hides an upload's progress, a put that waited for a 76
 Cause: The combiner does not know an attachment's keys until it has read it, so `PutOff` holds back all that writer's later writes of records.
 `Committer._in_key_order` does not allow the time that an upload is given.
 
-Test: `test_a_put_does_not_wait_for_the_combiner_to_read_another_keys_value`, in `tests/known_issues/test_open_key_order.py`.
+Now: A write is decided after the earlier ones of [its line](../one-line-of-writes.md), whatever their keys, so this wait is the rule. It no longer reaches other lines, threads, jobs or leases.
+Behind a proxy that hides an upload's progress, a write in the same line can still time out, with nothing written.
 
-Left to try: The writer knows the keys, and could post a write only after the verdict of an earlier attached one that it meets. But large values of one
-key would then take a round each, much as in pond-02's failed attempt. Or a post could name its attachment's keys, which changes the format.
+Test: `test_only_a_put_in_its_line_waits_for_the_combiner_to_read_a_value`, in `tests/writer/test_line.py`.

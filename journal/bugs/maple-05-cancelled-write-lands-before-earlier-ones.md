@@ -12,4 +12,4 @@ Fix: A write does not replace its own cancellation. Two runs with faults, whose 
 
 Cost: None is known. Such a write is cancelled, as its caller asked.
 
-Test: `test_a_cancellation_that_comes_first_gives_its_write_no_earlier_place`, in `tests/writer/test_key_order.py`.
+Test: `test_a_late_post_does_not_undo_a_cancellation`, in `tests/writer/test_line.py`, and the cancellations of `test_line_under_faults.py`.

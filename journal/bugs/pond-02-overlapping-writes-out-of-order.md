@@ -1,6 +1,6 @@
 # pond-02: overlapping writes of one process land out of order
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `pond`, a model.
 
@@ -10,7 +10,11 @@ puts of 100 KB to one key, about 20 did so on any link. A `delete_prefix` delete
 Cause: Each post is an object of its own, and the combiner takes them as it finds them. A large value is uploaded before
 its write joins the line, and the combiner puts the write off until it has read that value. `delete_prefix` first read the bucket.
 
-Fix, for writes of the same key:
+Fix: A database's writes form [one line](../one-line-of-writes.md). Each names the one before it, and the judge enforces that.
+
+Test: `tests/writer/test_line.py` and `tests/writer/test_line_under_faults.py`.
+
+First fix, in 0.4.0, for writes of the same key:
 
 - A write is posted only together with every undecided earlier write of one of its keys, or after their verdicts.
 - Values are still uploaded side by side, but their writes join the line in order (`writer/key_order.py`).
@@ -42,9 +46,7 @@ Seconds for gathered writes of one key, on real processes, with 30 ms added to e
 
 1,000 gathered deletions of different prefixes went from 1.2 and 1.7 s to 2.5 and 2.2 s, since each is compared with every earlier one.
 
-Test: `tests/writer/test_key_order.py`, and `test_a_put_does_not_overtake_a_slow_post_of_its_key` in `tests/writer/test_windows.py`.
-
-Still open: A post overtakes one of other keys, as `tests/known_issues/test_open_windows.py` shows. By reading, a write of the same key can still pass:
+What that left open: A post overtook one of other keys. By reading, a write of the same key could still pass:
 
 - a call that reads before it commits, such as a transaction, or a `delete_prefix` in steps;
 - one that must be sent anew, because its attachment was collected or it proved too costly to share a round;
@@ -52,10 +54,7 @@ Still open: A post overtakes one of other keys, as `tests/known_issues/test_open
 - a plain addition, if it is one too, and either commit has prefixes or is judged ahead;
 - one whose attachment a combiner of 0.3.0 has yet to read.
 
-And the local copy can refuse a write on a condition that an earlier, undecided one would have met.
+And the local copy could refuse a write on a condition that an earlier, undecided one would have met.
 
 Failed attempt: On the branch `order-of-one-key`, a write waited for the end of each earlier large value of its keys, before its own
 upload. That made a hot key up to 22 times as slow. The seed that failed there showed an older bug, [order-01](order-01-late-grant-ends-an-endless-wait.md).
-
-Left to try: Each write could name the one before it in `follows`, as those of a stopped loop do. Every
-write would then wait for earlier uploads, and be sent again after an earlier one's conflict.

@@ -103,6 +103,22 @@ async def test_a_call_may_choose_its_freshness(client, node, other):
 
 
 @with_a_client
+async def test_a_connections_writes_keep_their_order_share_rounds_and_hold_up_no_other(client, node, other):
+    await client.call("put", key="first", value=1)
+    bucket, began_at = node.machine.world.bucket, true_time()
+    slow = bucket.inject("hold", "PUT", "lineages/", when=lambda key: "/attachments/" in key)
+    ids = [client.send("put", key="data", value="x" * 100_000), client.send("get", key="data")]
+    ids += [client.send("put", key="data", value=0), *(client.send("add", key=f"n/{n % 2}") for n in range(200))]
+    await slow.reached()
+    free = await Client(node).call("put", key="free", value=1)
+    bucket.heal(slow)
+    replies = {reply["id"]: reply["result"] for reply in [await client.lines.get() for _ in ids]}
+    assert replies.pop(ids[1])["version"] == free["commit"] + 1
+    assert [result["commit"] - free["commit"] for _, result in sorted(replies.items())] == list(range(1, 203))
+    assert true_time() - began_at < 3
+
+
+@with_a_client
 async def test_calls_on_one_key_keep_their_order_and_others_overtake(client, node, other):
     await client.call("sync")
     ids = [client.send("put", key="a", value=n) for n in range(5)]
@@ -351,11 +367,11 @@ async def test_no_call_overtakes_an_earlier_one_that_it_could_tell_from(client, 
 @with_a_client
 async def test_an_ending_server_refuses_what_it_has_no_time_for(client, node, other):
     node.machine.world.bucket.inject("latency", "PUT", client="server", seconds=0.3)
-    ids = [client.send("add", key="n") for _ in range(300)]
+    ids = [client.send("jobs.submit", name="job") for _ in range(300)]  # each waits for the end of the last
     await client.server.finish()
     replies = [client.lines.get_nowait() for _ in ids]
     await other.sync()
-    saved = (await other.get("n")).value
+    saved = len(await other.jobs.list())
     assert all("result" in reply for reply in replies[:saved])
     assert {reply["error"]["data"]["error"] for reply in replies[saved:]} == {"Unavailable"}
 
@@ -383,6 +399,7 @@ async def test_a_holders_unanswered_calls_are_bounded(client, node, other):
     generation = (await client.call("lease", name="x", ttl=6))["generation"]
     node.machine.world.bucket.inject("hold", "PUT", "lineages/", client="server")
     client.send("put", key="k", value="x" * (MOST_BYTES // 5))
+    client.send("get", key="k")  # which the rest wait for
     ids = [client.send("put", key="k", value="x" * (MOST_BYTES - 1000)) for _ in range(8)]
     refusal = await client.lines.get()
     assert refusal["id"] == ids[-1] and "MiB of calls unanswered" in refusal["error"]["message"]

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+from collections import Counter
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -13,6 +15,7 @@ from bucketlog_lab.simulation.world import World
 
 SEEDS = int(os.environ.get("LINE_SEEDS", "4"))
 CALLS = 60
+JOINS_FOR_RIGHT_OF_WAY = 5  # a transaction's call, three runs that are beaten, and the one that may pass
 FAULTS = {
     "none": [],
     "lost replies": [("lost_reply", 0.15, 0), ("internal", 0.1, 0), ("late_write", 0.1, 1.5)],
@@ -61,7 +64,7 @@ def call_of(db, n, random, returned):
 async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
     random = Random(f"{company} {faults} {seed}")
     laptop = await (world.start("laptop") if company == "alone" else beside_two_writers(world))
-    db, joined, tasks = laptop.db, {}, []
+    db, joined, joins, tasks = laptop.db, {}, Counter(), []
     before = (await laptop.run(db.put("first", 1))).commit
     for kind, probability, seconds in FAULTS[faults]:
         world.bucket.inject(kind, "PUT", client="laptop", probability=probability, seconds=seconds)
@@ -71,6 +74,7 @@ async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
     def join(n):
         joined.pop(n, None)
         joined[n] = None
+        joins[n] += 1
 
     for n in range(CALLS):
         tasks.append(laptop.spawn(call_of(db, n, random, join)))
@@ -87,7 +91,10 @@ async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
         return [int(commit.message) async for commit in db.log(after=before) if commit.message.isdigit()]
 
     order = await laptop.run(logged())
-    assert order == [n for n in joined if n in order]
+    expected = [n for n in joined if n in order]
+    assert sorted(order) == sorted(expected)
+    passers = {later for earlier, later in combinations(expected, 2) if order.index(later) < order.index(earlier)}
+    assert not [n for n in passers if joins[n] < JOINS_FOR_RIGHT_OF_WAY]
     for n, end in enumerate(ends):
         if isinstance(end, BaseException):
             assert isinstance(end, Conflict | asyncio.CancelledError), end

@@ -3,13 +3,9 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
-from protocol.test_derived_changes import INDEX, START, Records, proposed
 from writer.test_stopped_loops import both_databases, step
 
 from bucketlog import Conflict
-from bucketlog.protocol.documents import build_request
-from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.replica.replica import Replica
 
 
@@ -67,17 +63,3 @@ def test_each_is_judged_after_those_before_it_and_a_refusal_fails_no_other(url, 
         endings = loop.run_until_complete(asyncio.gather(*tasks, return_exceptions=True))
         assert [type(ending) for ending in endings if isinstance(ending, Exception)] == [Conflict]
         assert blocking.get("k").value == 25
-
-
-@pytest.mark.parametrize("is_committed", [True, False])
-def test_the_judge_decides_a_proposal_only_after_the_commit_that_it_follows(is_committed):
-    first = proposed(build_request({"a": 1}, expect={"a": 0 if is_committed else 7}), 1)
-    second = replace(proposed(build_request({"b": 1}), 2), follows=(first.id,))
-
-    def built(proposals, *frames):
-        at = frames[-1].position(START.store_id) if frames else START
-        return Judge(Records(), at).build(proposals, RecentRounds.of(list(frames), at), INDEX, {})[0]
-
-    assert built([second]).ids == [] and built([second, first]).ids == [first.id]
-    assert built([first, second]).ids == [first.id] + [second.id] * is_committed
-    assert built([second], built([first]).frame(START, 0.0)).ids == [second.id] * is_committed

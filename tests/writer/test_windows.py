@@ -89,7 +89,7 @@ async def test_a_small_put_waits_its_turn_behind_a_burst(world, options):
     await asyncio.sleep(1)
     done = await laptop.run(laptop.db.put("done", 1, **options))
     passed = sum(saved.commit > done.commit for saved in await asyncio.gather(*puts))
-    assert passed <= 90  # one window's, which were posted before it. That those can be passed is pond-02
+    assert not passed
 
 
 async def put_behind_a_slow_post(world, first_key, second_key):

@@ -8,7 +8,7 @@ from contextlib import aclosing
 from typing import TYPE_CHECKING, cast
 
 from bucketlog.api.leases import wait_s
-from bucketlog.api.ordering import ordered
+from bucketlog.api.ordering import ordered, ordered_as
 from bucketlog.api.results import (
     LeaseInfo,
     Saved,
@@ -17,7 +17,7 @@ from bucketlog.api.results import (
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.settings import require_general_purpose
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, Holds
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
@@ -54,7 +54,7 @@ class AsyncAdministration(AsyncWrites):
 
         return await take_snapshot(self._checkout, full=full, progress=progress, fences=ambient_fences(self._checkout))
 
-    @ordered
+    @ordered_as(Holds.NOT)
     async def gc(
         self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
     ) -> Collection:

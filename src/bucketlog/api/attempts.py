@@ -3,14 +3,14 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any
 
 from bucketlog.api.results import Saved, Transacted
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import View
-from bucketlog.checkout import Checkout, one_timeout, untracked
+from bucketlog.checkout import Checkout, Holds, one_timeout, untracked
 from bucketlog.checkout.contention import PlaceInQueue, contended_key
 from bucketlog.errors import Conflict, Corrupt, DiskError, InvalidInput, OutcomeUnknown, Unavailable
 from bucketlog.local.view import LocalView
@@ -32,6 +32,7 @@ class TransactionRuns:
         self._conflicts = 0
         self._run_s = 0.0  # how long the function last took
         self._place: PlaceInQueue | None = None
+        self._holds = Holds.UNTIL_VERDICT
 
     async def run(self, function: Callable[[Transaction], Any]) -> Transacted:
         # Only the first try needs to ask the bucket: a refusal, or queueing, leaves the copy just confirmed.
@@ -53,36 +54,44 @@ class TransactionRuns:
             raise
 
     async def _try(self, function: Callable[[Transaction], Any], max_staleness: float | None) -> Transacted | None:
-        view = await self._checkout.read(lambda view: view, max_staleness)
-        async with self._place.kept_for(2 * self._run_s) if self._place else nullcontext():
-            transaction, value = await self._run_fetching(function, view)
-        if inspect.isgenerator(value) or inspect.isasyncgen(value):
-            raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
-        request, place = await self._checkout.fetching.run(partial(transaction._request, self._message)), self._place
-        if not request.writes.keys:
-            await self._leave_queue()
-            return Transacted(None, transaction.lineage, value, transaction.commit)
-        if place is None:
-            key = await self._checkout.read(lambda newest: contended_key(newest, request), None)
+        view, place = await self._checkout.read(lambda view: view, max_staleness), self._place
+        with ExitStack() as in_line:
+            async with place.kept_for(2 * self._run_s) if place else nullcontext():
+                transaction, value = await self._run_fetching(function, view)
+                in_line.enter_context(self._checkout.begin_call(self._holds))
+            if inspect.isgenerator(value) or inspect.isasyncgen(value):
+                raise InvalidInput("The function gave a generator, whose body has not run. Nothing was written.")
+            request = await self._checkout.fetching.run(partial(transaction._request, self._message))
+            if not request.writes.keys:
+                in_line.close()
+                await self._leave_queue()
+                return Transacted(None, transaction.lineage, value, transaction.commit)
+            key = None if place else await self._checkout.read(partial(contended_key, request=request), None)
             if key is not None:
+                in_line.close()
                 await self._queue_for(key)
                 return None
-        try:
-            saved = await self._save(place.ended_by(request) if place else request)
-            return Transacted(saved.commit, saved.lineage, value, transaction.commit)
-        except Conflict as conflict:
-            self._conflicts += 1
-            if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and not (place.left_s if place else self._left_s)():
-                raise
-            if conflict.key is None or self._conflicts < _CONFLICTS_BEFORE_QUEUEING:
-                return None
-            if place is None:
-                await self._queue_for(conflict.key.encode())
-            elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and request.is_guarded():  # beaten at the front
-                seconds = 2 * self._run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
-                with self._queueing():
-                    await place.claim_right_of_way(request, seconds)
+            try:
+                saved = await self._save(place.ended_by(request) if place else request)
+                return Transacted(saved.commit, saved.lineage, value, transaction.commit)
+            except Conflict as conflict:
+                in_line.close()
+                await self._prepare_to_retry(request, conflict)
         return None
+
+    async def _prepare_to_retry(self, request: Request, conflict: Conflict) -> None:
+        self._conflicts, place = self._conflicts + 1, self._place
+        if self._conflicts > _CONFLICTS_BEFORE_QUEUEING and not (place.left_s if place else self._left_s)():
+            raise conflict
+        if conflict.key is None or self._conflicts < _CONFLICTS_BEFORE_QUEUEING:
+            return
+        if place is None:
+            await self._queue_for(conflict.key.encode())
+        elif self._conflicts > _CONFLICTS_BEFORE_QUEUEING and request.is_guarded():  # beaten at the front
+            seconds = 2 * self._run_s + _CLAIM_SLACK_S + 8 * self._checkout.client.latency_s
+            self._holds = Holds.UNTIL_RETURN  # or it would follow the very writes that are held back for it
+            with self._queueing():
+                await place.claim_right_of_way(request, seconds)
 
     async def _run_fetching(self, function: Callable[[Transaction], Any], view: LocalView) -> tuple[Transaction, Any]:
         """On the loop of a checkout on demand, the function runs again after each read that misses."""

@@ -250,6 +250,7 @@ class Database(Writes, _StoreWrites):
     def __init__(self, inner: AsyncDatabase, thread: LoopThread) -> None:
         super().__init__(inner, thread)
         inner._owns_loop = True
+        inner._checkout.line = None
         # Feeds and leases refer to the thread, and may outlive this object.
         inner._keeper = weakref.ref(thread)
         self._stop_watching = when_dropped(thread, thread.loop, partial(_close_and_stop, inner))
@@ -355,6 +356,10 @@ class Database(Writes, _StoreWrites):
     @_documented_as(AsyncDatabase.forget_lost_leases)
     def forget_lost_leases(self) -> None:
         self._inner.forget_lost_leases()
+
+    @_documented_as(AsyncDatabase.line)
+    def line(self) -> AbstractContextManager[None]:
+        return self._inner.line()
 
     @_documented_as(AsyncDatabase.unfenced)
     def unfenced(self) -> AbstractContextManager[None]:

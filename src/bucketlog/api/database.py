@@ -9,7 +9,7 @@ import re
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, nullcontext, suppress
 from copy import copy
 from datetime import datetime, timedelta
 from functools import partial
@@ -43,7 +43,7 @@ from bucketlog.api.schedules import AsyncScheduleBook, ScheduleWrites
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
 from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
-from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes
+from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes, own_line
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Reverted
@@ -450,6 +450,14 @@ class AsyncDatabase(AsyncAdministration):
             await block.release_even_if_cancelled(has_returned=True)
         finally:
             block.leave()
+
+    def line(self) -> AbstractContextManager[None]:
+        """The block's writes, and those of tasks that it starts, keep their order only among themselves.
+
+        So they neither wait for the database's other writes nor hold them up. Use it with a plain `with`.
+        A blocking database has no need of it, since threads have no order among themselves.
+        """
+        return own_line(line) if (line := self._checkout.line) else nullcontext()
 
     def unfenced(self) -> AbstractContextManager[None]:
         """A block whose writes to this store are no part of the work under any lease that this process holds or lost.

@@ -9,11 +9,11 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.handles import Through, tracked
-from bucketlog.api.ordering import ordered
+from bucketlog.api.ordering import ordered, ordered_as
 from bucketlog.api.results import epoch_seconds
 from bucketlog.api.streams import AsyncListing
 from bucketlog.api.writes import AsyncWrites
-from bucketlog.checkout import naming_writes
+from bucketlog.checkout import Holds, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
@@ -36,7 +36,7 @@ class AsyncJobLedger:
     def __init__(self, database: AsyncWrites) -> None:
         self._database = database
 
-    @ordered
+    @ordered_as(Holds.UNTIL_COMMIT)
     async def submit(
         self,
         name: str,
@@ -73,6 +73,9 @@ class AsyncJobLedger:
             request = submissions.adding(view, jobs, checkout.clock.latest())
             return replace(request, message=f"submit job {id}") if request.writes.keys else None
 
+        # An earlier call may be deleting it.
+        while not request.writes.keys and await checkout.plan_in_line(plan, None) is not None:
+            request = await submissions.dated_addition(checkout, jobs, None)
         if request.writes.keys and (
             saved := await checkout.update(plan, ambient_fences(checkout), max_staleness_s=None)
         ):
@@ -80,7 +83,7 @@ class AsyncJobLedger:
             entry = ledger.JobEntry(id, ledger.decode(written or b"", ledger.JobRecord), saved.commit)
             return replace(entry.show(checkout.clock.time()), queue=route, created=True)
         # It may be pruned between the two reads.
-        return await self._load(id, max_staleness=0) or await self.submit(
+        return await self._load(id, max_staleness=None) or await self.submit(
             name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
         )
 
@@ -171,7 +174,7 @@ class AsyncJobLedger:
 
         return await self._change(id, cancel)
 
-    @ordered
+    @ordered_as(Holds.UNTIL_COMMIT)
     async def retry(self, id: str) -> Job | None:
         """Make a failed, lost or cancelled job pending again."""
         from bucketlog.jobs.ledger.manage import retry
@@ -179,7 +182,7 @@ class AsyncJobLedger:
         await self._see_end_through(id)
         return await self._change(id, retry)
 
-    @ordered
+    @ordered_as(Holds.UNTIL_COMMIT)
     async def delete(self, id: str, *, dry_run: bool = False) -> bool:
         """Remove a job that has ended, with its arguments and output. False if the ledger does not hold it.
 
@@ -305,7 +308,7 @@ class AsyncJobLedger:
             position = await checkout.wait_for_round(sleeper.passed.round, left_s())
         return job
 
-    @ordered
+    @ordered_as(Holds.UNTIL_COMMIT)
     async def _change(self, id: str, change: JobEdit) -> Job | None:
         from bucketlog.jobs import model
         from bucketlog.jobs.ledger.left_ties import jobs_changed_by, undo_left_ties

@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from bucketlog.api.results import Saved
-from bucketlog.checkout import Checkout, note_whether_in_steps
+from bucketlog.checkout import Checkout, Holds, note_whether_in_steps
 from bucketlog.errors import Conflict, Error, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import documents
@@ -30,11 +30,11 @@ async def delete_in_steps(
     def next_step(view: LocalView) -> list[bytes]:
         return _next_step(start, prefix_end(prefix), start == prefix, view)
 
-    # A read of the bucket would let its caller's later writes pass it, and be deleted.
     if not _seems_too_large(checkout, next_step):
         with suppress(InvalidInput):  # it is too large after all
             return await save(whole)
     note_whether_in_steps(True)
+    await checkout.reach_front(checkout.hold_line(Holds.UNTIL_RETURN))
     try:
         while keys := await checkout.read(next_step, 0):
             saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))

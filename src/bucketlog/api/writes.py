@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.handles import Handle, tracked
-from bucketlog.api.ordering import ordered
+from bucketlog.api.ordering import ordered_as
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
 from bucketlog.api.transactions import Transaction
@@ -17,10 +17,10 @@ from bucketlog.checkout import (
     BorrowedFence,
     Checkout,
     Fence,
+    Holds,
     TrackedCall,
     naming_writes,
     note_callers_code,
-    note_only_commit,
     one_timeout,
 )
 from bucketlog.errors import Error, InvalidInput
@@ -65,7 +65,7 @@ class AsyncWrites:
         """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
         return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
 
-    @ordered
+    @ordered_as(Holds.UNTIL_VERDICT)
     async def delete_prefix(
         self, prefix: str, *, message: str = "", on_step: Callable[[Saved], object] | None = None
     ) -> Saved:
@@ -96,7 +96,7 @@ class AsyncWrites:
         low, high = (None if bound is None else {key: bound} for bound in (at_least, at_most))
         return (await self.commit(add={key: amount}, at_least=low, at_most=high, message=message)).totals[key]
 
-    @ordered
+    @ordered_as(Holds.UNTIL_VERDICT)
     async def commit(
         self,
         *,
@@ -128,13 +128,13 @@ class AsyncWrites:
             delete_prefix=delete_prefix,
         )
         if submit is None:
-            note_only_commit()
             return await self._save(request)
         from bucketlog.jobs.ledger.submit import prepare, save_with
 
+        self._checkout.hold_line(Holds.UNTIL_COMMIT)
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 
-    @ordered
+    @ordered_as(Holds.NOT)
     async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
         """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
 

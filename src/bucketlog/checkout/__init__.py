@@ -10,7 +10,6 @@ from bucketlog.replica.new_lineages import outlast_doubt as outlast_doubt
 from bucketlog.replica.replica import NOT_RESTORED as NOT_RESTORED
 from bucketlog.writer.calls import as_one_call as as_one_call
 from bucketlog.writer.calls import note_callers_code as note_callers_code
-from bucketlog.writer.calls import note_only_commit as note_only_commit
 from bucketlog.writer.calls import queued_in as queued_in
 from bucketlog.writer.fencing import Fence as Fence
 from bucketlog.writer.fencing import Lapse as Lapse
@@ -20,6 +19,8 @@ from bucketlog.writer.fencing import require_fences as require_fences
 from bucketlog.writer.large import LargeWrite as LargeWrite
 from bucketlog.writer.large import Overtaken as Overtaken
 from bucketlog.writer.large import Untouched as Untouched
+from bucketlog.writer.line import Holds as Holds
+from bucketlog.writer.line import own_line as own_line
 from bucketlog.writer.lineage import CallLineage as CallLineage
 from bucketlog.writer.naming import internal_writes as internal_writes
 from bucketlog.writer.naming import left_in_doubt as left_in_doubt

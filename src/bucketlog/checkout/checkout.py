@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
-from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractAsyncContextManager, AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
@@ -15,7 +15,17 @@ from bucketlog.checkout.faces import LocalData, PollControl, Rebuilder
 from bucketlog.checkout.fetching import Fetching
 from bucketlog.checkout.limits import SILENCE_S, ended_by_silence, step
 from bucketlog.checkout.mark import Mark
-from bucketlog.errors import Conflict, Corrupt, DiskError, Diverged, Error, NotRestored, OutcomeUnknown, Unavailable
+from bucketlog.errors import (
+    Conflict,
+    Corrupt,
+    DiskError,
+    Diverged,
+    Error,
+    InvalidInput,
+    NotRestored,
+    OutcomeUnknown,
+    Unavailable,
+)
 from bucketlog.job_clock import JobClock, current_clock, on_clock, slowest
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.damage_note import leave_damage_note, take_damage_note
@@ -39,9 +49,10 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.replica.restore import view_at
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
-from bucketlog.writer.calls import earlier_runs, lineage_of_current_call, queued_lineage
+from bucketlog.writer.calls import as_one_call, current_place, earlier_runs, queued_lineage
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.line import Holds, Line, Place, current_line
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import behind_interrupted
 from bucketlog.writer.pending import CLOSED
@@ -123,6 +134,7 @@ class Checkout:
         self._marks: list[Mark] = []
         self._readings: dict[asyncio.Task[Any], None] = {}
 
+        self.line: Line | None = Line()  # none for threads, which have no order among themselves
         self.local: LocalData = local
         self.poller: PollControl = log.poller
         self.clock = client.clock
@@ -267,17 +279,32 @@ class Checkout:
         """For a call that begins now."""
         return self._commands_lineage or queued_lineage() or CallLineage(self.client, self._local, self._log)
 
+    def begin_call(self, holds: Holds) -> AbstractContextManager[Place | None]:
+        """For a call of the API that writes. It gives no place to one that is only a step of another."""
+        return as_one_call(self.folder, self.begin_lineage(), self.line and current_line(self.line), holds)
+
+    def _place(self) -> Place:
+        """Each of bucketlog's own writes is a call by itself, and in no line. Nor are those of a call's other tasks."""
+        if (place := current_place(self.folder)) and place.is_in_line and place.task is asyncio.current_task():
+            return place
+        return Place(place.lineage if place else CallLineage(self.client, self._local, self._log))
+
+    async def reach_front(self, place: Place) -> None:
+        if place.ahead:
+            await self._sequencer.reach_front(place, self.timeout_s)
+
+    def hold_line(self, holds: Holds) -> Place:
+        """For a call that finds that it is more than one plain commit."""
+        (place := self._place()).holds = holds
+        return place
+
     def keep_to_one_lineage(self, age_s: float = 0.0) -> None:
         """All later calls are parts of one command, which began `age_s` ago."""
         self._commands_lineage = CallLineage(self.client, self._local, self._log, age_s)
 
     async def current_lineage(self) -> bytes:
         """The only one in which the current call may write."""
-        return await self._calls_lineage().settle(self.client, self._log, self.timeout_s)
-
-    def _calls_lineage(self) -> CallLineage:
-        """Each of bucketlog's own writes is a call by itself."""
-        return lineage_of_current_call(self.folder) or CallLineage(self.client, self._local, self._log)
+        return await self._place().lineage.settle(self.client, self._log, self.timeout_s)
 
     def mark_now(self) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
@@ -470,7 +497,7 @@ class Checkout:
         if saved := self._saved_by_host:
             self._saved_by_host = None
             return self._noted(await self._committer.adopt(saved, request))
-        lineage, timeout_s = self._calls_lineage(), timeout_s or self.timeout_s
+        place, timeout_s = self._place(), timeout_s or self.timeout_s
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:
             borrowing_writes[write] = fences
@@ -478,7 +505,7 @@ class Checkout:
             with on_clock(slowest(clocks)), step(self.client, timeout_s) as timeout_s:
                 if self._marks:
                     await self._after_marks(timeout_s)
-                saved = self._noted(await self._sequencer.commit(request, lineage, fences, timeout_s, large))
+                saved = self._noted(await self._sequencer.commit(request, place, fences, timeout_s, large))
             if call := tracked_call():
                 call.note_saved(saved)
             return saved
@@ -527,16 +554,29 @@ class Checkout:
         """
         await self.settle_abandoned_writes()
         left_s = self.env.patience(self.timeout_s)
-        while request := await self.read(plan, max_staleness_s):
+        while request := await self.plan_in_line(plan, max_staleness_s):
             try:
                 return await self.commit(request, fences)
             except Conflict as conflict:
-                if conflict.ends_call and lineage_of_current_call(self.folder):
+                if conflict.ends_call and current_place(self.folder):
                     raise
             if not left_s():
                 raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
             max_staleness_s = 0
+        if (place := self._place()).is_linked:  # it was to be the call's one commit
+            place.leave()
         return None
+
+    async def plan_in_line(self, plan: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
+        """Like `read`. A request's preconditions are judged in its turn, but to find none, or a fault, it must wait."""
+        if (place := current_place(self.folder)) and place.is_in_line and place.ahead:
+            with suppress(Conflict, InvalidInput):
+                if request := await self.read(plan, max_staleness_s):
+                    return request
+            await self.reach_front(place)
+            await self.settle_abandoned_writes()
+            max_staleness_s = None  # which shows all that this checkout has saved
+        return await self.read(plan, max_staleness_s)
 
     async def settle_abandoned_writes(self) -> None:
         """Afterwards each write that this checkout had abandoned shows in every read, or can never land.

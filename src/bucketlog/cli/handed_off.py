@@ -12,7 +12,7 @@ from typing import Any
 from bucketlog.api.database import AsyncDatabase
 from bucketlog.api.results import Saved
 from bucketlog.bucket.settings import plain_credential_process
-from bucketlog.checkout import Checkout, Fence, witnessed_by
+from bucketlog.checkout import Checkout, Fence, own_line, witnessed_by
 from bucketlog.cli.console import STDERR, STDIN, STDOUT, Console
 from bucketlog.cli.parsing import parse
 from bucketlog.cli.session import HOSTS_SHARE, Session
@@ -50,7 +50,7 @@ async def serve(checkout: Checkout, caller: Caller) -> None:
         _ask_for_keys(caller, session)
         raise _Declined
     try:
-        with witnessed_by(caller.tell_write_id):
+        with witnessed_by(caller.tell_write_id), own_line():
             async with asyncio.timeout(HOSTS_SHARE * session.timeout_s):
                 code = await command.handler().run(session) or 0
     except Conflict as error:  # an answer, where any other error may be this process's own

@@ -75,9 +75,9 @@ class RecentRounds:
     def has_decided(self, id: bytes) -> bool:
         return id in self._decided
 
-    def has_committed(self, id: bytes) -> bool:
+    def verdict_on(self, id: bytes) -> int | None:
         round = self._decided.get(id)
-        return round is not None and self._verdicts[round][self._rounds[round][1].index(id)] == Verdict.COMMITTED
+        return None if round is None else self._verdicts[round][self._rounds[round][1].index(id)]
 
     def round_deciding(self, id: bytes) -> int | None:
         return self._decided.get(id)
@@ -195,7 +195,7 @@ class Judge:
         self._digest = int.from_bytes(position.digest)
         self._reads = self._bytes = 0  # what the round has cost,
         self._most_reads, self._most_bytes = UNLIMITED  # and where the request in hand must stop
-        self.put_off: list[Proposal] = []  # for want of budget, or of a commit that it follows
+        self.put_off: list[Proposal] = []  # for want of budget, or of the verdict that it follows
 
     def refusal(self, request: Request) -> Refusal | None:
         """Why the request's preconditions fail now, if they do."""
@@ -224,8 +224,7 @@ class Judge:
         The first that follows no other gets a verdict. Once one is over budget, so are its writer's later ones.
         """
         draft = Draft(self._position.lineage, self._position.commit)
-        taken: set[bytes] = set()
-        committed: set[bytes] = set()
+        taken: dict[bytes, Verdict] = {}
         windows: dict[bytes, bool] = {}  # whether each holds this round: a burst has only a few
         waiting: set[bytes] = set()  # writers
         (round_reads, round_bytes), write, cheap_write = self._budget
@@ -237,7 +236,9 @@ class Judge:
                 is_open = windows[stamp] = round in window_of(id)
             if id in taken or not is_open or not recent.may_decide(proposal):
                 continue
-            if proposal.follows and not all(it in committed or recent.has_committed(it) for it in proposal.follows):
+            if (ahead := proposal.follows) and not proposal.may_follow(
+                taken[ahead] if ahead in taken else recent.verdict_on(ahead)
+            ):
                 self.put_off.append(proposal)
                 continue
             is_early = reads < half_reads and size < half_bytes
@@ -259,9 +260,7 @@ class Judge:
                     waiting.add(proposal.writer)
                     continue
                 draft.decide(id, Verdict.TOO_COSTLY, Note())
-            taken.add(id)
-            if draft.verdicts[-1] is Verdict.COMMITTED:
-                committed.add(id)
+            taken[id] = draft.verdicts[-1]
         self.put_off = [proposal for proposal in self.put_off if proposal.id not in taken]
         draft.digest = digest_bytes(self._digest)
         return draft, index

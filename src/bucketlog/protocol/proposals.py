@@ -17,7 +17,7 @@ from bucketlog.protocol.encoding import (
     unwrap_first,
     wrap,
 )
-from bucketlog.protocol.frames import ID_BYTES
+from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Entry, Writes
@@ -28,6 +28,8 @@ Expectation = tuple[bytes, int | bytes]  # a key, with its version (0 for absent
 KEYED_TERMS: Final = "expect", "adds", "patches", "at_least", "at_most"  # a request's lists of a key and an operand
 TERMS: Final = *KEYED_TERMS, "ranges", "prefixes"  # its lists that make a judge read records, fences apart
 
+JUDGED: Final = Verdict.CONFLICT, Verdict.NOT_A_NUMBER, Verdict.MALFORMED, Verdict.TOO_LATE  # refusals that stand
+ENDED: Final = Verdict.LEASE_LOST, Verdict.OLD_LINEAGE  # which stand for the same fences and lineage
 TAG_BYTES: Final = 5
 LONGEST_WAIT_MS: Final = 20_000
 _Wait = Annotated[int, Meta(ge=0, le=LONGEST_WAIT_MS)]  # `head` passes it on, and every writer then waits so long
@@ -132,10 +134,15 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     author: str
     request: Request | None  # None cancels the id, unless it is decided already
     writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
-    follows: tuple[bytes, ...] = ()  # it is not decided until these ids are committed
+    follows: bytes = b""  # it is not decided until this id has its last verdict
     ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
     endpoints: tuple[str, ...] = ()  # of the post that it came in
     knows: tuple[str, ...] = ()  # likewise
+    needs_commit: bool = False  # of the id that it follows, whose writer may try again after any refusal
+
+    def may_follow(self, verdict: int | None) -> bool:
+        """Whether it may be decided once the id that it follows has that verdict."""
+        return verdict == Verdict.COMMITTED or (not self.needs_commit and verdict in JUDGED + ENDED)
 
     def __post_init__(self) -> None:
         if len(self.id) != ID_BYTES:

@@ -24,6 +24,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
+from bucketlog.writer.line import Holds, Line, Place
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import stands_still
 from bucketlog.writer.pending import Write
@@ -67,13 +68,12 @@ class Call:
     """One call of the API that writes, from its start: it may read, or prepare for minutes, before it commits."""
 
     def __init__(self, run: LoopRun) -> None:
-        self.run, self.task = run, asyncio.current_task()
+        self.run = run
         self.number = next(_call_numbers)
         self.commits: dict[OpenCommit, None] = {}
         self.is_overtaken = False  # a later write has gone ahead while its loop stood still
         self.is_withdrawn = False  # it may draw no other id
-        self.is_one_commit = False  # it writes nothing after that
-        self.runs_callers_code = False  # whose calls are new ones, though they share its place
+        self.place: Place | None = None  # while it lasts
         self.rewound: tuple[bytes, bytes] | None = None  # from one lineage to another
         self.depth = 0  # of the blocks that are open in it, in any task
 
@@ -83,6 +83,15 @@ class Call:
             raise Unavailable(_OVERTAKEN)
         if self.is_withdrawn:
             raise Unavailable(_WITHDRAWN)
+
+    def waits_for(self, other: "Call") -> bool:
+        """Of two on one loop."""
+        return self.run is not other.run and self.number > other.number
+
+    def is_followed_in(self, line: Line | None) -> bool:
+        """Whether that line keeps its later calls behind this one, with no need to wait for its end."""
+        place = self.place
+        return bool(line and place and place.line is line and place.holds in (Holds.UNTIL_VERDICT, Holds.UNTIL_COMMIT))
 
     @property
     def is_running_here(self) -> bool:
@@ -96,7 +105,6 @@ class Sender:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
         self.write: Write | None = None  # the latest. Any before it is known not to be saved
-        self.follows: Sequence[Write] = ()
 
     def exposed_write(self) -> WriteState | None:
         """One that has an id counts as sent until it has ended, since this may be another thread's."""
@@ -111,9 +119,12 @@ class Claim(NamedTuple):
     commit: "OpenCommit"
     sender: Sender
     number: int  # of the sender in the commit's history
+    place: Place  # the call's own, or its copy in the line of one who has taken it over
+    timeout_s: float
 
     def attach(self, write: Write) -> None:
-        self.sender.write, write.check, write.follows = write, self.check, self.sender.follows
+        self.sender.write, write.check = write, self.check
+        self.place.attach(write)
         if self.commit.tracked:
             self.commit.tracked.enlist(write)
 
@@ -135,9 +146,9 @@ class OpenCommit:
     """A commit whose caller is waiting for it. Its own task sends it, unless a later write takes it over."""
 
     def __init__(
-        self, request: Request, lineage: CallLineage, fences: Sequence[Fence], large: LargeWrite | Untouched | None
+        self, request: Request, place: Place, fences: Sequence[Fence], large: LargeWrite | Untouched | None
     ) -> None:
-        self.request, self.lineage, self.fences, self.large = request, lineage, fences, large
+        self.request, self.place, self.fences, self.large = request, place, fences, large
         self.call, self.tracked = current_call(), tracked_call()
         self._task = asyncio.current_task()
         self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
@@ -160,13 +171,14 @@ class OpenCommit:
         is_given_up = self.call is None or self.call.is_withdrawn or self.call.run.loop.is_closed() or is_cancelled
         return not (is_given_up or isinstance(self.large, LargeWrite))
 
-    def claim(self) -> Claim | None:
+    def claim(self, place: Place, timeout_s: float) -> Claim | None:
         """None if it has an outcome, or its sender is making progress."""
         number = len(self.history)
         last = self.history[number - 1]
         if last is None or (isinstance(last, Sender) and stands_still(last.loop)):
             sender = Sender(asyncio.get_running_loop())
-            return Claim(self, sender, number) if self.history.setdefault(number, sender) is sender else None
+            if self.history.setdefault(number, sender) is sender:
+                return Claim(self, sender, number, place, timeout_s)
         return None
 
     def __enter__(self) -> "OpenCommit":
@@ -185,7 +197,7 @@ class OpenCommit:
 _runs: dict[tuple[Path, asyncio.AbstractEventLoop, int], LoopRun] = {}  # oldest first
 _call_numbers = count()
 _call: ContextVar[Call | None] = ContextVar("bucketlog_write_call", default=None)
-_lineage: ContextVar[CallLineage] = ContextVar("bucketlog_call_lineage")
+_place: ContextVar[Place] = ContextVar("bucketlog_call_place")
 _queued: ContextVar[Sequence[CallLineage]] = ContextVar("bucketlog_queued_lineage", default=())
 os.register_at_fork(after_in_child=_runs.clear)
 
@@ -196,8 +208,8 @@ def current_call() -> Call | None:
     return call if call and call.depth and call.run.loop is asyncio.get_running_loop() else None
 
 
-def lineage_of_current_call(folder: Path) -> CallLineage | None:
-    return _lineage.get() if (call := current_call()) and call.run.folder == folder else None
+def current_place(folder: Path) -> Place | None:
+    return _place.get() if (call := current_call()) and call.run.folder == folder else None
 
 
 def queued_lineage() -> CallLineage | None:
@@ -217,42 +229,47 @@ def queued_in(lineage: CallLineage | None) -> Iterator[None]:
 
 
 @contextmanager
-def as_one_call(folder: Path, lineage: CallLineage) -> Iterator[None]:
+def as_one_call(
+    folder: Path, lineage: CallLineage, line: Line | None = None, holds: Holds = Holds.NOT
+) -> Iterator[Place | None]:
     """Gives the block's writes to that checkout one lineage, and one place in their caller's order.
 
-    An inner block shares the place, and the lineage too if it is only a step of the same call.
+    An inner block that is only a step of the same call shares both, and is given None.
     """
     if (call := current_call()) is None or call.run.folder != folder:
         key = folder, (loop := asyncio.get_running_loop()), id(marker := _run_markers()[0])
         call = Call(_runs.get(key) or _runs.setdefault(key, LoopRun(folder, loop, marker)))
         call.run.calls[call] = None
-    elif call.task is asyncio.current_task() and not call.runs_callers_code:
-        lineage = _lineage.get()
+    elif (outer := _place.get()).task is asyncio.current_task() and not outer.runs_callers_code:
+        yield None
+        return
     call.depth += 1
-    token, lineage_token = _call.set(call), _lineage.set(lineage)
+    place, error = Place(lineage, line, holds, call), None
+    call.place = call.place or place
+    token, place_token = _call.set(call), _place.set(place)
     try:
-        yield
+        yield place
+    except BaseException as raised:
+        error = raised
+        raise
     finally:
+        place.end(error)
+        del error  # which refers to this frame
         call.depth -= 1
         if not call.depth:
-            call.task = None
+            call.place = None
             del call.run.calls[call]
             if not call.run.calls:
                 _runs.pop(call.run.key, None)
-        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+        try:
             _call.reset(token)
-            _lineage.reset(lineage_token)
-
-
-def note_only_commit() -> None:
-    """For a call that has just begun, and is about to make its one commit. Part of a larger call is no such thing."""
-    if (call := current_call()) and call.depth == 1:
-        call.is_one_commit = True
+            _place.reset(place_token)
+        except ValueError:  # a task that is dropped with its loop ends in another context
+            pass
 
 
 def note_callers_code() -> None:
-    if call := current_call():
-        call.runs_callers_code = True
+    _place.get().runs_callers_code = True
 
 
 @contextmanager

@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -23,18 +23,18 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
-from bucketlog.tasks import retrieve_failure
+from bucketlog.tasks import Children, retrieve_failure
 from bucketlog.writer.calls import Claim
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.fencing import Fence, require_fences
-from bucketlog.writer.key_order import KeyOrder, Place, changed_keys
 from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
+from bucketlog.writer.line import Line, Place
 from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.packing import Packed, Packer, Route
 from bucketlog.writer.pending import CLOSED, Write
 from bucketlog.writer.settling import Settler
 from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog.writer.verdicts import lineage_ended, refusal, with_effects
+from bucketlog.writer.verdicts import lineage_ended, with_effects
 
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
@@ -45,7 +45,7 @@ _PREPARATIONS = 4
 
 
 class Committer:
-    """Gives each write its time limit, and keeps it behind those that this checkout abandoned earlier."""
+    """Gives each write its time limit, and keeps it behind its line and the writes that this checkout abandoned."""
 
     def __init__(self, client: BucketClient, local: LocalCopy, log: Log, unsettled: UnsettledWrites) -> None:
         self._client = client
@@ -57,29 +57,116 @@ class Committer:
         self._unsettled = unsettled
         self._settler = Settler(client, log, self.writer, unsettled, self._decide)
         self._has_written = False
-        self._places = asyncio.Semaphore(_MOST_UNDER_WAY)
-        self._large_places = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
+        self._room_to_lead, self._room_to_follow = (asyncio.Semaphore(_MOST_UNDER_WAY) for _ in range(2))
+        self._large_room = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
         self._under_way = 0
-        self._key_order = KeyOrder()
+        self._lingering: list[Place] = []
+        self._children = Children()
         self._decided, self._decided_at = 0, -math.inf
         self.is_closed = False
 
-    async def commit(self, request: Request, claim: Claim, timeout_s: float) -> Decision:
-        """The decision if the request was accepted; otherwise it raises."""
+    async def commit(self, request: Request, claim: Claim) -> Decision:
+        """Its last decision, which may be a refusal."""
+        place, fences, large, timeout_s = claim.place, claim.commit.fences, claim.commit.large, claim.timeout_s
+        room, spent_s = None, 0.0
         self._under_way += 1
         try:
-            return await self._commit_in_line(request, claim.commit.fences, timeout_s, claim)
+            if not place.number:  # one that goes again takes no room, since those behind it may have all
+                if place.is_linked:
+                    if not place.may_open:
+                        spent_s = await self.wait_in_line(place, place.wait_to_open)
+                    place.linger, place.on_passing = self._linger, self.writer.attend_to
+                    place.open()
+                room = await self._take_room(place, large is None and self._is_large(request), timeout_s)
+            if self.is_closed:  # while it waited
+                raise Error(CLOSED)
+            require_fences(fences)
+            began_at = self._env.work_time()
+            await self.settle_abandoned_writes(timeout_s)
+            timeout_s = max(timeout_s / 2, timeout_s - spent_s - (self._env.work_time() - began_at))
+            if fences:
+                request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
+            if isinstance(large, LargeWrite):
+                return await self._commit_prepared(request, claim, timeout_s, large)
+            return await self._commit(request, claim, timeout_s, large)
         finally:
             self._under_way -= 1
+            if room:
+                room.release()
 
-    async def saved(self, doubt: OutcomeUnknown, request: Request, timeout_s: float) -> Decision | None:
-        """As `commit` would have given it, or None if it never will be saved. Raises the doubt if that remains."""
+    async def wait_in_line(self, place: Place, wait: Callable[[], Awaitable[None]]) -> float:
+        """Gives the time that it took. It goes on past the timeout only while the line or a transfer is moving."""
+        began_at = self._env.work_time()
+        try:
+            async with self._env.timeout(self._client.patience_s, unless=self._is_moving(place.line)):
+                await wait()
+        except TimeoutError:
+            raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
+        return self._env.work_time() - began_at
+
+    def _is_moving(self, line: Line | None) -> Callable[[], bool]:
+        """Gives whether it has moved since last asked, or a transfer has: a slow link may carry others' first."""
+        headway, moves = self._client.headway(lambda: self._decided), line and line.moves
+
+        def is_moving() -> bool:
+            nonlocal moves
+            before, moves = moves, line and line.moves
+            return headway.was_made() or moves != before
+
+        return is_moving
+
+    async def _take_room(self, place: Place, is_large: bool, timeout_s: float) -> asyncio.Semaphore:
+        """Calls ask in their lines' order, so none waits for room that one behind it has.
+
+        Waiting does not count against a write's time, for as long as others are being decided.
+        """
+        room = (
+            self._large_room
+            if is_large
+            else self._room_to_follow
+            if place.number and place.ahead
+            else self._room_to_lead
+        )
+        left_s = self._env.patience(timeout_s / 2) if room.locked() else None
+        await room.acquire()
+        is_stuck = left_s and not left_s() and self._env.now() - self._decided_at > timeout_s / 2
+        if is_stuck and not self._client.bucket.traffic.under_way:
+            room.release()
+            raise self._client.nothing_written()
+        return room
+
+    def _linger(self, place: Place) -> None:
+        """Its call has ended, but its write may yet land. Those behind it have already settled the earlier ones."""
+        if self.is_closed:
+            return place.leave()
+        self._lingering.append(place)
+        self._children.ensure(self._settle_lingering)
+
+    async def _settle_lingering(self) -> None:
+        while places := self._lingering.copy():
+            try:
+                await self.settle_abandoned_writes(self._client.patience_s)
+            except Error:
+                await asyncio.sleep(_DENIAL_CHECK_S)
+                for place in reversed(places):
+                    if not place.behind:  # any later call settles it for itself
+                        place.leave()
+            else:
+                for place in places:
+                    place.leave()
+            self._lingering = [place for place in self._lingering if place.is_in_line]
+
+    async def conclusion(
+        self, doubt: OutcomeUnknown, write: Write | None, request: Request, timeout_s: float
+    ) -> Decision | None:
+        """As `commit` would have given it, or None if the request may go again. Raises the doubt if that remains."""
         try:
             decision = await self.outcome(bytes.fromhex(doubt.id), timeout_s)
         except Error:  # which might pass for "nothing was written"
             raise doubt from None
-        is_saved = decision and decision.verdict <= Verdict.EDITED
-        return await self._with_logged_effects(decision, request, doubt) if decision and is_saved else None
+        if decision and decision.verdict <= Verdict.EDITED:
+            return await self._with_logged_effects(decision, request, doubt)
+        return decision if decision and write and write.is_last_with(decision) else None  # later ones may have landed
 
     async def adopt(self, decision: Decision, request: Request) -> Decision:
         """As `commit` would have given it, had this process sent the request."""
@@ -100,72 +187,15 @@ class Committer:
     async def settle_abandoned_writes(self, timeout_s: float) -> None:
         await self._settler.settle_abandoned(timeout_s)
 
-    def is_stuck(self, timeout_s: float) -> bool:
-        """Whether a write that has waited in line for half its time should give up, since the line is not moving."""
-        return self._env.now() - self._decided_at > timeout_s / 2 and not self._client.bucket.traffic.under_way
-
     async def close(self) -> None:
         self.is_closed = True
         name_in_current_error(self._unsettled.under_way.callers_writes)
         await self.writer.close()
+        await self._children.close()
+        for place in self._lingering:
+            place.leave()
         await self._settler.close()
         self._unsettled.under_way.close()
-
-    async def _commit_in_line(
-        self, request: Request, fences: Sequence[Fence], timeout_s: float, claim: Claim
-    ) -> Decision:
-        large = claim.commit.large
-        takes_a_round = large is None and self._is_large(request)
-        async with AsyncExitStack() as held:
-            # In this order, no write holds anything that an earlier one of its keys still needs.
-            await held.enter_async_context(self._in_line(self._places, timeout_s))
-            place = held.enter_context(self._key_order.place(request, bool(large or takes_a_round or request.prefixes)))
-            if place.is_wide:
-                timeout_s = await self._in_key_order(place, timeout_s)
-            if takes_a_round:
-                await held.enter_async_context(self._in_line(self._large_places, timeout_s))
-            if self.is_closed:  # while it waited
-                raise Error(CLOSED)
-            require_fences(fences)
-            began_at = self._env.work_time()
-            await self.settle_abandoned_writes(timeout_s)
-            timeout_s = max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))
-            if fences:
-                request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
-            if isinstance(large, LargeWrite):
-                decision = await self._commit_prepared(request, claim, timeout_s, large)
-            else:
-                decision = await self._commit(request, claim, timeout_s, large, place)
-        if decision.verdict > Verdict.EDITED:
-            raise refusal(decision, request)
-        return decision
-
-    @asynccontextmanager
-    async def _in_line(self, places: asyncio.Semaphore, timeout_s: float) -> AsyncIterator[None]:
-        """Waiting does not count against a write's time, for as long as those ahead are being decided."""
-        left_s = self._env.patience(timeout_s / 2) if places.locked() else None
-        async with places:
-            if left_s and not left_s() and self.is_stuck(timeout_s):
-                raise self._client.nothing_written()
-            yield
-
-    async def _in_key_order(self, place: Place, timeout_s: float) -> float:
-        """Gives the time that is left. It waits on while writes are being decided, unless those ahead are failing."""
-        if self._key_order.take_turn(place):
-            return timeout_s
-        began_at, decided, headway = self._env.work_time(), self._decided, self._client.headway()
-
-        def is_moving() -> bool:
-            nonlocal decided
-            before, decided = decided, self._decided
-            return headway.was_made() or (decided != before and place.failures_ahead < 2)
-
-        try:
-            async with self._env.timeout(timeout_s, unless=is_moving):
-                await self._key_order.wait_for_turn(place)
-        except TimeoutError:
-            raise self._client.nothing_written("finish an earlier write of the same key") from None
-        return max(timeout_s / 2, timeout_s - (self._env.work_time() - began_at))
 
     def _is_large(self, request: Request) -> bool:
         return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
@@ -176,13 +206,11 @@ class Committer:
         left_s = self._env.patience(timeout_s)
         while True:
             claim.attach(write := Write(request, claim.commit.fences, self._replica.requests.count, large))
-            decision = await self._decide(write, timeout_s)
+            decision = await self._decide(write, timeout_s, claim.place.line)
             if decision.verdict is not Verdict.CANCELLED or not left_s():  # by a write that blocked its loop
                 return decision
 
-    async def _commit(
-        self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None, place: Place
-    ) -> Decision:
+    async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
         tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
         route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
         patched = PatchedAhead(tuning)
@@ -202,17 +230,14 @@ class Committer:
                     packed = await self._packer.attach(request, request.writes, in_series)
                 else:
                     packed = None
-                if not (place.is_wide or write):
-                    timeout_s = await self._in_key_order(place, timeout_s)  # and nothing waits until it is in line
                 claim.attach(write := self._write(request, packed, fences))
-                if packed and route is Route.PLAIN:
-                    write.changed_keys = changed_keys(request)  # with those of its attachment
+                write.may_be_replanned |= bool(patched.guessed)
                 write.has_prefixes = bool(request.prefixes)  # a packed request has them only in its findings
                 try:
-                    decision = await self._decide(write, timeout_s)
+                    decision = await self._decide(write, timeout_s, claim.place.line)
                 except OutcomeUnknown as doubt:
-                    if saved := await self._saved_in_collected_round(write, request, doubt, timeout_s):
-                        return saved
+                    if found := await self._found_in_collected_round(write, request, doubt, timeout_s):
+                        return found
                     if write.request is None:
                         raise write.lost_lease() or self._client.nothing_written() from None
                     continue
@@ -238,14 +263,14 @@ class Committer:
             elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout
                 return decision
 
-    async def _saved_in_collected_round(
+    async def _found_in_collected_round(
         self, write: Write, request: Request, doubt: OutcomeUnknown, timeout_s: float
     ) -> Decision | None:
-        """None if it never will be saved. Raises the doubt if that has another cause, or the trail cannot end it."""
+        """None if it may go again. Raises the doubt if that has another cause, or the trail cannot end it."""
         if not isinstance(doubt.__cause__, HistoryGone):
             raise doubt
         with naming_writes(write):
-            return await self.saved(doubt, request, timeout_s)
+            return await self.conclusion(doubt, write, request, timeout_s)
 
     async def _place_in_series(self, size: int, timeout_s: float) -> Position | None:
         """Where the log is, if this write and a recent round are both hefty. Each swap would upload them all again.
@@ -304,11 +329,11 @@ class Committer:
         except (TimeoutError, Unavailable):
             raise self._client.nothing_written() from None
 
-    async def _decide(self, write: Write, timeout_s: float) -> Decision:
+    async def _decide(self, write: Write, timeout_s: float, line: Line | None = None) -> Decision:
         """The last part of the time goes to withdrawing the write, which turns "unknown" into "not written"."""
         withdrawal_s = min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)
         withdraw = partial(self._withdraw, write, withdrawal_s)
-        is_moving = self._client.headway(lambda: self._decided).was_made  # a slow link may carry others' first
+        is_moving = self._is_moving(line)
         write.timers.append(self._env.call_later(timeout_s - withdrawal_s, withdraw, unless=is_moving))
         if not self._has_written:
             self._check_denials(write, Denials(self._client, Action.COMMIT))

@@ -129,6 +129,12 @@ class Writer:
         write.withdraw(reason)
         self.machine.hurry()
         self._work.set()
+        self.attend_to(write)
+
+    def attend_to(self, write: Write) -> None:
+        """Its loop rests while every write is held."""
+        if not write.has_ended:
+            self._start()
 
     @property
     def has_role(self) -> bool:
@@ -249,23 +255,23 @@ class Writer:
         if self._moved_at != client.moved_at:  # its posts lie in an inbox that nobody reads any more
             self._moved_at = client.moved_at
             self.machine.send_ended(pending.waiting(), RequestResult.FAILED, now)
-        heard = Heard()
+        heard, writes = Heard(), pending.unheld()
         if header and (listener := self._listener):
             if listener.is_serving or listener.has_news:
                 listener.recent = self._recent(listener.recent, header.position)
                 listener.room.prune(listener.recent, client.time())
-            listener.put_off_fetching(self.machine.has_lost and bool(pending.waiting()))
+            listener.put_off_fetching(self.machine.has_lost and bool(writes))
             heard = listener.heard(now, header.combining.extra_ms / 1000)
         delays = client.distance_s, client.latency_s, self._poller.schedule.slowdown
         time = client.clock.fine_time() if known.header else 0
         load = self._starvation.starved_s, self._poller.download_s, self._poller.advance_gap_s
         is_whole = self._local.keep_prefixes is None
-        known = self._turns.attend(known, self.machine.id, pending, self.rounds.large_round_s)
+        known = self._turns.attend(known, self.machine.id, writes, self.rounds.large_round_s)
         # On a full host, quicker looks would only take the combiner's CPU.
         is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
         pacing = MIRRORS_PACING if is_quick else STORES_PACING
         fetches = (old_records := self.rounds.builder.old_records).fetching_since, old_records.fetched_at
-        return Facts(known, pending.waiting(), heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches)
+        return Facts(known, writes, heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:

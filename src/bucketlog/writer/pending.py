@@ -1,41 +1,62 @@
 """This process's undecided writes. Once one may have been sent, only the log can say how it ended."""
 
 import asyncio
+import math
+from bisect import insort
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
+from itertools import count
+from operator import attrgetter
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment, Timer
-from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, NotFetched, Unavailable
+from bucketlog.errors import Corrupt, Error, HistoryGone, LeaseLost, NotFetched
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Proposal, Request, tagged_id, window_of
+from bucketlog.protocol.proposals import JUDGED, Proposal, Request, tagged_id, window_of
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
 from bucketlog.writer.fencing import Fence, require_fences
-from bucketlog.writer.key_order import changed_keys
 from bucketlog.writer.large import LargeWrite
 from bucketlog.writer.vocabulary import WaitingWrite
 
 CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WINDOWS = 16
+_NUMBER = attrgetter("number")
 
 SyncNotes = Callable[[], Awaitable[None]]  # makes the ids that have been drawn outlast a power cut
 
 
-class OutOfOrder(Unavailable):
-    """A write that it had to follow was not committed, so it never can be. It may be sent again."""
+numbers = count(1)  # of all this process's writes, in an order that agrees with every line's
+
+
+class InLine(Protocol):
+    """A call's place, which `line.py` keeps."""
+
+    @property
+    def ahead(self) -> "InLine | None": ...
+
+    @property
+    def write(self) -> "Write | None": ...
 
 
 class Write(WriteState, WaitingWrite):
     """A commit on its way through this process's `Writer`."""
+
+    place: InLine | None = None
+    follows: "Write | None" = None
+    may_be_replanned = True  # after a conflict
+    is_held = False  # it has no write ahead that it could name
+    is_last = False  # it has a verdict after which its call writes nothing
+    _link: "tuple[Write, Proposal] | None" = None  # the write that its last proposal named, and that proposal
 
     def __init__(
         self,
@@ -47,13 +68,12 @@ class Write(WriteState, WaitingWrite):
         super().__init__()
         self.request = request  # None once it is being withdrawn
         self.size = request.size() if request else 0
-        if request and not large:
-            self.changed_keys = changed_keys(request)
+        self.number = next(numbers)
+        self._lineage = request.lineage if request else None
         self.fences = fences
         self.head_requests_before = head_requests_before
         self.result: asyncio.Future[Decision] = asyncio.get_running_loop().create_future()
         self.large = large
-        self.follows: Sequence[Write] = ()  # no round decides it until these are committed
         self.refusal: Decision | None = None  # by the local copy at `seen`, which stands once that round is confirmed
         self.timers: list[Timer | asyncio.TimerHandle] = []
         self.written: Callable[[], dict[bytes, bytes | None]] | None = None  # by its commit, once it is decided
@@ -62,10 +82,6 @@ class Write(WriteState, WaitingWrite):
     def is_large(self) -> bool:
         """Whether it needs a round of its own. It is never posted, since only this process has it prepared."""
         return self.large is not None and self.request is not None
-
-    @property
-    def is_cancellation(self) -> bool:
-        return self.request is None
 
     @property
     def is_guarded(self) -> bool:
@@ -79,21 +95,46 @@ class Write(WriteState, WaitingWrite):
         ends_lease = any(key in request.writes.keys for key, _ in request.fences)
         return ends_lease or (self.is_guarded and any(key.startswith(SYSTEM) for key in request.writes.keys))
 
-    @property
-    def is_committed(self) -> bool:
-        return self.decision is not None and self.decision.verdict is Verdict.COMMITTED
+    def is_last_with(self, decision: Decision) -> bool:
+        """After a lost lease or an ended lineage, its call may go on under the next."""
+        if self.may_be_replanned or decision.verdict is Verdict.COMMITTED:
+            return decision.verdict is Verdict.COMMITTED
+        return decision.lineage == self._lineage and decision.verdict in JUDGED
 
-    @property
-    def can_be_followed(self) -> bool:
-        return self.is_committed or not (self.has_ended or self.error)
+    def look_ahead(self, place: InLine) -> None:
+        """Sets `follows` and `is_held`. Those ahead of it must have looked first."""
+        earlier = ahead.write if (ahead := place.ahead) else None
+        if ahead is None or self.request is None or (earlier and earlier.is_last):
+            self.follows, self.is_held = None, False
+        elif earlier and earlier.stage <= Stage.IN_DOUBT:
+            self.follows, self.is_held = (
+                earlier,
+                bool(earlier.is_held or earlier.refusal or earlier.large or self.large),
+            )
+        else:
+            self.follows, self.is_held = None, True
+        if self.is_held:
+            self.forget_posts()
+            self.first_sent_at = math.inf  # or the wait would count against the combiner
+        elif link := self._link:
+            named, proposal = link
+            verdict = named.decision.verdict if named.decision and not named.refusal else None
+            if named.id != proposal.follows or (named.stage > Stage.WITHDRAWING and not proposal.may_follow(verdict)):
+                self._link = None
+                self.forget_posts()
 
-    def withdraw_if_out_of_order(self) -> None:
-        if not all(write.can_be_followed for write in self.follows):
-            self.withdraw(OutOfOrder("An earlier write had to land first, and did not. Nothing was written."))
+    def link(self, proposal: Proposal) -> None:
+        """If the two have the same lineage and fences, a refusal of the earlier for either refuses this one too."""
+        self._link = None
+        if (earlier := self.follows) and (theirs := earlier.request) and (own := self.request):
+            is_alike = theirs.lineage == own.lineage and (not theirs.fences or theirs.fences == own.fences)
+            proposal.follows = earlier.id
+            proposal.needs_commit = earlier.may_be_replanned or not is_alike
+            self._link = earlier, proposal
 
     @property
     def may_be_sent(self) -> bool:
-        return self.seen is not None and self.refusal is None and not self.result.done()
+        return self.seen is not None and self.refusal is None and not (self.is_held or self.result.done())
 
     @property
     def needs_confirmation(self) -> bool:
@@ -126,11 +167,11 @@ class Write(WriteState, WaitingWrite):
         if self.stage in (Stage.WITHDRAWING, Stage.UNSENT):
             self.forget_posts()
         if self.has_ended:
-            self.large, self.follows = None, ()  # which may pin files, and every earlier write
-        if self.has_ended and not self.result.done():
-            if self.decision:
+            self.large = self.place = self.follows = self._link = None  # which may pin files, and every earlier write
+            self.is_last = self.decision is not None and self.is_last_with(self.decision)
+            if self.decision and not self.result.done():
                 self.result.set_result(self.decision)
-            elif self.error:
+            elif self.error and not self.result.done():
                 self.result.set_exception(self.error)
 
 
@@ -148,11 +189,17 @@ class PendingWrites:
         self.answered = 0, b""  # the round and chain of the newest answer
 
     def add(self, write: Write) -> None:
-        self._writes.append(write)
+        insort(self._writes, write, key=_NUMBER)
 
     def waiting(self) -> list[Write]:
         self._writes = [write for write in self._writes if not write.result.done()]
         return self._writes
+
+    def unheld(self) -> list[Write]:
+        for write in self.waiting():
+            if write.place:
+                write.look_ahead(write.place)
+        return [write for write in self._writes if not write.is_held]
 
     def would_stamp_an_old_lineage(self) -> bool:
         """Another process may have brought the copy past a rewind, and a new write's caller may have read that."""
@@ -198,8 +245,6 @@ class PendingWrites:
             if oldest.seen and oldest.seen.round == after:
                 oldest.give_up(cause)
         for write in self.waiting():
-            if write.follows:
-                write.withdraw_if_out_of_order()
             if write.seen and write.seen.round <= through.round and write.needs_confirmation:
                 await self._log.confirm(write.seen)
                 write.note_confirmed(write.seen.round)
@@ -211,15 +256,16 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
-            if write.follows:
-                write.withdraw_if_out_of_order()
+            if write.place:
+                write.look_ahead(write.place)
             if write.stage is Stage.UNSENT and write.request and not write.refusal:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
                 if write.seen == at and not write.request.lineage:  # an announcement, which any will do for
                     write.request = replace(write.request, lineage=at.lineage)
-                is_next = is_current and write.seen == at and not (write.large or write.follows)
-                if is_next and (write.request.has_preconditions() or write.request.lineage != at.lineage):
+                is_next = not (write.follows or write.is_held) and self.answered[0] <= at.round
+                may_fail = write.request.lineage != at.lineage or (is_next and write.request.has_preconditions())
+                if may_fail and is_current and write.seen == at and not write.large:
                     with suppress(NotFetched):  # then its round will tell
                         self._refuse_if_unmet(write, write.request, at)
         return [write for write in self.waiting() if write.seen == at and write.may_be_sent]
@@ -243,8 +289,7 @@ class PendingWrites:
     def proposal(self, write: Write, at: Position) -> Proposal:
         seen = write.seen or at  # a writer that is behind can vouch for no more
         proposal = Proposal(write.id, seen.round, seen.chain, self._author, write.request)
-        if write.follows and write.request:
-            proposal.follows = tuple(earlier.id for earlier in write.follows if not earlier.is_committed)
+        write.link(proposal)
         return proposal
 
     def posted(self, write: Write, at: Position) -> Proposal:

@@ -1,7 +1,7 @@
 """A waiting writer's timetable: when to post, when to look for a verdict, and when the combiner is overdue. No I/O."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from random import Random
 from typing import Final
 
@@ -131,27 +131,16 @@ class Posting:
         """A bulky post took that much longer than a round trip."""
         self._window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
 
-    def _timetable(self, facts: Facts) -> Iterator[tuple[WaitingWrite, float]]:
-        """Posts arrive in any order, so a write goes only in one with every undecided earlier change of its keys."""
-        left, key_times = set(self._first_in_line(facts)), dict[bytes, float]()
-        for write in facts.writes:
-            if not left:
-                return
-            send_at = math.inf
-            if write in left:
-                left.remove(write)
-                shared = () if write.is_cancellation else key_times.keys() & write.changed_keys
-                send_at = max([self._send_at(write, facts), *(key_times[key] for key in shared)])
-                yield write, send_at
-            key_times.update(dict.fromkeys(write.changed_keys, send_at))
-
-    def _first_in_line(self, facts: Facts) -> list[WaitingWrite]:
+    def _timetable(self, facts: Facts) -> list[tuple[WaitingWrite, float]]:
         """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""
         most, fit = timing.most_posted(facts.known.combining.crowd), _count_fitting(facts.writes, self._window_bytes)
+        small = [write for write in facts.writes[fit:most] if write.size < _SMALL_BYTES and not write.follows]
+        passing = set(small[: _count_fitting(small, _LEAST_WINDOW_BYTES)])  # one line's burst holds up no other line
         return [
-            write
+            (write, self._send_at(write, facts))
             for place, write in enumerate(facts.writes)
-            if write.first_sent_at < math.inf or (place < most and (place < fit or _may_pass(write)))
+            if write.first_sent_at < math.inf
+            or (place < most and (place < fit or write in passing or _may_pass(write)))
         ]
 
     def _send_at(self, write: WaitingWrite, facts: Facts) -> float:

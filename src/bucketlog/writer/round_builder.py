@@ -18,7 +18,6 @@ from bucketlog.protocol.proposals import Post, Proposal, Request, Turn
 from bucketlog.protocol.records import Entry, State
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
-from bucketlog.writer.key_order import PutOff
 from bucketlog.writer.large import LargeWrite, absorb_s
 from bucketlog.writer.old_records import OldRecords
 from bucketlog.writer.preparations import Preparations, Prepared
@@ -95,20 +94,19 @@ class RoundBuilder:
             keys = () if not prepared else prepared.large.judgement.open_keys if prepared.large else prepared.keys
             return request is None or self.old_records.are_held(view, request, keys)
 
-        proposals, put_off = proposals[:_MOST_PROPOSALS], PutOff()
+        proposals, left_out = proposals[:_MOST_PROPOSALS], set[bytes]()
         judgeable = proposals if view.is_whole else list(filter(can_be_judged, proposals))
         passing = set(map(id, self._right_of_way.passing(judgeable, view, now, unnamed_keys)))
         for proposal in proposals:
-            is_held = id(proposal) not in passing
+            is_held = id(proposal) not in passing or proposal.follows in left_out
+            left_out.add(proposal.id)
             if request := proposal.request:
                 prepared = None
                 if (request.attachment or request.forejudged) and needs_preparing(request):
                     if (prepared := self.preparations.prepared(proposal.id, request)) is None:
-                        put_off.add(proposal, None)
                         continue
                     is_held |= attached_bytes > _MOST_ATTACHED_BYTES
-                if is_held or put_off.stands_before(proposal, prepared.keys if prepared else ()):
-                    put_off.add(proposal, prepared.keys if prepared else ())
+                if is_held:
                     continue
                 if prepared:
                     if large := prepared.large:
@@ -121,6 +119,7 @@ class RoundBuilder:
                 inline_bytes += request.size()
             elif is_held:
                 continue
+            left_out.remove(proposal.id)
             agenda.proposals.append(proposal)
             if inline_bytes > _MOST_INLINE_BYTES:
                 break

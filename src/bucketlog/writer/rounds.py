@@ -69,7 +69,7 @@ class Rounds:
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
         if may_be_last:
             await sealer.wait(_SEAL_WAIT_S)
-        if large_write := next((write for write in self._pending.waiting() if write.is_large), None):
+        if large_write := next((write for write in self._pending.unheld() if write.is_large), None):
             try:
                 if large_write.large and large_write.large.at.round < head.position.round:
                     await large_write.large.advance(self._log, head.position)
@@ -82,7 +82,7 @@ class Rounds:
     async def _wait_for_old_records(self) -> None:
         """A lone writer has nothing else to do until one of its writes can be judged."""
         old_records, view = self.builder.old_records, self._local.view()
-        requests = [None if write.is_large else write.request for write in self._pending.waiting()]
+        requests = [None if write.is_large else write.request for write in self._pending.unheld()]
         are_ready = [request is None or old_records.are_held(view, request) for request in requests]
         if are_ready and not any(are_ready):
             await old_records.fetched.wait(_FETCH_WAIT_S)
@@ -113,7 +113,7 @@ class Rounds:
                 raise
             self._abandon(large_write, error)
             return SwapResult(RequestResult.OUTDATED)
-        if not (agenda.proposals or swap.even_if_empty):  # each follows a write that is not committed
+        if not (agenda.proposals or swap.even_if_empty):  # each follows a write that is undecided
             return SwapResult(RequestResult.HELD_BACK)
         ids = {proposal.id for proposal in agenda.proposals} if writes else ()
         send_guard = SendGuard([write for write in writes if write.id in ids], new_head.position.round)

@@ -17,7 +17,7 @@ from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag
 from bucketlog.writer import timing
 from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.pending import PendingWrites, Write
+from bucketlog.writer.pending import Write
 
 _SHORT_S = 3.5  # a turn needs no renewal for this long, and ends this long after the last
 _RENEWAL_GAP_S = 1.0
@@ -36,14 +36,14 @@ class Turns:
         self._holding_until = -math.inf
         self._lapsed_round = -1
 
-    def attend(self, known: Known, id: bytes, pending: PendingWrites, last_round_s: float) -> Known:
+    def attend(self, known: Known, id: bytes, writes: list[Write], last_round_s: float) -> Known:
         """Renews or watches a long turn. Gives what is known, but with no time left for one that has lapsed."""
         info, client = known.combining, self._client
         is_long = bool(info.guest) and info.extra_ms > 1000 * _SHORT_S
         self._holding_until = known.advanced_at + info.extra_ms / 1000 if is_long and info.guest == id else -math.inf
         # From the time that it asks, since a far one would hear of its turn too late.
         is_slow = timing.turn_s(client.distance_s, client.latency_s, last_round_s) > _SHORT_S
-        self._id, self._asking = id, [write for write in pending.waiting() if write.is_large] if is_slow else []
+        self._id, self._asking = id, [write for write in writes if write.is_large] if is_slow else []
         if self._is_renewing():
             self._children.ensure(self._keep_renewing)
         if not (is_long and known.header) or info.guest == id:

@@ -18,15 +18,11 @@ class WaitingWrite:
     first_sent_at = math.inf
     sends = 0
     size = 0  # of what it adds to a post
-    changed_keys: Sequence[bytes] = ()  # the users' keys that it changes
+    follows: "WaitingWrite | None" = None  # the one ahead of it in its line
     left_in_round: int | None = None  # if its last post was left with a carrier, which may never send it
 
     @property
     def is_large(self) -> bool:
-        return False
-
-    @property
-    def is_cancellation(self) -> bool:
         return False
 
     @property

@@ -13,6 +13,7 @@ _AVERAGED_POSTS = 500
 class WaitingRoom:
     def __init__(self) -> None:
         self._proposals: dict[bytes, tuple[Proposal, float]] = {}  # by id, each with its expiry
+        self._blocked = 0  # of them, when it last looked: each follows one that has not come
         self._turns: dict[bytes, tuple[Turn, float]] = {}  # by writer, in the order of asking
         self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
         self.last_post_at = -math.inf
@@ -23,7 +24,7 @@ class WaitingRoom:
         self._volunteered: Post | None = None
 
     def __len__(self) -> int:
-        return len(self._proposals)
+        return max(0, len(self._proposals) - self._blocked)
 
     @property
     def is_empty(self) -> bool:
@@ -35,7 +36,7 @@ class WaitingRoom:
         for entry in post.entries:
             if isinstance(entry, Turn):
                 self._turns[post.writer] = entry, post.expires
-            # A write that replaced its own cancellation would take that place, ahead of its writer's earlier ones.
+            # A post that comes late must not undo a cancellation.
             elif not (entry.request and (held := self._proposals.get(entry.id)) and held[0].request is None):
                 self._proposals[entry.id] = entry, post.expires
         self._heard_at.pop(post.writer, None)
@@ -55,11 +56,26 @@ class WaitingRoom:
         def is_open(entry: Proposal | Turn, expires: float) -> bool:
             return expires > time and (recent.may_decide(entry) or entry.seen_round > recent.last_round)
 
-        self._proposals = {id: held for id, held in self._proposals.items() if is_open(*held)}
+        # Posts arrive in any order, so each is put behind the one that it follows.
+        kept: dict[bytes, tuple[Proposal, float]] = {}
+        blocked: dict[bytes, list[tuple[Proposal, float]]] = {}  # by the id that they follow
+        for id, held in self._proposals.items():
+            if not is_open(*held):
+                continue
+            if (ahead := held[0].follows) and ahead not in kept and not held[0].may_follow(recent.verdict_on(ahead)):
+                blocked.setdefault(ahead, []).append(held)
+                continue
+            kept[id] = held
+            for freed in (run := blocked.pop(id, []) if blocked else []):
+                kept[freed[0].id] = freed
+                run += blocked.pop(freed[0].id, ())
+        self._proposals = kept | {held[0].id: held for run in blocked.values() for held in run}
+        self._blocked = len(self._proposals) - len(kept)
         self._turns = {writer: held for writer, held in self._turns.items() if is_open(*held)}
 
     def proposals(self) -> list[Proposal]:
-        return [proposal for proposal, _ in self._proposals.values()]
+        """Those that are not blocked, if it has just been pruned."""
+        return [proposal for proposal, _ in self._proposals.values()][: len(self)]
 
     def first_expiry(self) -> float:
         return min((expires for _, expires in self._proposals.values()), default=math.inf)

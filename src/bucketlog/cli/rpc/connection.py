@@ -6,13 +6,14 @@ import traceback
 from collections.abc import Iterator
 from contextlib import aclosing, contextmanager, suppress
 from functools import partial
+from itertools import islice
 from typing import Any, Final
 
 from msgspec import UNSET
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.streams import AsyncWatch
-from bucketlog.checkout import CallLineage, queued_in
+from bucketlog.checkout import CallLineage, own_line, queued_in
 from bucketlog.cli import logs
 from bucketlog.cli.console import error_document
 from bucketlog.cli.events import event_document
@@ -45,12 +46,14 @@ class Connection:
         self._calls: dict[asyncio.Task[None], int] = {}  # by message, with its size
         self._waits: dict[asyncio.Task[None], Call] = {}
         self._turns: dict[asyncio.Task[None] | None, tuple[list[Call], _Turn]] = {}
+        self._joining: dict[Call, _Turn] = {}  # writes that have not yet joined the line
         self._is_refusing = False
         self.running = 0  # calls that have begun and not ended
         self.progress = 0  # those that have ended
         self.abandoned_writes = 0  # that failed or were dropped, with nobody left to tell
         self._reader.note_arrivals(checkout_of(db).begin_lineage)
-        self._reading = asyncio.create_task(self._read())
+        with own_line():
+            self._reading = asyncio.create_task(self._read())
 
     def end_input(self) -> None:
         self._reader.end()
@@ -112,6 +115,9 @@ class Connection:
             for others, turn in self._turns.values()
             if is_batch or any(call.must_follow(other) for call in calls for other in others)
         }
+        if not is_batch and calls and calls[0].joins_line:
+            earlier |= dict.fromkeys(islice(reversed(self._joining.values()), 1), False)
+            self._joining[calls[0]] = asyncio.get_running_loop().create_future()
         arrived_in = self._reader.lineage_of_last_message()
         lineage = arrived_in if any(call.kind is Kind.WRITE for call in calls) else None
         task = asyncio.create_task(self._answer(members, is_batch, earlier, lineage))
@@ -128,12 +134,20 @@ class Connection:
         """A wait calls it once it has taken its first look, and any other call has its turn until it ends."""
         if held := self._turns.pop(task or asyncio.current_task(), None):
             held[1].set_result(None)
+            for call in held[0]:
+                self._note_joined(call)
+
+    def _note_joined(self, call: Call) -> None:
+        if joined := self._joining.pop(call, None):
+            joined.set_result(None)
 
     def _call_or_refusal(self, message: object, is_in_batch: bool) -> Call | bytes:
         id: Any = messages.id_of(message)
         try:
             id = (request := messages.request_in(message)).id
-            if (call := Call(request)).kind is Kind.WAIT and (is_in_batch or len(self._waits) >= _MOST_WAITS):
+            if (call := Call(request, is_in_batch)).kind is Kind.WAIT and (
+                is_in_batch or len(self._waits) >= _MOST_WAITS
+            ):
                 raise InvalidInput(
                     f"Send `{request.method}` by itself. A connection has at most {_MOST_WAITS:,} waits."
                 )
@@ -181,7 +195,7 @@ class Connection:
 
     async def _run_in_turn(self, call: Call, earlier: _Earlier) -> object:
         """If an outage has held up those before it, that has used up a read's timeout too."""
-        if not earlier:
+        if all(turn.done() for turn in earlier):
             return await self._run(call)
         checkout = checkout_of(self._client.db)
         left_s = self._env.patience(checkout.timeout_s)
@@ -210,6 +224,7 @@ class Connection:
             if call.kind is not Kind.WRITE:
                 return await call.run(self._client)
             async with self._writes.on_behalf_of(self._channel):
+                self._note_joined(call)  # as it does before the next can run
                 return await call.run(self._client)
 
     @contextmanager

@@ -23,6 +23,7 @@ from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
 _ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
 _READS_OF_THE_COPY: Final = {"get", "get_many", "scan", "ls", "watch", "jobs.list", "jobs.show", *_ALWAYS_CURRENT}
+_IN_LINE: Final = {"put", "patch", "add", "delete", "delete_prefix", "commit"}  # any other write waits for their ends
 _PLACES: Final = "at", "after"  # the parameters that turn such a read to the log
 _SPANS: Final = "delay", "ttl", "wait", "timeout", "max_staleness"
 
@@ -71,7 +72,7 @@ class Method:
 class Call:
     """A request that names a method, with parameters that fit it."""
 
-    def __init__(self, request: Request) -> None:
+    def __init__(self, request: Request, is_in_batch: bool = False) -> None:
         if (method := METHODS.get(request.method)) is None:
             raise NoSuchMethod(f"There is no method {request.method[:80]!r}. The methods are: {', '.join(METHODS)}.")
         if not isinstance(params := {} if request.params in (None, []) else request.params, dict):
@@ -82,6 +83,7 @@ class Call:
         self.id, self.kind, self.keys = request.id, method.kind, _keys_of(request.method, params)
         self._name, self._method, self._params = request.method, method, params
         self.may_write = self.kind is Kind.WRITE or self._name == "lease"
+        self.joins_line, self.is_in_batch = self._name in _IN_LINE, is_in_batch
         self.reads_the_copy = self._name in _READS_OF_THE_COPY and all(params.get(it) is None for it in _PLACES)
         self._caught_up: AsyncDatabase | None = None
 
@@ -89,6 +91,8 @@ class Call:
         """Reads take turns too, or a later one could show an older commit."""
         if self.kind is Kind.URGENT:
             return False
+        if self.joins_line and earlier.joins_line:  # which keeps their order, once the earlier has joined it
+            return earlier.is_in_batch
         if self._name == earlier._name == "lease":
             return bool(self._params["name"] == earlier._params["name"])
         if earlier._name == "watch" and self.kind is Kind.READ and self.keys is not None:

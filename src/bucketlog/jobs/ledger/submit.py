@@ -203,7 +203,7 @@ def encode_args(args: object) -> msgspec.Raw:
 
 
 async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:
-    return await checkout.read(lambda view: adding(view, jobs, checkout.clock.latest()), None)
+    return await checkout.plan_in_line(lambda view: adding(view, jobs, checkout.clock.latest()), None)
 
 
 def _new_job(submission: Any, clock: Timekeeper) -> JobRecord:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct
 
-from bucketlog.checkout import Checkout
+from bucketlog.checkout import Checkout, own_line
 from bucketlog.errors import CannotStart, InvalidInput, LeaseLost
 from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.jobs.definitions import JobDefinition, JobFunction
@@ -185,7 +185,7 @@ class Executor:
                 return
             calling_job.set(job.id)
             try:
-                with on_clock(tenure.clock), inside(block := new_block(self._checkout, tenure)):
+                with on_clock(tenure.clock), own_line(), inside(block := new_block(self._checkout, tenure)):
                     ending.block = block
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
