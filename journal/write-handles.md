@@ -37,4 +37,4 @@ Exceptions keep their notes, such as "A write may or may not be saved", and the 
 
 ## Cost
 
-The handle took about 250 lines, and replaced about 550. A write that has no handle reads a context variable three times. That was not timed.
+The handle took 308 lines, and replaced 552. A write that has no handle reads a context variable three times. That was not timed.

@@ -37,7 +37,7 @@ def test_a_round_gives_back_its_decisions_and_changes(commits, first_halves):
     for id, verdict, note in list(zip(draft.ids, draft.verdicts, draft.notes, strict=True))[:: 1 + commits // 99]:
         decision = frame.decision_on(id)
         assert (decision.verdict, decision.key) == (verdict, note.key)
-        assert Receipt.of(frame).decision_on(id).commit == decision.commit and id[8:] in frame.id_bytes()
+        assert Receipt.of(frame).decisions_on({id})[0].commit == decision.commit and id[8:] in frame.id_bytes()
 
 
 def test_half_of_an_id_is_not_taken_for_it():
