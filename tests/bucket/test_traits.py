@@ -6,6 +6,7 @@ import subprocess
 import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 from minio_server import s3_client
@@ -373,14 +374,18 @@ def test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption(sto
     assert b"aws:kms" in store.read(f"{url}/copy/traits") and encryptions_at(store, f"{url}/copy") == {"aws:kms"}
 
 
-def test_a_backup_keeps_traits_that_an_older_release_may_have_made_of_a_persons(store, url, folders):
+@pytest.mark.parametrize("is_meant", [False, True])
+def test_a_backup_asks_about_traits_that_an_older_release_may_have_made_of_a_persons(store, url, folders, is_meant):
     store.set_faults([Fault("bare_if_match")])
     own = with_checksum(b'{"sse":"AES256","bare_etags":true}')
     with backed_up_before_kms(store, url, folders, None, own) as db:
+        with pytest.raises(errors.JoinRefused, match="whether that was meant"):
+            db.backup(f"{url}/copy")
+        assert store.read(f"{url}/copy/traits") == own
+        store.write(f"{url}/copy/traits", b'{"sse":"AES256"}') if is_meant else store.delete(f"{url}/copy/traits")
         db.backup(f"{url}/copy")
-    assert store.read(f"{url}/copy/traits") == own
-    store.delete(f"{url}/copy/traits")  # which this test uploaded unencrypted
-    assert encryptions_at(store, f"{url}/copy") == {"AES256"}
+    store.delete(f"{url}/copy/traits")  # which this test may have uploaded unencrypted
+    assert encryptions_at(store, f"{url}/copy") == {"AES256" if is_meant else "aws:kms"}
 
 
 def test_a_copy_takes_a_new_encryption_where_every_write_must_have_a_condition(store, url, folders):
@@ -546,3 +551,18 @@ def test_a_former_place_does_not_bring_back_its_key(store, url, folders):
     store.delete(f"{url}/second/head")
     recover_when_asked(idle, f"{url}/new", KEY)
     assert encryption_after_a_write(store, f"{url}/new", folders) == KEY
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_a_backup_keeps_nothing_under_the_stores_old_key(store, url, folders, is_erased):
+    with bucketlog.open(first_used(store, url, folders, OLD_KEY, "backup"), follow=False) as db:
+        db.snapshot()
+        db.backup(f"{url}/copy")
+        db.put("k", 2)
+        change_encryption(store, f"{url}/first", KEY)
+        if is_erased:
+            db.snapshot()
+            db.gc(keep_history=0)
+        with pytest.raises(errors.Unfinished) if is_erased else nullcontext():
+            db.backup(f"{url}/copy")
+    assert {encryption_of(store, key) for key in store.list(f"{url}/copy/")} == {KEY}

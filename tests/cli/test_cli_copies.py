@@ -124,3 +124,17 @@ def test_doctor_knows_a_name_that_the_checkout_has_shown_to_be_an_alias(cli, sto
     cli("put", "k", "1", env=there)
     [finding] = [each for each in cli.json("doctor", env=there)["findings"] if each["check"] == "home"]
     assert finding["severity"] == "ok"
+
+
+def test_an_unattended_backup_keeps_erased_records_until_it_is_told_to_follow(cli, shells, url):
+    cli("put", "k", "1")
+    cli("backup", f"{url}-backup")
+    for words in ("del", "k"), ("snapshot",), ("gc", "--keep-history", "0", "--yes"):
+        cli(*words)
+    assert "--follow-erasures" in cli("backup", f"{url}-backup", code=1).err
+    reader = shells("reader")
+    reader("join", f"{url}-backup")
+    reader("get", "k", code=3)
+    assert '"k"' in reader("export", "--at", "1").out
+    cli("backup", f"{url}-backup", "--follow-erasures")
+    assert reader.error("get", "k", "--at", "1", code=1)["error"] == "HistoryGone"

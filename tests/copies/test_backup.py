@@ -69,7 +69,7 @@ async def test_a_later_backup_sends_only_what_is_new_and_forgets_what_the_store_
         await a.db.delete("attached")
         await a.db.snapshot()
         await a.db.gc(keep_history=0)
-        assert (await a.db.backup(BACKUP)).deleted_objects > 5
+        assert (await a.db.backup(BACKUP, follow_erasures=True)).deleted_objects > 5
         assert set(place.keys("lineages/")) <= set(world.bucket.keys()) and place.read(names.TRAIL)
         assert await records(b.db) == await records(a.db)
         await b.db.verify(bucket=True)

@@ -66,7 +66,7 @@ class Story:
 
     async def back_up(self, db):
         with suppress(JoinRefused):
-            await db.backup(BACKUP)
+            await db.backup(BACKUP, follow_erasures=True)
             self.backed_up = set(await records(db))
 
     async def move(self, db):

@@ -39,7 +39,7 @@ async def test_no_chore_backup_or_move_deletes_what_only_looks_like_the_stores()
         await a.db.snapshot()
         assert (await a.db.gc(keep_history=0)).objects
         await a.db.runners.list()
-        assert (await a.db.backup(BACKUP)).deleted_objects
+        assert (await a.db.backup(BACKUP, follow_erasures=True)).deleted_objects
         await a.db.move(NEW)
         assert [foreign - set(place.keys()) for place in places] == [set()] * 3
 

@@ -116,7 +116,7 @@ async def test_no_backup_or_move_drops_the_history_from_before_a_recovery(recove
         await db.put("k", 1)
         await db.snapshot()
         await db.gc(keep_history=0)  # as an erasure does, which must reach the backup
-        assert (await db.backup(BACKUP)).deleted_objects
+        assert (await db.backup(BACKUP, follow_erasures=True)).deleted_objects
 
 
 @pytest.mark.parametrize("loss", ["deleted", "damaged", "emptied"])

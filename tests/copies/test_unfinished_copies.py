@@ -88,15 +88,15 @@ async def test_a_backup_with_the_upload_of_an_unfinished_recovery_is_kept_curren
     with World() as world:
         a, place = await backed_up(world)
         await leave_a_rehearsal_in(world, place, is_finished=False)
-        await a.run(a.db.backup(BACKUP))  # the store has let nothing go yet
+        await a.run(a.db.backup(BACKUP, follow_erasures=True))  # the store has let nothing go yet
         await a.run(erase(a.db))
         with pytest.raises(Unfinished, match="recovery") as failure:
-            await a.run(a.db.backup(BACKUP))
+            await a.run(a.db.backup(BACKUP, follow_erasures=True))
         assert not (await (await start_at(world, "c", BACKUP)).db.get("token")).exists
         with pytest.raises(Conflict, match="recovery"):
             await a.run(a.db.move(BACKUP))
         assert open_places(world) == [HOME]
         delete_under(place, str(failure.value).split("delete ")[1].split()[0])
-        await a.run(a.db.backup(BACKUP))
+        await a.run(a.db.backup(BACKUP, follow_erasures=True))
         assert not holding(place)
         await (await start_at(world, "d", BACKUP)).db.verify(bucket=True)

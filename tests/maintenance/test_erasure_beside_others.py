@@ -34,7 +34,7 @@ async def test_a_slow_large_write_does_not_keep_an_erased_attachment(later_write
         await writing
         await fill(a.db, later_writes)
         await a.db.gc(keep_history=0)
-        await a.db.backup(BACKUP)
+        await a.db.backup(BACKUP, follow_erasures=True)
         assert erased not in attachments(world.bucket) | attachments(world.bucket.place(BACKUP))
         assert "report" in await joined_records(world)
         await a.db.verify(bucket=True)
@@ -55,4 +55,4 @@ async def test_a_collection_that_follows_a_move_leaves_no_hole_in_the_trail():
         noting.release()
         await collecting
         await asyncio.sleep(1)
-        await (await start_at(world, "c", NEW)).db.backup(BACKUP)
+        await (await start_at(world, "c", NEW)).db.backup(BACKUP, follow_erasures=True)

@@ -145,7 +145,7 @@ async def test_a_backup_names_a_finished_rehearsal_whose_head_was_put_back(world
     folder = await leave_a_rehearsal_in(world, backup, is_finished=True)
     await a.run(erase(a.db))
     with pytest.raises(Unfinished, match=f"delete {folder} there"):
-        await a.run(a.db.backup(BACKUP))
+        await a.run(a.db.backup(BACKUP, follow_erasures=True))
     assert all(key.startswith(folder) for key in holding(backup))
 
 

@@ -39,7 +39,7 @@ async def test_a_collector_that_is_killed_after_following_a_move_leaves_no_hole(
     noting.release()
     await until(lambda: a.crashed)
     new.on_write = None
-    await (await start_at(world, "heir", NEW)).db.backup(BACKUP)
+    await (await start_at(world, "heir", NEW)).db.backup(BACKUP, follow_erasures=True)
 
 
 @virtual
@@ -61,7 +61,7 @@ async def test_a_collector_whose_segments_other_upkeep_replaces_leaves_no_hole(w
     world.bucket.heal()
     a.machine.thaw()
     await collecting
-    await b.db.backup(BACKUP)
+    await b.db.backup(BACKUP, follow_erasures=True)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -82,7 +82,7 @@ async def test_a_backup_beside_collections_has_every_attachment(seed):
         churning = a.spawn(churn())
         for number in range(6):
             pause = world.bucket.inject("hold", "GET", "lineages/", client="b", count=1, skip=chance.randrange(8))
-            backup = b.spawn(b.db.backup(BACKUP))
+            backup = b.spawn(b.db.backup(BACKUP, follow_erasures=True))
             await asyncio.sleep(chance.uniform(1, 8))
             world.bucket.heal(pause)
             await backup

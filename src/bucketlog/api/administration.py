@@ -154,17 +154,26 @@ class AsyncAdministration(AsyncWrites):
         )
 
     async def backup(
-        self, url: str, *, endpoint: str | None = None, profile: str | None = None, progress: Progress | None = None
+        self,
+        url: str,
+        *,
+        endpoint: str | None = None,
+        profile: str | None = None,
+        follow_erasures: bool = False,
+        progress: Progress | None = None,
     ) -> Backup:
         """Copy the store, with its history and jobs, to a place that can be read but takes no write.
 
         Only what is new is sent, and each object is read back and checked. `endpoint` names another server for `url`,
         and `profile` the AWS profile that has its credentials.
+
+        History that the store drops early stays there for as long as the store's setting says. While any of that is
+        erased, this raises `Unfinished` once it has copied all that is new. `follow_erasures` deletes it.
         """
         from bucketlog.copies.backup import back_up
 
         async with client_at(self._checkout.client, url, endpoint, profile) as to:
-            return await back_up(self._checkout, to, progress)
+            return await back_up(self._checkout, to, progress, follow_erasures)
 
     async def move(
         self,

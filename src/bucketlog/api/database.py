@@ -417,6 +417,7 @@ class AsyncDatabase(AsyncAdministration):
     async def _past(self, commit: At) -> Past:
         from bucketlog.history.archive import Archive
         from bucketlog.history.dates import commit_at
+        from bucketlog.history.earlier import archive_with
         from bucketlog.history.past import Past
 
         checkout = self._checkout
@@ -426,7 +427,7 @@ class AsyncDatabase(AsyncAdministration):
             archive = self._archive = Archive(checkout)
         max_staleness = math.inf if self._max_staleness is None else self._max_staleness
         await archive.refresh(require_commit_number(commit, "commit"), max_staleness)
-        return Past(archive, commit)
+        return Past(await archive_with(archive, commit), commit)
 
     # Leases and jobs
 

@@ -60,6 +60,7 @@ class Fetched(Struct, frozen=True):
     expiration: str = ""  # when, and by which rule, the server means to delete it
     modified: float | None = None  # whole Unix seconds, by the bucket's clock
     encryption: str = ""  # its kind, if the server names one
+    kms_key: str = ""  # likewise
 
 
 class NotModified(Struct, frozen=True):

@@ -148,7 +148,7 @@ class _Probe:
         if isinstance(found, Fetched):
             self.expiration, found = (
                 self.expiration or found.expiration,
-                replace(found, expiration="", modified=None, encryption=""),
+                replace(found, expiration="", modified=None, encryption="", kms_key=""),
             )
         if isinstance(found, Unknown) and found.code == REPLICATED:
             raise JoinRefused(f"Saved writes could be lost in {self._bucket.url}: {found.detail}.")
@@ -174,7 +174,9 @@ class _Probe:
                 if isinstance(found, Unknown):
                     return found
                 if (
-                    replace(found, expiration="", modified=None, encryption="") if isinstance(found, Fetched) else found
+                    replace(found, expiration="", modified=None, encryption="", kms_key="")
+                    if isinstance(found, Fetched)
+                    else found
                 ) == want:
                     return None
                 if isinstance(found, NotModified) or found.body in (outdated.body, current.body):

@@ -57,8 +57,9 @@ def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | No
     expiration = reply.headers.get(b"x-amz-expiration", b"").decode("latin-1")
     modified = parse_date(reply.headers.get(b"last-modified", b""))
     encryption = reply.headers.get(b"x-amz-server-side-encryption", b"").decode("latin-1")
+    kms_key = reply.headers.get(b"x-amz-server-side-encryption-aws-kms-key-id", b"").decode("latin-1")
     body = reply.body[start - first : end - first]
-    return Fetched(body, etag, size, expiration and _printable(expiration), modified, encryption)
+    return Fetched(body, etag, size, expiration and _printable(expiration), modified, encryption, kms_key)
 
 
 def read_put(reply: Reply) -> Stored | Unknown:

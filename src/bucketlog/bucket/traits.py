@@ -72,6 +72,7 @@ class TraitSource:
         self.origin: TraitSource | None = None  # whose encryption a new copy takes, if it has none of its own
         self._is_chosen = self._is_doubted = False
         self.is_uploaded = False  # a person wrote the object that was last read
+        self.may_be_generated = False  # though it `is_uploaded`: an older release's object has the same bytes
         self._etag = CREATE  # of that object
         self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
@@ -80,6 +81,11 @@ class TraitSource:
     @property
     def noted(self) -> Traits | None:
         return self.known or self._before_move
+
+    @property
+    def is_unstored(self) -> bool:
+        """They ask for an encryption, and the last read found no object."""
+        return bool(self.known and self.known.sse) and self._etag == CREATE
 
     def choose(self, traits: Traits) -> None:
         """For a new store. With no key, or with an alias, KMS would pick one from the account of whoever writes."""
@@ -210,6 +216,7 @@ class TraitSource:
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
         if not isinstance(found := await self._confirmed(first, timeout_s, listing), Unknown):
             self.is_uploaded = isinstance(first, Fetched) and not _is_generated(first.body)
+            self.may_be_generated = self.is_uploaded and isinstance(first, Fetched) and bool(checked_json(first.body))
             self._etag = first.etag if isinstance(first, Fetched) else CREATE
         return found
 

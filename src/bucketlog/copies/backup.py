@@ -29,6 +29,7 @@ from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Listed, Unknow
 from bucketlog.bucket.probe import require_conditional_writes, require_lasting
 from bucketlog.bucket.traits import KMS, TRAITS
 from bucketlog.checkout import Checkout, Collected
+from bucketlog.copies.earlier import earlier_need_test, erased_among, holds_erased, is_earlier_head, keep_earlier
 from bucketlog.errors import Corrupt, Diverged, Error, JoinRefused, Unavailable, Unfinished
 from bucketlog.history.outputs import END, chunk_keys, chunks_counted, read_output, wrap_chunk
 from bucketlog.jobs.model import Attempt
@@ -43,7 +44,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import CombinerInfo, Head
-from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.index import EarlierHistory, SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head, recovery_reservation
 from bucketlog.protocol.segments import SegmentRef, decode_segment
@@ -66,7 +67,7 @@ _SMALL_BYTES = 1 << 20
 _DELETED_NOTICE = "[the job was deleted before the backup could copy this output]\n"
 
 
-async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None) -> Backup:
+async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | None, follows_erasures: bool) -> Backup:
     """On return the copy has every commit that was saved before the call."""
     home = (head := await checkout.head()).index.home
     if not original_of(checkout.bucket, home, checkout.folder):
@@ -74,7 +75,7 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
     unread: dict[str, Unavailable] = {}
     copier = Copier(checkout, checkout.client, to, progress, unread)
     try:
-        head = await copier.back_up(reopens=False)
+        head = await copier.back_up(reopens=False, keeps_earlier=not follows_erasures)
     except Error:
         await copier.take_back()
         raise
@@ -86,6 +87,8 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
             advice="Try again. If the server has lost that object for good, delete it from the bucket.",
         )
     copier.require_no_unfinished_recovery(head, Unfinished)
+    if copier.erased:
+        raise holds_erased(to.bucket.url, at.commit, copier.erased)
     return Backup(to.bucket.url, at.commit, at.lineage.hex(), oldest, *copier.sent, deleted)
 
 
@@ -115,6 +118,7 @@ class Copier:
         self._attached: dict[str, tuple[int, int]] = {}  # the round and size of each attachment that is still to copy
         self._trail_round = -1
         self._encryption = ""  # that the target asks for, unless its server does not say how an object is encrypted
+        self._kms_key = ""  # likewise, as its server names it
         self._checked_at = math.inf  # the store's commit when the target was compared with it
         self._reserved = ""  # the ETag of the target's `head` when that was found to be a copy's
         self._uploads: set[str] = set()  # the keys that it may have stored
@@ -123,6 +127,8 @@ class Copier:
         self._unneeded_outputs: list[str] = []  # at the target, of jobs that have left the ledger
         self._sought_outputs: set[str] = set()  # the last object of each
         self._output_races = 0  # passes in which a job was deleted before its output was copied
+        self._earlier: list[EarlierHistory] = []  # that the target keeps
+        self.erased: list[EarlierHistory] = []  # those of them that the store has erased
         self.outputs_commit = 0  # the output of every attempt that had ended by then is copied
         self._done_bytes = self._total_bytes = 0
         self.sent = 0, 0  # objects and bytes
@@ -144,7 +150,7 @@ class Copier:
         found = await examine(self._to)
         return None if found.is_backup or found.replaces == self._reserved else found.head
 
-    async def back_up(self, *, reopens: bool) -> Head:
+    async def back_up(self, *, reopens: bool, keeps_earlier: bool = False) -> Head:
         """With `reopens` the target may be a place that this store has left, whose forwarding address stays."""
         retry, to = Retry(self._to.env), self._to
         while True:
@@ -154,6 +160,10 @@ class Copier:
             await self.survey()
             self._sought_outputs, self._output_races = set(), 0
             head = await self._on_newest(self._copy_with_outputs)
+            self._earlier = (
+                await keep_earlier(self._checkout, to, found.head, head) if keeps_earlier and found.head else []
+            )
+            self.erased = await erased_among(self._checkout, self._earlier)
             body = self.as_backup(head)
             if body == found.body and (now := await examine(to)).is_missing:  # no swap would notice
                 found = now
@@ -221,7 +231,9 @@ class Copier:
     def as_backup(self, head: Head) -> bytes:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
         home = replace(head.index.home or here, is_backup=True)
-        kept = replace(head, index=replace(head.index, home=home), combining=CombinerInfo())  # with no name key
+        kept = replace(
+            head, index=replace(head.index, home=home, earlier=self._earlier), combining=CombinerInfo()
+        )  # with no name key
         return backup_head(self._store_id, kept.encode())
 
     async def publish_traits(self) -> None:
@@ -270,9 +282,14 @@ class Copier:
             samples = [await self._to.get_start(key, 1) for key in (TRAITS, names.HEAD)]
             if any(not isinstance(each, Fetched) or each.encryption == traits.sse for each in samples):
                 self._encryption = traits.sse
+            keys = [each.kms_key if isinstance(each, Fetched) else "" for each in samples]
+            if traits.sse_kms_key_id in keys:
+                self._kms_key = traits.sse_kms_key_id
+            elif traits.sse == KMS and not self._to.bucket.traits.is_uploaded:  # a server names no key by its alias
+                self._kms_key = keys[0]
 
     def _may_stay(self, found: Fetched) -> bool:
-        return self._encryption in ("", found.encryption)
+        return self._encryption in ("", found.encryption) and self._kms_key in ("", found.kms_key)
 
     async def _list_target(self) -> list[Listed]:
         return [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
@@ -342,11 +359,25 @@ class Copier:
         """Only what was listed before `head` was published, since the copy may have gone live since."""
         with suppress(Missing):  # a later backup has pruned it
             is_garbage = await garbage_test(self._to, head, head.index.history_s)
+            unused = [key for key in self._listed if is_garbage(key) or is_earlier_head(key, head)]
+            is_needed = await earlier_need_test(self._to, head, self._earlier)
+            doomed = [key for key in unused if not is_needed(key)]
             # That the store lacks an output is not enough: while its job is kept, this may be its only copy.
-            doomed = [*filter(is_garbage, self._listed), *self._unneeded_outputs]
+            doomed += [] if self.erased else self._unneeded_outputs
+            if self._encryption:
+                await run_each(sorted({*unused, *self._unneeded_outputs}.difference(doomed)), self._encrypt_again)
             await self._to.delete(doomed)
             return len(doomed)
         return 0
+
+    async def _encrypt_again(self, key: str) -> None:
+        """An object that the store no longer has. Two reads must agree, since it is not decoded."""
+        to = self._to
+        if not (isinstance(found := await to.get_start(key, 1), Fetched) and self._may_stay(found)):
+            with suppress(Missing):
+                if (data := await to.read(key, bytes)) != await to.read(key, bytes):
+                    raise Unavailable(f"Two reads of {to.bucket.url}/{key} differ", advice="Try again.")
+                await to.overwrite(key, data, self._listed[key].etag)
 
     def require_no_unfinished_recovery(self, head: Head, error: type[Error]) -> None:
         """No pruning reaches its upload, which may be a running recovery's, or the last copy of some commits."""
@@ -389,7 +420,7 @@ class Copier:
             had_key = found.forward and (own := to.bucket.traits.known) and own.sse == KMS
             await inherit_encryption(to, self._source.bucket.traits.known, is_required=reopens and not had_key)
         # The test also stores the place's traits, which may have been deleted since, or copied from another server.
-        if not is_tested and (reopens or not found.is_backup):
+        if not is_tested and (reopens or not found.is_backup or to.bucket.traits.is_unstored):
             await require_conditional_writes(to.bucket, to.env, to.patience_s)
         elif not is_tested:  # a rule or an encryption may have come since
             head = await to.until_answered(Action.READ, f"read {to.bucket.url}/head", partial(to.get, names.HEAD))

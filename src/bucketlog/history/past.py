@@ -144,6 +144,8 @@ class Past:
         head, after = self._archive.head, reading.round_before(self._archive.head, self.commit + 1)
         first_inline = head.frames[0].round if head.frames else head.position.round + 1
         sealed_bytes = sum(ref.size for ref in head.index.segments if min(ref.last_round, first_inline - 1) > after)
+        if now.position.round > head.position.round:  # an earlier history, from which no log leads to the copy
+            return None
         if sealed_bytes > most_log_bytes or any(ref.reset_commit > self.commit for ref in head.index.snapshots):
             return None
         changed, room = set[bytes](), float(most_log_bytes - sealed_bytes)

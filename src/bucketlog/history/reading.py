@@ -126,9 +126,12 @@ def not_made(commit: int, newest: int) -> InvalidInput:
 
 
 def history_gone(head: Head, commit: int) -> HistoryGone:
+    earlier = ", ".join(f"{each.first_commit} to {each.last_commit}" for each in head.index.earlier)
     return HistoryGone(
         f"The bucket no longer keeps the history at commit {commit}. "
         f"Go on after commit {head.index.snapshots[0].commit} or a later one, or read the records as they are now."
+        + f" This backup can also show the records at commits {earlier}, with --at."
+        * bool(earlier)
     )
 
 

@@ -71,6 +71,16 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
         return manifest
 
 
+class EarlierHistory(Struct, frozen=True, array_like=True):
+    """What a backup held before its store dropped history early. The `head` of that time is an object of its own."""
+
+    history_round: int
+    last_round: int
+    first_commit: int
+    last_commit: int
+    successor: SnapshotRef  # at which the store's history then began
+
+
 class Index(Struct, frozen=True, array_like=True):
     lineages: list[Lineage]  # oldest first; never trimmed
     snapshots: list[SnapshotRef]  # oldest first; never empty
@@ -87,6 +97,7 @@ class Index(Struct, frozen=True, array_like=True):
     unused_2: int = 0  # format 3 had a date here
     opened_round: int = 0  # of the last move or upgrade
     features: Features = Features()
+    earlier: list[EarlierHistory] = []  # only in a backup; oldest first
 
     @property
     def first_round(self) -> int:

@@ -35,11 +35,16 @@ _NAMED_BY_ROUND: Final = re.compile(
     rf"|{ANSWERS}{_ROUND}-[0-9a-f]{{32}}"
 )
 LINEAGE_NOTE: Final = re.compile(rf"{LINEAGES}[0-9a-f]{{16}}/(origin|opened)")
+EARLIER_HEAD: Final = re.compile(rf"{LINEAGES}earlier/{_ROUND}")
 SHARED_OUTPUT: Final = re.compile(rf"{OUTPUTS}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{{6}})")  # job and generation
 
 
 def new_object(folder: Folder | Literal["heads"], began: Position, random: Random) -> str:
     return f"{LINEAGES}{began.lineage.hex()}/{folder}/{began.round:015d}-{random.randbytes(8).hex()}"
+
+
+def earlier_head(round: int) -> str:
+    return f"{LINEAGES}earlier/{round:015d}"
 
 
 def origin(lineage: bytes) -> str:

@@ -44,7 +44,7 @@ class Relocator:
         while stage.is_fault_phase:
             await asyncio.sleep(rng.uniform(0, 2 * self._plan.fault_phase_s / self._plan.errands))
             if rng.random() < 0.4:
-                await self._try(self._operator, partial(_back_up, BACKUP))
+                await self._try(self._operator, partial(_back_up, rng.random() < 0.5))
             elif rng.random() < 0.3:
                 await self._revive_a_copy(here)
             else:
@@ -135,9 +135,9 @@ class Relocator:
         await ends(node, node.spawn(write()))
 
 
-async def _back_up(url: str, node: Node) -> None:
+async def _back_up(follows_erasures: bool, node: Node) -> None:
     async with await node.open(follow=False, timeout=CALM_TIMEOUT_S) as db:
-        await db.backup(url)
+        await db.backup(BACKUP, follow_erasures=follows_erasures)
 
 
 async def _move(url: str, node: Node) -> None:

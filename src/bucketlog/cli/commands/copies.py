@@ -18,12 +18,18 @@ _SERVER = (
 )
 
 
-@takes(_URL, *_SERVER)
+@takes(_URL, *_SERVER, Option("--follow-erasures", "also delete the history that the store has erased or dropped"))
 async def backup(session: Session) -> None:
     args = session.args
     async with session.open() as db:
         with session.console.progress("copying") as progress:
-            made = await db.backup(args.url, endpoint=args.endpoint, profile=args.profile, progress=progress)
+            made = await db.backup(
+                args.url,
+                endpoint=args.endpoint,
+                profile=args.profile,
+                follow_erasures=args.follow_erasures,
+                progress=progress,
+            )
         session.console.done(
             made,
             f"{made.url} holds commits {made.oldest_commit} to {made.commit}; "
