@@ -253,6 +253,16 @@ async def test_calls_for_jobs_keep_their_order_and_share_rounds(world):
     assert resubmitted.created and done.commit == (await db.sync()).commit
 
 
+@virtual
+async def test_a_commit_that_plans_its_jobs_again_after_a_conflict_keeps_its_place(world):
+    rival, db = (await world.start("rival")).db, (await world.start("laptop", follow=False)).db
+    await db.put("first", 1)
+    await rival.jobs.submit("job", "a")
+    calls = db.put("before", 1), db.commit(put={"k": 1}, submit=[{"name": "job", "id": "a"}]), db.put("k", 2)
+    await asyncio.gather(*calls)
+    assert (await db.get("k")).value == 2
+
+
 async def in_own_line(db, call):
     with db.line():
         return await call

@@ -3,17 +3,19 @@
 import asyncio
 import os
 from collections import Counter
-from itertools import combinations
+from itertools import combinations, count
 from random import Random
 
 import pytest
+from writer.test_starved_transactions import repeat
 from writer.test_windows import beside_two_writers
 
 from bucketlog import Conflict
-from bucketlog_lab.simulation import virtual
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
-SEEDS = int(os.environ.get("LINE_SEEDS", "4"))
+SEEDS = int(os.environ.get("LINE_SEEDS", "3"))
 CALLS = 60
 JOINS_FOR_RIGHT_OF_WAY = 5  # a transaction's call, three runs that are beaten, and the one that may pass
 FAULTS = {
@@ -24,9 +26,18 @@ FAULTS = {
 
 
 @pytest.fixture
-def world():
-    with World() as world:
+def world(company, seed):
+    tuning = Tuning(window_rounds=8) if company == "dying combiners" else None  # so that ids are drawn again
+    with World(seed, tuning, VirtualBucket(profile="s3")) as world:
         yield world
+
+
+async def keep_replacing_writers(world):
+    for n in count():
+        node = await world.start(f"brief{n % 3}")
+        repeat(node, lambda db, n: db.put("team", n))
+        asyncio.get_running_loop().call_later(2.5, node.crash)
+        await asyncio.sleep(1)
 
 
 def call_of(db, n, random, returned):
@@ -59,17 +70,21 @@ def call_of(db, n, random, returned):
 
 @pytest.mark.parametrize("seed", range(SEEDS))
 @pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize("company", ["alone", "near", "far"])
+@pytest.mark.parametrize("company", ["alone", "near", "far", "far behind", "dying combiners"])
 @virtual
 async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
     random = Random(f"{company} {faults} {seed}")
-    laptop = await (world.start("laptop") if company == "alone" else beside_two_writers(world))
+    is_first = company in ("alone", "dying combiners")
+    laptop = await (world.start("laptop") if is_first else beside_two_writers(world))
     db, joined, joins, tasks = laptop.db, {}, Counter(), []
     before = (await laptop.run(db.put("first", 1))).commit
     for kind, probability, seconds in FAULTS[faults]:
         world.bucket.inject(kind, "PUT", client="laptop", probability=probability, seconds=seconds)
-    if company == "far":
-        world.bucket.inject("latency", client="laptop", seconds=0.2)
+    if company not in ("alone", "near"):
+        world.bucket.distances_s["laptop"] = 0.2
+    if company == "far behind":  # it then has its verdicts from answers
+        world.bucket.inject("drip_body", "GET", client="laptop", seconds=2, spared_bytes=1024)
+    replacing = asyncio.create_task(keep_replacing_writers(world) if company == "dying combiners" else asyncio.sleep(0))
 
     def join(n):
         joined.pop(n, None)
@@ -83,6 +98,7 @@ async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
         if random.random() < 0.3:
             await asyncio.sleep(random.expovariate(5))
     ends = await asyncio.gather(*tasks, return_exceptions=True)
+    replacing.cancel()
     world.bucket.heal()
     await laptop.run(db.put("last", 1))
     await asyncio.sleep(3)

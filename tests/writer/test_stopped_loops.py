@@ -159,6 +159,33 @@ def test_the_id_under_which_another_sent_it_is_named(url, tmp_path, monkeypatch,
         assert blocking.get("k").value == 1
 
 
+def test_a_refused_write_is_not_sent_again_behind_a_later_one_by_whoever_takes_it_over(url, tmp_path, monkeypatch):
+    async def blocked_once_stored(*arguments, swap=Replica.swap):
+        reply = await swap(*arguments)
+        if asyncio.get_running_loop() is loop and not blocked:
+            blocked.append(blocking.put("other", 1))
+        return reply
+
+    async def write():
+        calls = db.put("k", 1), db.put("k", 2, if_absent=True), db.delete("k")
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        blocked = []
+        monkeypatch.setattr(Replica, "swap", blocked_once_stored)
+        assert [isinstance(end, Conflict) for end in loop.run_until_complete(write())] == [False, True, False]
+        assert blocked and not blocking.get("k").exists
+
+
+def test_gathered_writes_that_are_taken_over_keep_their_order(url, tmp_path):
+    with both_databases(url, tmp_path) as (loop, db, blocking):
+        tasks = [loop.create_task(db.put("k", value)) for value in ("x" * 70_000, 1, "y" * 70_000, 2)]
+        step(loop)
+        last = blocking.put("other", 1)
+        commits = [saved.commit for saved in loop.run_until_complete(asyncio.gather(*tasks))]
+        assert commits == list(range(last.commit - 4, last.commit))
+
+
 def test_a_write_is_saved_once_if_whoever_took_it_over_is_interrupted(url, tmp_path, monkeypatch):
     async def interrupt_once_it_is_sent_again(*arguments, swap=Replica.swap):
         reply = await swap(*arguments)
