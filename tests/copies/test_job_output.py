@@ -7,7 +7,7 @@ from copies.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover
 from copies.test_left_out import lose_footprints
 from upkeep_helpers import ON_REQUEST, until
 
-from bucketlog import InvalidInput, JobDefinition, JoinRefused, Unavailable, Unfinished
+from bucketlog import Diverged, InvalidInput, JobDefinition, JoinRefused, Unavailable, Unfinished
 from bucketlog.bucket.interface import Page
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog.jobs.output.output import folder_of
@@ -264,7 +264,9 @@ async def test_the_advice_to_recover_at_an_empty_prefix_keeps_a_backups_output()
         assert "output of 1 of" in (await recover_to(a, NEW, dry_run=True)).finding
         with pytest.raises(InvalidInput, match="no backup"):
             await recover_to(a, NEW, output_from=BACKUP + "-mistyped")
-        assert "output" not in (await recover_to(a, NEW, output_from=BACKUP)).finding
+        with pytest.raises(Diverged, match="would prove it is lost"):
+            await recover_to(a, NEW, output_from=BACKUP)
+        assert "output" not in (await recover_to(a, NEW, output_from=BACKUP, discard=True)).finding
         assert outputs(world.bucket.place(NEW)) == kept != {}
         assert contents(world.bucket.place(BACKUP)) == before
 

@@ -107,6 +107,8 @@ async def test_a_checkout_from_before_a_rollback_does_not_overwrite_the_backup(o
         world.bucket.objects.clear()
         with pytest.raises(JoinRefused, match="empty prefix"):
             await recover_to(a, BACKUP, discard=True)
+        with pytest.raises(Diverged, match=f"{BACKUP} holds commits up to {theirs + 1}"):
+            await recover_to(a, NEW, output_from=BACKUP)
         assert await records((await start_at(world, "c", BACKUP)).db) == await kept_records(b)
 
 
@@ -544,6 +546,8 @@ async def test_a_backup_of_another_history_is_left_as_it_is():
         before = contents(world.bucket.place(BACKUP))
         with pytest.raises(JoinRefused, match="empty prefix"):
             await recover_to(b, BACKUP)
+        with pytest.raises(Diverged, match=BACKUP):
+            await recover_to(b, NEW, output_from=BACKUP)
         await recover_to(b, NEW)
         assert contents(world.bucket.place(BACKUP)) == before
 
@@ -607,3 +611,23 @@ async def test_a_recovery_guesses_no_way_over_a_gap_where_the_trail_shows_a_riva
             await recover_to(a, target)
         await recover_to(a, target, discard=True)
         assert set(await records((await start_at(world, "joiner", target or HOME)).db)) == {"shared", "order"}
+
+
+@pytest.mark.parametrize("old_place", ["healthy", "without its head"])
+@pytest.mark.parametrize("history", ["kept", "erased"])
+@virtual
+async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_deleted(history, old_place):
+    with World(tuning=ON_REQUEST) as world:
+        [a] = await idle(world, "a")
+        await a.db.put("token", 1)
+        await a.db.backup(BACKUP)
+        await a.db.delete("token")
+        await fill(a.db, 60)
+        if history == "erased":
+            await a.db.snapshot()
+            await a.db.gc(keep_history=0)
+        [joiner] = await idle(world, "joiner")
+        if old_place != "healthy":
+            world.bucket.delete("head")
+        report = await recover_to(joiner, NEW, output_from=BACKUP, force=old_place == "healthy")
+        assert report.abandoned_commit is None

@@ -8,7 +8,7 @@ from copies.test_endpoints import OWN, THIRD_NAME, alias, takes_writes
 from msgspec import json
 from upkeep_helpers import ON_REQUEST
 
-from bucketlog import Conflict, NotLive
+from bucketlog import Conflict, Diverged, NotLive
 from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.records import Writes
 from bucketlog.resets import noted_home
@@ -85,7 +85,7 @@ async def test_later_commits_in_the_backup_that_is_named_for_output_are_not_pass
     await a.db.put("saved", 1)
     await a.run(a.db.backup(BACKUP))
     roll_back(world.bucket, {})
-    with pytest.raises(Conflict, match="in a checkout of it"):
+    with pytest.raises(Diverged, match="in a checkout that has them"):
         await recover_to(op, NEW, output_from=BACKUP)
     assert "DISCARDED" in (await recover_to(op, NEW, output_from=BACKUP, discard=True, dry_run=True)).finding
     await recover_to(await start_at(world, "reader", BACKUP), NEW)

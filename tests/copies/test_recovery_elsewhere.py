@@ -151,11 +151,11 @@ async def test_a_checkout_that_never_noted_its_place_recovers_only_by_force():
         await fill(a.db, 5)
         (a.machine.path / ".bucketlog/home").unlink()
         world.bucket.delete("head")
-        for target in None, NEW:
+        for target in None, HOME, NEW:
             with pytest.raises(NotLive, match="never noted"):
                 await recover_to(a, target)
-        await recover_to(a, NEW, force=True)
-        assert len(await records((await start_at(world, "b", NEW)).db)) == 5
+        await recover_to(a, HOME, force=True)
+        assert len(await records((await world.start("b")).db)) == 5
 
 
 @pytest.mark.parametrize("came_by", ["following a move", "recovering from a backup", "an earlier release's note"])

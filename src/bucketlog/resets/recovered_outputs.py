@@ -9,7 +9,7 @@ from typing import NamedTuple
 from bucketlog.bucket.client import BucketClient, logger
 from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Conflict, InvalidInput, Unavailable
+from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs
@@ -42,21 +42,6 @@ class RecoveredOutputs:
         self._places = [*survey.predecessors.places, *([source] if source else [])]
 
     async def finding(self) -> str:
-        return self._on_later_commits() + await self._on_lacking()
-
-    def _on_later_commits(self) -> str:
-        source, held = self._source, self._survey.held
-        if not (source and (head := source.found.head) and head.position.commit > held.commit):
-            return ""
-        finding = f"{source.url} has commits after {held.commit}, from which this recovery goes on"
-        if not self._survey.waivers.discard:
-            raise Conflict(
-                f"{finding}, so nothing was changed. To keep them, recover in a checkout of it. "
-                "If they are unwanted, as a rehearsal's are, add --discard."
-            )
-        return f" {finding}. They will be DISCARDED."
-
-    async def _on_lacking(self) -> str:
         if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):
             return ""
         found = set(await list_outputs(self._checkout.client))

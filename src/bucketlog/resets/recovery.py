@@ -98,7 +98,7 @@ async def recover(
         ):
             reached = None if dry_run else await _glance_at_anchor(to or origin, checkout.store_id)
             survey = RecoverySurvey(surveyor, origin, to, waivers, dry_run)
-            found = await (survey.elsewhere(to) if to else survey.here())
+            found = await (survey.elsewhere(to, source) if to else survey.here())
             surveyor.local.view().status.features.require_writable()
             if to:
                 places = [*survey.predecessors.places, *filter(None, [source])]

@@ -96,7 +96,7 @@ class RecoverySurvey:
         if not (found.head or remembered):
             raise NotLive(
                 f"This checkout never noted whether {bucket.url} is the store or a copy, so nothing was changed",
-                advice="Recover in another checkout. Or add `--to EMPTY-PREFIX --force`.",
+                advice=f"Recover in another checkout. If it is the store, add `--to {bucket.url} --force`.",
             )
         if found.head:
             await self.require_unhealthy(found.head)
@@ -134,21 +134,23 @@ class RecoverySurvey:
             self.waivers.do_without(client, names.HEAD, error)
         return Place(self._origin, client.bucket.url, guess, self.original_of(remembered))
 
-    async def elsewhere(self, to: BucketClient) -> HeadStatus:
-        """It leaves the checkout's client at the new place."""
+    async def elsewhere(self, to: BucketClient, backup: Place | None) -> HeadStatus:
+        """It leaves the checkout's client at the new place. `backup` gives no commits: it may be a rehearsal's."""
         checkout, earlier, is_own = self._checkout, self.predecessors, is_same_address(self._origin.bucket, to.bucket)
         found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
         force = self.waivers.force
         await earlier.visit(target)
-        is_home = is_own and bool(remembered_home(checkout)) and not (found.forward or target.copy_of)
+        is_home = is_own and not (found.forward or target.copy_of)
         self.is_target_new = not (is_home or await was_going_to(target, earlier.places, self.held.round))
         if self.is_target_new:
             await require_unused(to, target, checkout.store_id)
         await self._take(sources := await self._sources(target))
         while not force and await earlier.visit_reopened():  # the commits that it took may name more
             await self._take(sources := await self._sources(target))
+        if backup and backup.found.head and backup.address not in [place.address for place in sources]:
+            await self._judge_head(backup, backup.found.head, sources)
         if not force:
             self._require_still_listed()
         self._require_not_left([target] if force else sources)
@@ -310,13 +312,7 @@ class RecoverySurvey:
         held = self.held = checkout.position
         salvage.ancestry.add_forks(noted_in(checkout.local.view()))
         for place, head in heads.items():
-            witnesses = [each for each in self.predecessors.places if place.copy_of and each is not place]
-            for witness in dict.fromkeys([*witnesses, *places]):
-                if self.left_out.is_in_doubt(head, held):
-                    await self._go_to(witness)
-                    await salvage.trace_back(head.position.round, witness.found.last_head)
-            await self.left_out.note_head(place.url, head, held)
-            salvage.highest_commit = max(salvage.highest_commit, head.position.commit)
+            await self._judge_head(place, head, places)
         for place in places:
             if (round := self.left_out.oldest_in_doubt(held)) is not None:
                 await self._go_to(place)
@@ -332,6 +328,15 @@ class RecoverySurvey:
             if salvage.ancestry.leading_to(held).first_round > self.history_round:
                 await self._go_to(place)
                 await salvage.trace_back(self.history_round, place.found.last_head)
+
+    async def _judge_head(self, place: Place, head: Head, places: list[Place]) -> None:
+        witnesses = [each for each in self.predecessors.places if place.copy_of and each is not place]
+        for witness in dict.fromkeys([*witnesses, *places]):
+            if self.left_out.is_in_doubt(head, self.held):
+                await self._go_to(witness)
+                await self.salvage.trace_back(head.position.round, witness.found.last_head)
+        await self.left_out.note_head(place.url, head, self.held)
+        self.salvage.highest_commit = max(self.salvage.highest_commit, head.position.commit)
 
     async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unread | None]:
         """The old version of `head` at each place that may have lost one, and why any could not be read."""
