@@ -6,11 +6,14 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from shell import COMMAND, PATIENCE_S, next_event, until
 from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
 
+import bucketlog
+from bucketlog.jobs.output import creation_watch
 from bucketlog.jobs.output.relay import _STALLED_S
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 
@@ -375,3 +378,17 @@ def test_a_functions_result_is_saved_though_its_failure_has_half_a_character(cli
     teammate.jobs.submit("task", "one")
     work_until_idle(cli)
     assert teammate.jobs.wait("one", PATIENCE_S).attempts[0].error == "men?" and teammate.get("tests").value == 1
+
+
+def test_old_dates_hide_no_deleted_result_where_no_folder_can_be_watched(cli, monkeypatch):
+    monkeypatch.setattr(creation_watch, "sys", SimpleNamespace(platform="darwin"))
+    script = """
+        folder=$(dirname "$BUCKETLOG_RESULT"); touch -r "$folder" before
+        echo '{"put": {"k": 1}}' > "$BUCKETLOG_RESULT"; rm "$BUCKETLOG_RESULT"
+        touch -r before "$folder" ended
+    """
+    with bucketlog.open(cli.folder) as db:
+        db.jobs.submit("job", "one")
+        db.work({"job": bucketlog.JobDefinition(command=["sh", "-ec", script])}, until_idle=True)
+        assert (cli.folder / "ended").exists()
+        assert db.jobs.show("one").state == "failed"

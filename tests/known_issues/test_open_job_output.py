@@ -31,18 +31,3 @@ def test_a_job_with_no_result_may_set_all_dates_where_no_folder_can_be_watched(c
         db.jobs.submit("job", "one")
         db.work({"job": bucketlog.JobDefinition(command=["sh", "-c", script])}, until_idle=True)
         expect(db.jobs.show("one").state == "done", "it failed")
-
-
-@open_bug("dune-07")
-def test_old_dates_hide_no_deleted_result_where_no_folder_can_be_watched(cli, monkeypatch):
-    monkeypatch.setattr(creation_watch, "sys", SimpleNamespace(platform="darwin"))
-    script = """
-        folder=$(dirname "$BUCKETLOG_RESULT"); touch -r "$folder" before
-        echo '{"put": {"k": 1}}' > "$BUCKETLOG_RESULT"; rm "$BUCKETLOG_RESULT"
-        touch -r before "$folder" ended
-    """
-    with bucketlog.open(cli.folder) as db:
-        db.jobs.submit("job", "one")
-        db.work({"job": bucketlog.JobDefinition(command=["sh", "-ec", script])}, until_idle=True)
-        assert (cli.folder / "ended").exists()
-        expect(db.jobs.show("one").state == "failed", "it is done, and its result is not saved")

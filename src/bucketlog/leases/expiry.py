@@ -89,7 +89,8 @@ async def revoke(
         finding = await _read_or_mark(checkout, grant, observations)
         if not (observations.has_outlasted_ttl(grant) and may_swap()):
             return finding
-    reply = await Heartbeat(checkout, grant.heartbeat).revoke(observations.of(grant).etag)
+    seen = observations.of(grant)
+    reply = await Heartbeat(checkout, grant.heartbeat).revoke(seen.etag, seen.finished)
     if isinstance(reply, Stored):
         return await _found_at(place, checkout, Liveness.REVOKED)
     checkout.client.note_failure("revoke a lease", reply)
@@ -151,6 +152,7 @@ async def _judge(
 ) -> tuple[Liveness, bool]:
     match found:
         case Revoked():
+            observations.note_revoked(grant, found)
             return await _found_at(place, checkout, Liveness.REVOKED), False
         case Departed():
             return Liveness.UNKNOWN, False
@@ -204,9 +206,13 @@ async def survey(checkout: Checkout, observations: Observations) -> Survey:
 
     async def read_exclusions(heartbeat: Heartbeat) -> None:
         """A failure leaves what was seen as it is, since a swap will test that."""
-        if isinstance(found := await heartbeat.read(_EXCLUSIONS_TIMEOUT_S), Renewed | Damaged):
-            for grant in sharers[heartbeat.key]:
+        found = await heartbeat.read(_EXCLUSIONS_TIMEOUT_S)
+        for grant in sharers[heartbeat.key]:
+            if isinstance(found, Renewed | Damaged):
                 observations.note(grant, found if isinstance(found, Renewed) else Renewed(found.etag, 0))
+            elif isinstance(found, Revoked):
+                observations.note_revoked(grant, found)
+                seem_revoked.append(grant)
 
     def renewed_at(grant: Grant) -> float:
         exclusion = observations.of(grant).exclusion

@@ -21,6 +21,8 @@ _DEPARTED: Final = b"left at "
 _OUTDATED: Final = _DEPARTED + b"the upgrade", _DEPARTED + b"format "
 _ARRIVED: Final = b"came at "
 _EXCLUDING: Final = b"excluding "
+_REVOKED_WITH_FINISHED: Final = _REVOKED + b", though these have finished: "
+_FINISHED: Final = "finished "
 _COUNTER_BYTES: Final = 8
 _FOREIGN_COUNTERS: Final = 1 << 63
 _DELETE_TIMEOUT_S: Final = 1.0
@@ -40,7 +42,12 @@ class Exclusion(Struct, frozen=True, array_like=True):
     is_unused: bool = False  # its holder says that no work has begun under the grant, and none will
 
 
-Exclusions = dict[str, Exclusion]  # by the grant's token
+Exclusions = dict[str, Exclusion]  # by the grant's token, or its `finish_mark`
+
+
+def finish_mark(token: str) -> str:
+    """Says that the grant's work is done but unsaved. It is among the exclusions, which every writer passes on."""
+    return _FINISHED + token
 
 
 class _Excluding(Struct, array_like=True):
@@ -56,10 +63,14 @@ class Renewed(Struct, frozen=True):
     exclusions: Exclusions = {}
     stands_for: str = ""  # the ETag of an earlier version, to which only breaks have been added
     first_break_at: float = 0.0  # the `made_at` of the first of those
+    finished: tuple[str, ...] = ()  # the tokens that have a `finish_mark`
 
 
 class Revoked(Struct, frozen=True):
     """The holder's deadline has passed, and no renewal can succeed."""
+
+    etag: str = ""
+    finished: tuple[str, ...] = ()  # as in the version that it replaced
 
 
 class Damaged(Struct, frozen=True):
@@ -141,8 +152,10 @@ class Heartbeat:
         """Where there is no heartbeat. Its holder renews over it. No two may have the same number."""
         return await self._put(_marker(number), CREATE, REQUEST_TIMEOUT_S)
 
-    async def revoke(self, replaces: str) -> Stored | Unknown:
-        return await self._put(_REVOKED, replaces, REQUEST_TIMEOUT_S)
+    async def revoke(self, replaces: str, finished: tuple[str, ...] = ()) -> Stored | Unknown:
+        return await self._put(
+            _REVOKED_WITH_FINISHED + pack(finished) if finished else _REVOKED, replaces, REQUEST_TIMEOUT_S
+        )
 
     async def exclude(self, found: Renewed, more: Exclusions, timeout_s: float) -> Stored | Unknown:
         """Names broken grants in the heartbeat. Watchers of its other grants go on counting, where that is safe.
@@ -171,12 +184,17 @@ class Heartbeat:
             return Damaged(reply.etag)
         state = payload.removeprefix(token)
         if state == _REVOKED:
-            return Revoked()
+            return Revoked(reply.etag)
+        if state.startswith(_REVOKED_WITH_FINISHED):
+            return Revoked(reply.etag, tuple(unpack(state.removeprefix(_REVOKED_WITH_FINISHED), list[str])))
         if state.startswith(_DEPARTED) and not state.startswith(_OUTDATED):
             return Departed()
         if state.startswith(_EXCLUDING):
             found = unpack(state.removeprefix(_EXCLUDING), _Excluding)
-            return Renewed(reply.etag, found.counter, found.exclusions, found.stands_for, found.first_break_at)
+            finished = tuple(key.removeprefix(_FINISHED) for key in found.exclusions if key.startswith(_FINISHED))
+            return Renewed(
+                reply.etag, found.counter, found.exclusions, found.stands_for, found.first_break_at, finished
+            )
         counter = int.from_bytes(state) if len(state) == _COUNTER_BYTES else 0
         return Renewed(reply.etag, counter)
 

@@ -8,7 +8,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline, Timing
 from bucketlog.leases.grants import MAINTENANCE, Grant
-from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed
+from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed, finish_mark
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat
 from bucketlog.leases.renewal import Renewal
@@ -17,6 +17,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.tasks import call_on
 
 _FRESH_S = 0.1
+_MARK_LOOK_S = 0.01
 
 
 class Delegate(Protocol):
@@ -69,6 +70,7 @@ class HeldHeartbeat(Generic[L]):
         self.ended: dict[str, L] = {}  # those of them that it no longer keeps
         self._kept: dict[str, L] = {}  # the rest
         self.leaving: Exclusions = {}  # of those that end if a swap, which is under way, comes to name them
+        self.finished: Exclusions = {}  # by `finish_mark`
         self._renewal = Renewal(side, self)
         self._is_renewing = self._has_woken = self._has_new_ends = self._is_withdrawn = False
         self._delegate: Delegate | None = None
@@ -110,7 +112,21 @@ class HeldHeartbeat(Generic[L]):
 
     def exclusions(self) -> Exclusions:
         ended = self.ended.copy().items()
-        return {token: lease.exclusion for token, lease in ended if lease.exclusion and not lease.is_spared}
+        excluded = {token: lease.exclusion for token, lease in ended if lease.exclusion and not lease.is_spared}
+        return excluded | self.finished
+
+    def mark_finished(self, lease: L) -> None:
+        """From its next renewal on."""
+        if lease.grant.token in self.leases:
+            self.finished.setdefault(finish_mark(lease.grant.token), Exclusion(self.checkout.clock.time()))
+            self.tell_delegate()
+
+    async def store_marks(self) -> None:
+        """Returns once they are stored, or it has ended. It renews, since any other swap would fail a renewal."""
+        marks = set(self.finished)
+        while (marks & self.finished.keys()) - self._renewal.stored.keys() and not self.deadline.has_ended:
+            self._side.start(self._renewal.renew_now)
+            await asyncio.sleep(_MARK_LOOK_S)
 
     def note_exclusions(self, found: Exclusions) -> None:
         for token, exclusion in found.items():
@@ -137,6 +153,7 @@ class HeldHeartbeat(Generic[L]):
         """A lease whose grant is closed, or was refused."""
         for leases in self.leases, self.ended, self._kept:
             leases.pop(token, None)
+        self.finished.pop(finish_mark(token), None)
 
     def end_unless_needed(self) -> None:
         """A lapsed one goes on while work awaits a new lease, since any job may block the loop or keep the GIL."""

@@ -12,7 +12,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.grants import RECOVERY, Grant
-from bucketlog.leases.heartbeat import Exclusion, Renewed
+from bucketlog.leases.heartbeat import Exclusion, Renewed, Revoked
 from bucketlog.leases.notes import leases_folder, write_note
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.records import State, version_of
@@ -30,6 +30,7 @@ class Sighting(Struct, frozen=True, array_like=True, omit_defaults=True, gc=Fals
     watched: tuple[float, float] | None = None  # the first and last of the latest run of looks that found none
     stands_for: str = ""
     exclusion: Exclusion | None = None
+    finished: tuple[str, ...] = ()  # of all the heartbeat's grants, since revoking it must not erase their marks
 
     @property
     def subject(self) -> Exclusion | str:
@@ -66,9 +67,16 @@ class Observations:
             return
         exclusion = found.exclusions.get(grant.token)
         new = Sighting(grant.key, grant.generation, found.etag, self._now(), None, found.stands_for, exclusion)
+        new = replace(new, finished=found.finished or seen.finished)  # a move erases them
         if new.subject == seen.subject:
             new = replace(new, since=seen.since)
         self._sightings[grant.token], self._has_news = new, True
+
+    def note_revoked(self, grant: Grant, found: Revoked) -> None:
+        """The count for a finished grant goes on."""
+        if found.finished:
+            seen = replace(self.of(grant), etag=found.etag, finished=found.finished)
+            self._sightings[grant.token], self._has_news = seen, True
 
     def note_read(self, grant: Grant, found: Renewed, asked_at: float) -> None:
         self.note(grant, found)

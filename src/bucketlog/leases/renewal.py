@@ -64,6 +64,7 @@ class Renewal:
         self._unproven: tuple[Bucket, Moment] | None = None  # a stored renewal that waits for that
         self._tries: list[asyncio.Task[None]] = []
         self._unconfirmed: dict[int, Moment] = {}  # when each counter was sent
+        self.stored: Exclusions = {}  # as the heartbeat was last known to have them
         self.lead_s = 0.0  # by which each comes early
         self.on_renewed: Callable[[], object] = lambda: None
 
@@ -94,15 +95,18 @@ class Renewal:
                 due_s = self._env.random.uniform(self._timing.soonest_renewal_s, self._timing.renewal_s)
                 while (wait_s := due_s - self.lead_s - self._env.age_s(deadline.renewed_at)) > 0.001:
                     await self._side.overslept.wait(wait_s)
-                try:
-                    with self._side.hurrying(), self._side.bucket.needing_keys_within(self._timing.login_pause_s):
-                        await self._renew()
-                except Exception as error:  # a holder starts this only once
-                    self._side.note_failure("renew a lease", Unknown(Hint.FAILED, repr(error)))
-                    await asyncio.sleep(self._timing.longest_retry_s)
+                await self.renew_now()
         finally:
             for task in self._tries:
                 task.cancel()
+
+    async def renew_now(self) -> None:
+        try:
+            with self._side.hurrying(), self._side.bucket.needing_keys_within(self._timing.login_pause_s):
+                await self._renew()
+        except Exception as error:  # a holder starts `run` only once
+            self._side.note_failure("renew a lease", Unknown(Hint.FAILED, repr(error)))
+            await asyncio.sleep(self._timing.longest_retry_s)
 
     async def _place_marker(self) -> None:
         """One try, which moves no deadline. It spares the first renewal from meeting a watcher's marker."""
@@ -151,9 +155,10 @@ class Renewal:
             return
         counter = self._last_counter = (self._last_counter or self._first_counter) + 1
         self._unconfirmed[counter] = self._env.moment()
-        place = self._side.bucket
-        reply = await self._heartbeat.renew(counter, self._kept.exclusions(), self._etag, timeout_s)
+        place, exclusions = self._side.bucket, self._kept.exclusions()
+        reply = await self._heartbeat.renew(counter, exclusions, self._etag, timeout_s)
         if isinstance(reply, Stored):
+            self.stored = exclusions
             await self._confirm(counter, reply.etag, place, timeout_s)
             return
         self._side.note_failure("renew a lease", reply)
@@ -164,6 +169,7 @@ class Renewal:
             match await self._heartbeat.read(timeout_s):
                 case Renewed(etag, found_counter, exclusions=exclusions):
                     self._kept.note_exclusions(exclusions)
+                    self.stored = exclusions
                     self._etag = etag  # a move's too; a late answer costs only one more try
                     self._is_at_live_place &= found_counter in self._unconfirmed  # or a stray try made it anew
                     await self._confirm(found_counter, etag, place, timeout_s)

@@ -5,7 +5,9 @@ import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, Final
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
@@ -23,6 +25,8 @@ from bucketlog.protocol.records import version_of
 from bucketlog.tasks import run_all, stop
 
 ExpiryHook = Callable[[LocalView, Grant], Request | None]
+
+FINISH_WAIT_TTLS: Final = 10  # for which a grant whose work has finished stays open after its lease has ended
 
 _SHORTEST_SWEEP_S = 0.5
 _IDLE_LOOK_S = 1.0
@@ -49,14 +53,18 @@ class Sweeper:
         knows_of_leases: Callable[[], bool] = bool,
         *,
         is_brief: bool = False,
+        is_wanted: Callable[[LocalView, Grant], bool] = lambda view, grant: True,
     ) -> None:
         """`on_expiry` gives extra writes and preconditions for the commit that closes a revoked grant.
 
         While `knows_of_leases` is true it need not search for one, which is costly when the log moves fast.
+        It waits for a silent holder to save finished work only while that `is_wanted`.
         """
         self._knows_of_leases = knows_of_leases
         self._checkout = checkout
         self._on_expiry = on_expiry
+        self._is_wanted = is_wanted
+        self._renewed_at: dict[str, float] = {}  # of the last survey
         self._spares_jobs_until = checkout.env.now() + checkout.env.tuning.first_reprieve_s
         self._observations = Observations(checkout)
         self.election = SweeperElection(checkout, is_brief)
@@ -135,12 +143,37 @@ class Sweeper:
             async with asyncio.timeout(_LAST_SURVEY_S):
                 known = await checkout.read(grants.open_grants, None)
                 if any(_is_overdue(grant, checkout.clock.time() - grant.granted_at) for grant in known):
-                    found, now = await survey(checkout, self._observations), checkout.clock.time()
+                    found, now = await self._survey(), checkout.clock.time()
                     dated = ((grant, found.renewed_at[grant.token]) for grant in found.grants)
                     self._awaited = {grant.token: at for grant, at in dated if _is_overdue(grant, now - at)}
                     self._note_renewals(found)
                     return [grant for grant in found.grants if grant.token in self._awaited]
         return []
+
+    async def _survey(self) -> Survey:
+        """Without the grants that wait for their holders, which need no watching until that wait is over."""
+        found = await survey(self._checkout, self._observations)
+        self._renewed_at = found.renewed_at
+        if not (finished := list(filter(self._has_finished, found.grants))):
+            return found
+        waiting = await self._checkout.read(lambda view: {it.token for it in finished if self._waits(view, it)}, None)
+        return replace(
+            found,
+            grants=[grant for grant in found.grants if grant.token not in waiting],
+            seem_revoked=[grant for grant in found.seem_revoked if grant.token not in waiting],
+            renewed_at={token: at for token, at in found.renewed_at.items() if token not in waiting},
+        )
+
+    def _has_finished(self, grant: Grant) -> bool:
+        return grant.token in self._observations.of(grant).finished
+
+    def _waits(self, view: LocalView, grant: Grant) -> bool:
+        """Dates end the wait too, or watchers that each stay for less would never see it out."""
+        if not self._has_finished(grant):
+            return False
+        counted_s = self._checkout.env.now() - self._observations.of(grant).since
+        dated_s = self._checkout.clock.due_time() - self._renewed_at.get(grant.token, math.inf)
+        return max(counted_s, dated_s) < (1 + FINISH_WAIT_TTLS) * grant.ttl_s and self._is_wanted(view, grant)
 
     def _note_renewals(self, found: Survey) -> None:
         """It also awaits those that are overdue by its own count."""
@@ -197,7 +230,7 @@ class Sweeper:
         """Returns the seconds until the next grant could expire, or fall overdue."""
         observations = self._observations
         with reprieve.timing():
-            found = await survey(self._checkout, observations)
+            found = await self._survey()
         observations.forget_closed(found.view)
         self._note_renewals(found)
         if self.election.sweep_s and not self._is_parting:
@@ -275,7 +308,7 @@ class Sweeper:
 
     async def _close(self, grant: Grant) -> None:
         def closing(view: LocalView) -> Request | None:
-            if not grant.is_open(view):
+            if not grant.is_open(view) or self._waits(view, grant):
                 return None
             return grants.closing(grant, self._on_expiry(view, grant) if self._on_expiry else None)
 

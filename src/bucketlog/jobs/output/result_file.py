@@ -32,7 +32,7 @@ class ResultFile:
     """In a folder of one attempt's own, which also has a file with the job's id.
 
     The result is in a watched subfolder, which tells one that was deleted from one that was never written. Where no
-    watch can tell, the subfolder must still have its old date. A hidden file has that, and keeps it from being empty.
+    watch can tell, the subfolder must still have its old dates. A hidden file has those, and keeps it from being empty.
     """
 
     def __init__(self, checkout: Checkout, generation: int) -> None:
@@ -52,9 +52,15 @@ class ResultFile:
         (self.folder / _ID).write_bytes(id.encode())
         (holder := self.path.parent).mkdir()
         date = int(holder.stat().st_mtime - _BACKDATING_S) & ~1  # some file systems keep only even seconds
-        self._witness.write_text(str(date))
+        self._witness.touch()
         os.utime(holder, (date, date))
+        self._witness.write_text(self._dates())
         self._watch = CreationWatch.begin(holder)
+
+    def _dates(self) -> str:
+        """No program can put the ctime back. The backdated mtime shows a change within one tick of that."""
+        status = self.path.parent.stat()
+        return f"{status.st_mtime_ns} {status.st_ctime_ns}"
 
     def remove(self) -> None:
         with suppress(OSError):
@@ -78,7 +84,7 @@ class ResultFile:
         if self._watch and not self._watch.saw_nothing:
             return False
         with suppress(FileNotFoundError, NotADirectoryError, ValueError):
-            if self.path.parent.stat().st_mtime == int(self._witness.read_text()):
+            if self._dates() == self._witness.read_text():
                 return True
             # A watch misses what other machines do to a share.
             return self._watch is not None and file_system_of(self.folder) not in SHARED_FILE_SYSTEMS

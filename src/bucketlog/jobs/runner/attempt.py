@@ -511,6 +511,8 @@ class LiveAttempt:
         return Verdict("failed", ending.error, (Request(), {}) if ending.was_fenced else None)
 
     async def _finish(self, verdict: Verdict) -> Attempt:
+        if verdict.outcome in ("done", "failed"):
+            self._custody.note_finished(verdict.result and verdict.result[0])
         try:
             return await self._close(*verdict)
         except (Conflict, InvalidInput) as refusal:

@@ -34,10 +34,12 @@ from bucketlog.leases.holder import HeldLease
 from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.parents import ParentLease
+from bucketlog.leases.sweeper import FINISH_WAIT_TTLS
 from bucketlog.leases.tenure import Tenure
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of
+from bucketlog.tasks import race
 
 T = TypeVar("T")
 Release = Callable[[HeldLease, Request], Awaitable[None]]
@@ -51,6 +53,7 @@ _DISK_PATIENCE_S: Final = 30.0
 _DISK_LOOK_S: Final = 1.0
 _SAVING_PATIENCE_S: Final = 30.0
 _MOST_FAILED_TRIALS: Final = 2
+_UNMARKED_S: Final = 5.0  # the longest that an end stays unsaved before its heartbeat says so
 
 
 class _TryAgain(Exception):
@@ -89,6 +92,8 @@ class Custody:
         self._enclosing = enclosing_fences(checkout)  # of the runner itself, and so of the job's own writes
         self._waiting = entry
         self._late = LateClaims(checkout, ttl_s)
+        self._marks_until = math.inf  # or one that loses each lease to the same upload would keep the job for ever
+        self._has_finished = self._is_result_large = False
         self.id = entry.id
         self.claim = claim
 
@@ -144,6 +149,23 @@ class Custody:
         with self._letting_go_if_disk_fails():
             return await self._persist(lambda: self._try_to_regain(even_if_cancelled), also=Conflict)
 
+    def note_finished(self, result: Request | None) -> None:
+        """Its code has ended by itself, so another start would repeat the work."""
+        self._has_finished = True
+        size = result.writes.size() + result.operand_size() if result else 0
+        self._is_result_large = size > self._checkout.env.tuning.attachment_bytes
+
+    def _mark(self, lease: HeldLease) -> None:
+        if self._has_finished and self._checkout.env.now() < self._marks_until:
+            lease.heartbeat.mark_finished(lease)
+
+    async def _say_finished(self, after_s: float = 0.0) -> None:
+        """Watchers then wait for this runner, should its lease end."""
+        await asyncio.sleep(after_s)
+        self._mark(self.lease)
+        if self.lease.heartbeat.finished:
+            await race(self.lease.heartbeat.store_marks(), timeout_s=self._ttl_s / 3)
+
     async def close(
         self, ending: Callable[[OwnJob], Awaitable[tuple[JobRecord, Request]]], has_result: bool = False
     ) -> JobRecord | None:
@@ -155,6 +177,8 @@ class Custody:
 
         async def try_to_close() -> JobRecord | None:
             nonlocal refused
+            if self._is_result_large:  # its upload may starve the renewals
+                await self._say_finished()
             await self.lease.wait_for_borrowers(math.inf)  # another job's write may outlast any timeout of ours
             if (job := await self._read()) is None:
                 entry = await self._checkout.read(lambda view: ledger.load(view, self.id), None)
@@ -175,7 +199,8 @@ class Custody:
                 raise _TryAgain from conflict
             return stored
 
-        with self._letting_go_if_disk_fails(), _beside(self._let_go_if_commits_fail()):
+        saying = self._say_finished(after_s=min(_UNMARKED_S, self._ttl_s / 3))
+        with self._letting_go_if_disk_fails(), _beside(self._let_go_if_commits_fail()), _beside(saying):
             return await self._persist(try_to_close)
 
     def letting_go_if_frozen(self) -> AbstractContextManager[None]:
@@ -263,6 +288,8 @@ class Custody:
             await self._checkout.commit(request)
 
     async def _try_to_regain(self, even_if_cancelled: bool) -> bool:
+        if self._has_finished:
+            self._marks_until = min(self._marks_until, self._checkout.env.now() + FINISH_WAIT_TTLS * self._ttl_s)
         await self._checkout.sync()
         job = await self._read()
         if job is None or (job.stored.state == "cancelled" and not (even_if_cancelled and job.grant)):
@@ -289,7 +316,7 @@ class Custody:
     async def _obtain(self, request: Request, replaces: Grant | None, fences: Sequence[Fence] = ()) -> HeldLease:
         claiming = Request(ledger.writes_of({keys.running_key(self.id): ledger.encode(self.claim)}))
         request = ledger.joined(request, claiming)
-        name, noting = job_lease(self.id), None if self.claim.first_generation else self._late.add
+        name, noting = job_lease(self.id), self._mark if self.claim.first_generation else self._late.add
         return await obtain(
             self._checkout,
             name,

@@ -123,6 +123,10 @@ async def work(
             return ledger.transition(entry, entry.stored, f"job {entry.id}: not started")
         return ledger.taking_back(entry, checkout.clock.latest())
 
+    def is_wanted(view: LocalView, grant: Grant) -> bool:
+        entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES))
+        return entry is not None and entry.stored.state != "cancelled"
+
     async def introduce() -> None:
         await checkout.sync()
         await checkout.require_home()
@@ -137,7 +141,9 @@ async def work(
         reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
         concurrency = most
     is_brief = until_idle or max_jobs is not None
-    sweeper = Sweeper(checkout, on_expiry, lambda: len(board.running) > len(board.orphans), is_brief=is_brief)
+    sweeper = Sweeper(
+        checkout, on_expiry, lambda: len(board.running) > len(board.orphans), is_brief=is_brief, is_wanted=is_wanted
+    )
     runner = Runner(parts, sweeper, concurrency, max_jobs or math.inf)
     sweeping = checkout.in_background(runner.keep_sweeping())
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
