@@ -140,3 +140,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Waiting for spares by default](waiting-by-default.md) | Why every store waits for spares | |
 | [Converting values](converting-values.md) | When an import, an export or a typed read refuses a value | |
 | [Format 4](format-4.md) | What the upgrade mends, and how a store lists its features | |
+| [Finished jobs](finished-jobs.md) | How a job whose end is unsaved waits for its runner | |

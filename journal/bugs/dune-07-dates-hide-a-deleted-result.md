@@ -16,13 +16,15 @@ That is so on macOS, on a network share, once the user's inotify limits are reac
 saves the end.
 
 Rejected: A placeholder in the result's place. `[ -e "$BUCKETLOG_RESULT" ] || ...` and `mv -n` would then write nothing,
-in silence. `cp` refuses a link that leads nowhere. The folder's ctime cannot be set, but `chmod -R` changes it.
+in silence. `cp` refuses a link that leads nowhere.
 
 Cost: One inotify instance for each process that runs commands as jobs.
 
 Test: `test_a_touch_of_every_file_hides_no_deleted_result` and `test_a_job_may_prune_empty_folders_and_set_dates` in
 `tests/cli/test_cli_verdicts.py`.
 
-Still open: With no watch, a job with no result fails if the folder's date is set, and a deleted result is missed if
-exactly its old date is put back. A kqueue could watch on macOS, and was not tried, for want of a Mac. Tests of both
-are in `tests/known_issues/test_open_job_output.py`.
+Later: With no watch, the folder's ctime is compared too, which no program can put back. So no deleted result is missed, and the
+price is that `chmod -R` fails a job with no result there. `test_old_dates_hide_no_deleted_result_where_no_folder_can_be_watched` holds that.
+
+Still open: With no watch, a job with no result fails if the folder's date or mode is set. A kqueue could watch on macOS, and was not
+tried, for want of a Mac. The test is in `tests/known_issues/test_open_job_output.py`.

@@ -19,8 +19,9 @@ Cost: A job that has ended on such a runner can start again elsewhere, as after 
 Test: `test_a_runner_whose_disk_stays_full_does_not_keep_its_job` and
 `test_a_runner_whose_disk_is_full_stops_only_the_job_that_is_cancelled`, in `tests/jobs/test_job_failures.py`.
 
-Still open: A job that has ended runs again elsewhere if its runner's disk stays full for 30 s. The test of this is in
-`tests/known_issues/test_open_sound_jobs.py`.
+Later: [A finished job waits ten TTLs for its runner](../finished-jobs.md). `test_a_job_that_has_ended_on_a_full_disk_is_not_started_again` holds that.
+
+Still open: It runs again elsewhere if the disk stays full for longer. The test of this is in `tests/known_issues/test_open_sound_jobs.py`.
 
 Rejected: Posting the completion without the local copy. Only a combiner reads the inbox. In the simulation, a write
 that was posted from the stale copy, without the bell, was undecided after 30 s, both in a quiet store and beside a lone

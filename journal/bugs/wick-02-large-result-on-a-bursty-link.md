@@ -21,5 +21,7 @@ to 10 kB/s, in one run each. It was not chosen, since one hung upload on a good 
 
 Test: In `tests/bucket/test_bursty_links.py`.
 
+Later: [A finished job waits ten TTLs for its runner](../finished-jobs.md). That helps only if the link recovers meanwhile.
+
 Still open: The job ran twice at 12 and at 10 kB/s. Where ETags are not MD5s, the upload is still read back. The test of
 that is in `tests/known_issues/test_open_bursty_links.py`.

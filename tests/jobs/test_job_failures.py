@@ -222,7 +222,7 @@ async def test_a_runner_whose_disk_stays_full_does_not_keep_its_job(world, start
     with monkeypatch.context() as patch:
         patch.setattr(checkout_of(holder.db)._local, "append", refuse)
         await db.put("k", 1)
-        await asyncio.sleep(120)
+        await asyncio.sleep(120 + 10 * 10)  # since it has finished, it waits ten TTLs for its runner
         assert (await db.jobs.show("one")).state == ("done" if has_heir else "pending")
     assert outcomes(await db.jobs.wait("one", timeout=60)) == ["lost"] * has_heir + ["done"]
     assert (await db.get("total")).value == 1

@@ -81,7 +81,7 @@ async def test_a_job_does_not_start_beside_its_code_that_cannot_be_stopped(world
 
 @open_bug("hang-15")
 @virtual
-async def test_a_job_that_has_ended_on_a_full_disk_is_not_started_again(world, monkeypatch):
+async def test_a_job_that_has_ended_on_a_disk_that_stays_full_is_not_started_again(world, monkeypatch):
     def refuse(*_, **__):
         raise DiskError("The disk is full.")
 
@@ -93,7 +93,7 @@ async def test_a_job_that_has_ended_on_a_full_disk_is_not_started_again(world, m
     with monkeypatch.context() as patch:
         patch.setattr(checkout_of(holder.db)._local, "append", refuse)
         await db.put("k", 1)
-        await asyncio.sleep(120)
+        await asyncio.sleep(300)
     assert (await db.jobs.wait("one", timeout=60)).state == "done"
     expect(len(starts) == 1, "it ran twice")
 
