@@ -1082,6 +1082,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wrong-74](wrong-74-seconds-of-a-zone.md) | a time moves if its zone's offset has seconds | fixed |
 | [wrong-75](wrong-75-rounding-misleads-a-type.md) | rounding sends a type's own code down the wrong branch | fixed |
 | [job-66](job-66-half-a-character-in-fail.md) | half a character in `fail` costs a job its result | fixed |
+| [job-67](job-67-step-longer-than-its-field.md) | `*/90 * * * *` is accepted, and runs every 60 minutes | fixed |
+| [other-54](other-54-output-glued-to-the-log.md) | a job's output is glued to the runner's JSON log | fixed |
 | [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | open |
 | [quince-05](quince-05-prefixes-are-compared-in-pairs.md) | 2,000 commits of 50 prefixes each blocked the loop for 50 s | fixed |
 | [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | fixed |

@@ -259,3 +259,13 @@ def test_top_shows_jobs_that_failed_many_commits_ago(cli, teammate):
     for number in range(110):
         teammate.put("later", number)
     assert "Errors: 10" in cli("top").out
+
+
+def test_each_line_of_a_json_log_is_json_whatever_jobs_print(cli, teammate):
+    define(cli, task=script(r"echo one; head -c 100000 /dev/zero; printf '\377\303'; printf '\251...F'; exit 1"))
+    teammate.commit(submit=[{"name": "task", "id": id} for id in "ab"])
+    events = list(map(json.loads, cli("work", "--json", "--until-idle", "-j", "2").stderr.splitlines()))
+    for id in "ab":
+        texts = [event["text"] for event in events if event["event"] == "job output" and event["id"] == id]
+        assert "".join(texts) == "one\n" + "\0" * 100_000 + "\ufffd\xe9...F"
+    assert [event["event"] for event in events].count("job failed") == 2

@@ -58,3 +58,10 @@ def test_importing_the_package_loads_no_runner_code():
     heavy = {"cronsim", "tomllib", "bucketlog.jobs.runner.runner"}
     code = f"import bucketlog, sys; bucketlog.open; print({heavy} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"
+
+
+@pytest.mark.parametrize("schedule", ["*/90 * * * *", "0 */48 * * *", "0 0 1,*/32 * *", "*/61 * * * * *"])
+def test_a_step_that_is_longer_than_its_field_is_refused(schedule):
+    JobDefinition(command=["true"], schedule="*/60 */60 */24 */31 */12 */7")
+    with pytest.raises(InvalidInput, match="would not run every"):
+        JobDefinition(command=["true"], schedule=schedule)

@@ -573,6 +573,7 @@ class AsyncDatabase(AsyncAdministration):
         config: str | os.PathLike[str] | None = None,
         control: WorkControl | None = None,
         on_event: Callable[[WorkEvent], object] | None = None,
+        json_output: bool = False,
     ) -> WorkReport:
         """Run the jobs that `functions` and `config`, or the workspace's bucketlog.toml, define.
 
@@ -595,6 +596,7 @@ class AsyncDatabase(AsyncAdministration):
                 queues=queues,
                 control=control,
                 on_event=on_event,
+                json_output=json_output,
             )
 
     # Files

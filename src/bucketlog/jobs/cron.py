@@ -1,6 +1,7 @@
 """A schedule's slots, as whole seconds since the epoch, and the mark of how far it has got. No I/O."""
 
 import math
+import re
 from bisect import bisect_left
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -20,6 +21,7 @@ MAX_MISSED_SLOTS: Final = 1000
 ON_TIME_S: Final = 300.0  # a slot older than this was missed
 
 _DAY_S: Final = 86_400
+_FIELD_SIZES: Final = {"second": 60, "minute": 60, "hour": 24, "day": 31, "month": 12, "weekday": 7}
 _NICKNAMES: Final = {
     "@hourly": "0 * * * *",
     "@daily": "0 0 * * *",
@@ -44,6 +46,16 @@ def require_schedule(schedule: object, timezone: object) -> None:
         next_slot(schedule, timezone, 0)
     except (CronSimError, ValueError) as error:
         raise InvalidInput(f'{schedule!r} is not a cron schedule like "0 2 * * *": {error}.') from None
+
+
+def require_fitting_steps(schedule: str) -> None:
+    """Only of definitions: a schedule that an older release stored goes on as it ran."""
+    for (unit, size), field in zip(_FIELD_SIZES.items(), fields(schedule), strict=True):
+        if (step := max(map(int, re.findall(r"/(\d+)", field)), default=0)) > size:
+            raise InvalidInput(
+                f"{schedule!r} would not run every {step} {unit}s, since a step starts again after {size}. "
+                'Use the next field, as "0 */2 * * *" does for every 120 minutes, or give each time a job of its own.'
+            )
 
 
 def zone_name(timezone: str) -> str:

@@ -79,10 +79,11 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         if self.limit_by is not None and require_label(self.limit_by, "`limit_by`") and self.limit is None:
             raise InvalidInput("`limit_by` needs a `limit`, such as `limit = 1`.")
         if self.schedule is not None:
-            from bucketlog.jobs.cron import require_schedule
+            from bucketlog.jobs.cron import require_fitting_steps, require_schedule
             from bucketlog.jobs.ledger.submit import encode_args
 
             require_schedule(self.schedule, self.timezone)
+            require_fitting_steps(self.schedule)
             encode_args(self.args)
 
     def retry_delay_s(self, failures: int) -> float:

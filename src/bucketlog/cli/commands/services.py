@@ -106,6 +106,7 @@ async def work(session: Session) -> int:
                 config=args.config,
                 control=control,
                 on_event=on_event,
+                json_output=session.console.is_json,
             )
         outcomes = asdict(report)
         obstacles = [f"Could not start {name!r}. {reason}" for name, reason in outcomes.pop("cannot_start").items()]

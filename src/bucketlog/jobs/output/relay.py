@@ -13,6 +13,7 @@ from itertools import chain
 from typing import Final
 
 from bucketlog.jobs.model import WorkControl
+from bucketlog.jobs.output.json_events import JsonEvents, as_events
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.threads import in_thread
 from bucketlog.standard_streams import is_open_stream, write_all
@@ -32,7 +33,8 @@ _KILLED: Final = b"\n[processes that the job left running were killed here, with
 class Echo:
     """One runner's standard error. A slow reader slows the jobs that print, and one that has stalled stops none."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_json: bool = False) -> None:
+        self.is_json = is_json
         self._changed = threading.Condition()
         self._unwritten: deque[bytes] = deque()
         self._is_writing = False  # the first of those
@@ -109,13 +111,22 @@ class Echo:
     def _has_stalled(self) -> bool:
         return time.monotonic() - self._moved_at > _STALLED_S
 
+    def _print(self, data: bytes) -> None:
+        if not self.is_json:
+            return _print(data)
+        data, start = as_events(data.decode()) if data is _LEFT_OUT else data, 0
+        while start < len(data):  # whole lines, since the log is written beside them
+            end = data.rfind(b"\n", start, start + select.PIPE_BUF) + 1 or data.index(b"\n", start) + 1
+            _print(data[start:end])
+            start = end
+
     def _write_all(self) -> None:
         with self._changed:
             data = self._unwritten[0]
         while data:
             with suppress(OSError):
                 if is_open_stream(2):
-                    _print(data)
+                    self._print(data)
             with self._changed:
                 self._written += len(self._unwritten.popleft())
                 self._moved_at = time.monotonic()
@@ -127,8 +138,9 @@ class Echo:
 class Relay:
     """The pipe that one attempt prints into. A job that prints nothing is spared the thread."""
 
-    def __init__(self, transcript: Transcript, echo: Echo) -> None:
+    def __init__(self, transcript: Transcript, echo: Echo, id: str) -> None:
         self._transcript, self._echo = transcript, echo
+        self._events = JsonEvents(id) if echo.is_json else None
         self._reading, self.writing = os.pipe()
         self._loop = asyncio.get_running_loop()
         self._ended = self._loop.create_future()
@@ -162,7 +174,7 @@ class Relay:
         try:
             in_thread(partial(self._carry, first)).add_done_callback(self._end)
         except RuntimeError:  # no thread is to be had just now
-            self._echo.write(self._transcript.write(first))
+            self._pass_on(first)
             self._loop.add_reader(self._reading, self._on_readable)
 
     def _read(self) -> bytes:
@@ -174,10 +186,14 @@ class Relay:
 
     def _carry(self, first: bytes) -> None:
         for chunk in chain([first], iter(self._read, b""), [b""]):
-            position = self._echo.write(self._transcript.write(chunk, is_last=not chunk))
+            position = self._pass_on(chunk)
             while not (self._has_exited or self._echo.wait_for(position - _AHEAD_BYTES, _LOOK_S)):
                 pass
         self._echo.wait_for(position, _LAST_OUTPUT_WAIT_S)  # so that it comes before the news of the job's end
+
+    def _pass_on(self, chunk: bytes) -> int:
+        masked = self._transcript.write(chunk, is_last=not chunk)
+        return self._echo.write(self._events.of(masked, is_last=not chunk) if self._events else masked)
 
     def _end(self, _: object = None) -> None:
         os.close(self._reading)

@@ -88,12 +88,12 @@ class Executor:
     """Runs the code of one runner's jobs."""
 
     def __init__(
-        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool
+        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool, echo: Echo
     ) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._control = control
-        self.echo, self.block_watch = Echo(), block_watch
+        self.echo, self.block_watch = echo, block_watch
         self._async_in_threads = async_in_threads
         self._bystander: subprocess.Popen[bytes] | None = None
 
@@ -115,7 +115,7 @@ class Executor:
                 result_file.unstarted.touch()
             bystander = self._living_bystander()
             result_file.bystander.write_text(str(bystander.pid))
-            relay = Relay(ending.transcript, self.echo)
+            relay = Relay(ending.transcript, self.echo, job.id)
         except OSError as error:
             raise CannotStart(f"Could not prepare its process: {error}.") from error
         child = [python, "-Pum", _FUNCTION_CHILD, definition.function, str(result_file.unstarted)]

@@ -33,6 +33,7 @@ from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
 from bucketlog.jobs.output import output
 from bucketlog.jobs.output.outbox import Outbox
+from bucketlog.jobs.output.relay import Echo
 from bucketlog.jobs.runner import installation, roll_call
 from bucketlog.jobs.runner.attempt import LiveAttempt, Phase, RunnerParts
 from bucketlog.jobs.runner.block_watch import BlockWatch
@@ -92,6 +93,7 @@ async def work(
     max_jobs: int | None = None,
     control: WorkControl | None = None,
     on_event: Callable[[WorkEvent], object] | None = None,
+    json_output: bool = False,
 ) -> WorkReport:
     """Put a runner together, and run it until it is drained, stopped or, if asked, idle."""
     require_number(concurrency, "concurrency", 1, MAX_CONCURRENCY, whole=True)
@@ -112,7 +114,7 @@ async def work(
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
     renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
-    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads)
+    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads, Echo(json_output))
     outbox = Outbox(checkout)
     shared = executor, reporter, readiness, board, cancels, outbox
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, *shared)
