@@ -15,6 +15,7 @@ from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 TTL = 10
+FINISH_WAIT_S = 10 * 30  # for which a finished job waits for its runner, at the default TTL
 
 
 class Steps(list):
@@ -386,7 +387,7 @@ async def test_on_minio_a_runner_that_can_neither_commit_nor_read_spares_gives_u
     world.bucket.inject("internal", None, "lineages/", client="holder")
     for prefix in "head", "inbox/":
         world.bucket.inject("internal", "PUT", prefix, client="holder")
-    for number in range(100):
+    for number in range(100 + FINISH_WAIT_S // 2):
         await db.put("k", number)
         await asyncio.sleep(2)
     assert len(starts) == 2
@@ -402,7 +403,7 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(w
     world.bucket.inject("internal", None, "lineages/", client="holder")
     for prefix in "head", "inbox/":
         world.bucket.inject("internal", "PUT", prefix, client="holder")
-    for number in range(150):
+    for number in range(150 + FINISH_WAIT_S // 2):
         await db.put("k", number)
         await asyncio.sleep(2)
     assert outcomes(await db.jobs.wait("one", 2)) == ["lost", "done"]
@@ -435,7 +436,7 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_all_its_ended_jobs_tog
     world.bucket.inject("internal", None, "lineages/", client="holder")
     for prefix in "head", "inbox/":
         world.bucket.inject("internal", "PUT", prefix, client="holder")
-    for number in range(100):
+    for number in range(100 + FINISH_WAIT_S // 2):
         await db.put("k", number)
         await asyncio.sleep(2)
     assert len(starts) == 32
