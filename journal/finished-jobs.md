@@ -24,7 +24,7 @@ On the simulated bursty link, at a TTL of 30 s, it saved no run where the link s
 In one run each of 16 settings (5 to 30 kB/s, 0.3 or 1 MB, with and without MD5 ETags), the same nine ran twice with and without it.
 
 The first version marked up to ten regained leases. Those nine jobs then ended after 440 to 5,430 s, against 131 to 476 s with no wait. So a runner now marks
-new leases only for ten TTLs after it first tries to regain one.
+new leases only for ten TTLs after it first tries to regain one, and they end after 440 to 1,384 s.
 
 ## Cost
 
