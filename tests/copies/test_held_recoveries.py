@@ -9,7 +9,7 @@ from copies.test_rival_rounds import in_step
 from spare_helpers import older_put, older_store
 from upkeep_helpers import joined_records, records
 
-from bucketlog import Conflict, Diverged, Error, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol import encoding
 from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog_lab.simulation import virtual
@@ -75,17 +75,20 @@ async def test_a_recovery_to_a_named_place_keeps_the_write_at_its_second_try(wor
     assert set(await records((await start_at(world, "c", to)).db)) == {"first", "saved"}
 
 
-@pytest.mark.parametrize("errand", ["put", "gc", "move"])
+@pytest.mark.parametrize("errand", ["join", "sync", "put", "gc", "move"])
 @virtual
-async def test_nothing_builds_on_a_killed_recovery_that_lacks_the_write(world, errand):
-    _, operator, recovering, swap = await save_under_a_held_swap(world)
+async def test_nothing_shows_or_builds_on_a_killed_recovery_that_lacks_the_write(world, errand):
+    saver, operator, recovering, swap = await save_under_a_held_swap(world)
     await kill_after_its_swap(world, operator, recovering, swap)
-    db = (reader := await world.start("reader", follow=False)).db
-    errands = {"put": lambda: db.put("unsaved", 1), "gc": lambda: db.gc(keep_history=0), "move": lambda: db.move(NEW)}
+    errands = {
+        "join": lambda: world.start("reader"),
+        "sync": saver.db.sync,
+        "put": lambda: saver.db.put("unsaved", 1),
+        "gc": lambda: saver.db.gc(keep_history=0),
+        "move": lambda: saver.run(saver.db.move(NEW)),
+    }
     with pytest.raises(Unavailable, match="bucketlog recover"):
-        await reader.run(errands[errand]())
-    with pytest.raises(Diverged, match="Nothing was recovered"):
-        await recover_to(reader, None)
+        await errands[errand]()
     await recover_to(await world.start("operator", follow=False), None)
     assert set(await joined_records(world)) == {"first", "saved"}
 
@@ -203,7 +206,7 @@ async def test_a_release_that_does_not_check_the_end_mark_refuses_the_head_of_a_
 async def test_a_recovery_does_not_offer_to_discard_a_store_that_reopened_during_its_survey(world):
     (saver, operator), head = await in_step(world, "saver", "operator")
     world.bucket.delete("head")
-    survey = world.bucket.inject("hold", "LIST", "lineages/", client="operator")
+    survey = world.bucket.inject("hold", "LIST", "lineages/", client="operator", when=lambda key: key == "lineages/")
     recovering = asyncio.ensure_future(recover_to(operator, NEW))
     await survey.reached()
     operator.pause()

@@ -398,7 +398,7 @@ async def test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_com
     with World(tuning=ON_REQUEST) as world:
         [stale] = await idle(world, "stale")
         a, b = await forked(world, 1, 0)
-        world.bucket.may_write = lambda _, key: key != "head"
+        world.bucket.may_write = lambda _, key: key != names.TRAIL  # any later, and it would stop the store
         with pytest.raises(Error):
             await recover_to(a, None, timeout=2)
         world.bucket.may_write = None

@@ -6,7 +6,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST, joined_records, recover
 
 from bucketlog import Conflict, Diverged, HistoryGone, InvalidInput
-from bucketlog.resets import recovery
+from bucketlog.resets import plan
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -61,7 +61,7 @@ async def test_a_recovery_starts_above_the_lost_ones_of_release_0_4_0(monkeypatc
         a, b = [await world.start(name, follow=False) for name in "ab"]
         await b.db.put("shared", 1)
         with monkeypatch.context() as older_release:
-            older_release.setattr(recovery, "commit_before", as_released)
+            older_release.setattr(plan, "commit_before", as_released)
             lost = [await recover_and_write(world, a) for _ in range(5)][-1]
         assert await recover_and_write(world, b) > lost
 
@@ -101,7 +101,7 @@ async def test_its_lineage_shows_that_a_commit_was_lost_with_two_recoveries(is_n
             await recover_and_write(world, a)
         lost = await a.db.put("lost", 1)
         if is_number_given_again:  # as when the dates fall just so
-            monkeypatch.setattr(recovery, "commit_before", lambda *_: lost.commit - 2)
+            monkeypatch.setattr(plan, "commit_before", lambda *_: lost.commit - 2)
         assert (await recover_and_write(world, b) == lost.commit) == is_number_given_again
         began_at = true_time()
         with pytest.raises(HistoryGone, match=lost.lineage):

@@ -4,11 +4,12 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import NEW, recover_to
+from copies.places import HOME, NEW, open_places, recover_to
+from copies.test_held_recoveries import kill_after_its_swap
 from copies.test_left_out import idle
-from upkeep_helpers import joined_records
+from upkeep_helpers import head_of, joined_records
 
-from bucketlog import Diverged, Unavailable
+from bucketlog import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import recovery_mark
 from bucketlog_lab.simulation import virtual
@@ -59,15 +60,14 @@ async def land_late(world, *twists, to=None, is_killed=True):
     return a, b
 
 
-TWISTS = [None, "the loser is behind", "an earlier recovery left its mark", "the anchor is lost too"]
+BEHIND, MARKED, NO_ANCHOR = "the loser is behind", "an earlier recovery left its mark", "the anchor is lost too"
+TWISTS = [(), (BEHIND,), (MARKED,), (NO_ANCHOR,), (BEHIND, NO_ANCHOR), (MARKED, NO_ANCHOR)]
 
 
 @pytest.mark.parametrize("twist", TWISTS)
 @virtual
 async def test_the_late_swap_of_a_killed_recovery_hides_no_write_of_the_one_that_won(world, twist):
-    a, b = await land_late(world, twist)
-    with suppress(Unavailable):
-        await b.db.sync()
+    a, b = await land_late(world, *twist)
     with pytest.raises(Unavailable, match="recover"):
         await b.db.put("owner", "b", if_absent=True)
     await recover_to(a, None)
@@ -77,22 +77,72 @@ async def test_the_late_swap_of_a_killed_recovery_hides_no_write_of_the_one_that
 @pytest.mark.parametrize("twist", TWISTS)
 @virtual
 async def test_a_loser_that_was_only_paused_starts_again_and_keeps_the_write(world, twist):
-    await land_late(world, twist, is_killed=False)
+    await land_late(world, *twist, is_killed=False)
     assert set(await joined_records(world)) == {"k", "owner"}
 
 
+@pytest.mark.parametrize("twist", TWISTS)
+@pytest.mark.parametrize("reader", ["a member", "a joiner", "one that may not write"])
 @virtual
-async def test_a_checkout_that_followed_the_loser_does_not_recover_without_the_write(world):
-    _, b = await land_late(world)
+async def test_no_read_shows_the_late_swap(world, reader, twist):
+    _, b = await land_late(world, *twist)
+    if reader == "one that may not write":
+        world.bucket.inject("denied", "PUT", client="b")
     with pytest.raises(Unavailable, match="recover"):
-        await b.db.put("owner", "b", if_absent=True)
-    with pytest.raises(Diverged, match="Recover in a checkout that has them"):
-        await recover_to(b, None)
+        await (world.start("joiner") if reader == "a joiner" else b.db.sync())
+    world.bucket.heal()
+    await recover_to(b, None)
+    assert set(await joined_records(world)) == {"k", "owner"}
+
+
+@pytest.mark.parametrize("twist", [(), (MARKED,), (BEHIND,), (MARKED, NO_ANCHOR)])
+@virtual
+async def test_the_late_swap_starts_no_second_store_if_the_winner_went_elsewhere(world, twist):
+    a, b = await land_late(world, *twist, to=NEW)
+    with suppress(Unavailable):
+        assert not await b.db.put("owner", "b", if_absent=True)
+    assert open_places(world) == [NEW] and (await a.db.get("owner")).value == "a"
+
+
+async def killed_after_its_swap(world):
+    """Gives another checkout."""
+    a, b = await idle(world, "a", "b")
+    await a.db.put("k", 1)
+    world.bucket.delete(names.HEAD)
+    swap = world.bucket.inject("hold", "PUT", names.HEAD, client="a")
+    recovering = asyncio.ensure_future(recover_to(a, None))
+    await swap.reached()
+    await kill_after_its_swap(world, a, recovering, swap)
+    assert not world.bucket.read(names.recovery_claim(1))
+    return b
 
 
 @virtual
-async def test_the_late_swap_starts_no_second_store_if_the_winner_went_elsewhere(world):
-    a, b = await land_late(world, to=NEW)
+async def test_a_reader_makes_a_killed_recovery_count_and_one_that_may_not_write_waits_for_that(world):
+    b = await killed_after_its_swap(world)
+    world.bucket.inject("denied", "PUT", client="b")
     with pytest.raises(Unavailable):
-        await b.db.put("owner", "b", if_absent=True)
-    assert (await a.db.get("owner")).value == "a"
+        await b.db.sync()
+    await world.start("reader", follow=False)
+    assert (await b.db.sync()).commit > 10**12
+
+
+@pytest.mark.parametrize("fault", ["rots", "cannot be read", "is lost"])
+@virtual
+async def test_a_store_is_read_and_recovered_again_after_a_claim(world, fault):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    world.bucket.delete(names.HEAD)
+    await recover_to(a, None)
+    key = names.recovery_claim(1)
+    if fault == "cannot be read":
+        world.bucket.inject("internal", "GET", key)
+    world.bucket.write(key, b"rot") if fault == "rots" else world.bucket.delete(key)
+    assert set(await joined_records(world)) == {"k"}
+    world.bucket.delete(names.HEAD)
+    if fault == "cannot be read":
+        with pytest.raises(Unavailable, match=f"--without {HOME}/{key}"):
+            await recover_to(a, None, timeout=3)
+    await recover_to(a, None, without=[f"{HOME}/{key}"], timeout=3)
+    assert await a.db.put("later", 1)
+    assert head_of(world).index.lineages[-1].number == (1 if fault == "is lost" else 2)

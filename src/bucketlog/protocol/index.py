@@ -33,6 +33,7 @@ class Lineage(Struct, frozen=True, array_like=True):
     went_back_to: int = 0  # the commit whose records it started from
     # After a rollback, the bucket may have given these rounds to commits that the recovery left out.
     disputed_rounds: tuple[int, int] | None = None  # first and last
+    number: int = 0  # of a recovery, among those at its place; before format 4 they had none
 
 
 class SnapshotRef(Struct, frozen=True, array_like=True):

@@ -34,6 +34,7 @@ _NAMED_BY_ROUND: Final = re.compile(
     rf"|(?:{HEARTBEATS}|{RENEWALS}){_ROUND}-[0-9a-f]{{16}}"
     rf"|{ANSWERS}{_ROUND}-[0-9a-f]{{32}}"
 )
+RECOVERY_CLAIM: Final = re.compile(rf"{LINEAGES}recoveries/[0-9]+")
 LINEAGE_NOTE: Final = re.compile(rf"{LINEAGES}[0-9a-f]{{16}}/(origin|opened)")
 EARLIER_HEAD: Final = re.compile(rf"{LINEAGES}earlier/{_ROUND}")
 SHARED_OUTPUT: Final = re.compile(rf"{OUTPUTS}([0-9a-f]{{32}})/([0-9]{{15}})/(end|[0-9]{{6}})")  # job and generation
@@ -53,6 +54,10 @@ def origin(lineage: bytes) -> str:
 
 def opened(lineage: bytes) -> str:
     return f"{LINEAGES}{lineage.hex()}/opened"
+
+
+def recovery_claim(number: int) -> str:
+    return f"{LINEAGES}recoveries/{number}"
 
 
 def spare(lineage: bytes, round: int, chain: bytes) -> str:

@@ -19,11 +19,5 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     time: float  # when the round was built, by the bucket's clock
 
 
-class Origin(Position, frozen=True, array_like=True, gc=False):
-    """The position from which a recovery was begun."""
-
-    anchor_round: int | None = None  # from before it looked at `head`; release 0.3.0 states none
-
-
 def genesis(store_id: bytes, lineage: bytes, time: float) -> Position:
     return Position(store_id, lineage, 0, 0, sha256(store_id + lineage).digest()[:16], bytes(16), 0, time)

@@ -14,6 +14,7 @@ With the first two it is *secured*, and may be built on. So a round that has a s
 stored while `head` could still be swapped.
 
 Where the server may accept two swaps, a round needs both before it enters a copy, so no read shows a rival.
+On any server, a recovery's round enters a copy only once that recovery counts.
 """
 
 import asyncio
@@ -39,7 +40,7 @@ from bucketlog.protocol.places import is_end_mark, stop_notice, unsaved_notice
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
-from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, overtaken_notice, settle_recovery
+from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, has_opened, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import take_back_if_erased
 from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
 from bucketlog.tasks import stop
@@ -109,12 +110,14 @@ class Confirmer:
     async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None) -> None:
         """For a reply that is about to be applied."""
         client, head = self._client, found.head
+        if head and head.recovered_end:  # its numbers are its own, so it has no rival
+            return None if held and held.position == head.position else await self._require_counted(head, etag)
         frames = head.frames if head and found.step is Step.RESTORE else found.frames
         if not (frames and may_swap_twice(client.bucket)):
             return
         frame = frames[-1]
         if head:
-            if not head.names_spares_ahead or head.recovered_end:  # a recovery's numbers are its own
+            if not head.names_spares_ahead:
                 return
             home, lineage_before = head.index.home, parent_lineage(head, frame)
         elif held:
@@ -126,6 +129,12 @@ class Confirmer:
         makers_until = client.env.now() + _READERS_PATIENCE_S
         async with AsyncExitStack() as checks:
             await self._require_no_rival(frame, lineage_before, etag, checks, makers_until, _Role.READER, may_stop)
+
+    async def _require_counted(self, head: Head, etag: str) -> None:
+        client, home = self._client, head.index.home
+        is_live = home and home.is_live_at(client.bucket.url)  # a backup is made only of one that counts
+        if head.index.lineages[-1].number and is_live and not await has_opened(client, head):
+            await self._settle_recovery(head, etag, may_stop=not original_of(client.bucket, home, self._folder))
 
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
         async with AsyncExitStack() as checks:
@@ -141,7 +150,10 @@ class Confirmer:
     ) -> None:
         """A spare that it stores is checked for an erasure while the caller goes on, and `checks` waits for that."""
         if frame.is_reset and not is_own and frame.chain != self._secured:
-            await self._settle_recovery(frame)
+            # Before its round has a spare, which would tell a later recovery that the store went on from it.
+            known = self._replica.known
+            seen_etag = known.etag
+            await self._settle_recovery(known.head or await _answered(self._current_head()), seen_etag)
         makers_until, role = self._replica.known.advanced_at + _MAKERS_TIME_S, _Role.MAKER if is_own else _Role.WRITER
         await self._require_no_rival(frame, lineage_before, etag, checks, makers_until, role)
 
@@ -202,15 +214,13 @@ class Confirmer:
             advice="Run `bucketlog recover`, which finds them.",
         )
 
-    async def _settle_recovery(self, frame: Frame) -> None:
-        """Before its round has a spare, which would tell a later recovery that the store went on from it."""
-        etag = (known := self._replica.known).etag
-        head = known.head or await _answered(self._current_head())
+    async def _settle_recovery(self, head: Head, etag: str, may_stop: bool = True) -> None:
         if not await _answered(settle_recovery(self._client, head)):
-            with suppress(Unavailable):  # the next writer tries again
-                await self._client.swap(names.HEAD, await overtaken_notice(self._client, head), etag)
-            raise Unavailable(
-                "The store took a write while it was being recovered, and `head` lacks it",
+            if may_stop:
+                with suppress(Unavailable):  # the next writer tries again
+                    await self._client.swap(names.HEAD, await overtaken_notice(self._client, head), etag)
+            raise RivalRound(
+                "The store took a write or another recovery while it was being recovered, and `head` lacks it",
                 advice="Run `bucketlog recover`, which finds it.",
             )
 

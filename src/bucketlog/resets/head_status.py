@@ -11,7 +11,8 @@ from bucketlog.errors import Corrupt, JoinRefused, LeaseLost
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, FORMATS, Kind, envelope_start, kind_of, unwrap_first
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, Home, forward_in, handover_in
+from bucketlog.protocol.places import RECOVERING_NOTICE, Forward, Home, forward_in, handover_in, is_reservation
+from bucketlog.protocol.position import Position
 from bucketlog.stored_log.spares import rival_of_last
 
 _MISSES_TO_BELIEVE = 4
@@ -157,6 +158,17 @@ async def replace_head(
         if unanswered is not None and reply.hint not in (Hint.RACED, Hint.MISSING, Hint.DENIED, Hint.UNSENT):
             unanswered.append(reply)
     return reply.etag if isinstance(reply, Stored) else None
+
+
+async def keep_head(client: BucketClient, held: Position, body: bytes) -> str | None:
+    """Beside its segments, where any later recovery finds it.
+
+    It is named below the new floor, so it stays as long as all else that the recovery leaves behind.
+    """
+    if not body or is_reservation(body) or body.startswith(RECOVERING_NOTICE):
+        return None
+    await client.create(key := names.new_object("heads", held, client.env.random), body)
+    return key
 
 
 def forward_between(old: Bucket, new: Bucket, round: int) -> Forward:

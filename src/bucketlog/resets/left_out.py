@@ -165,10 +165,14 @@ class LeftOut:
 
     @property
     def _are_older_recoveries(self) -> bool:
-        return all(branch.is_older_recovery for branch in self._branches)
+        """Such a recovery may also have stored the spare of its last round."""
+        branches = self._branches
+        return any(it.is_older_recovery for it in branches) and all(
+            it.is_older_recovery or it.is_unproven for it in branches
+        )
 
     def __str__(self) -> str:
-        if self._branches and self._are_older_recoveries:
+        if self._are_older_recoveries:
             return (
                 f"{self._branches[0].url} holds the snapshot of an earlier recovery, from an older state than this "
                 "checkout's, not all of whose commits are known to be in this checkout"

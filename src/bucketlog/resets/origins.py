@@ -9,7 +9,6 @@ from functools import partial
 from typing import TypeVar
 
 from msgspec import Struct
-from msgspec.structs import asdict
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Listed
@@ -17,7 +16,7 @@ from bucketlog.errors import Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
 from bucketlog.protocol.index import Lineage
-from bucketlog.protocol.position import Origin, Position
+from bucketlog.protocol.position import Position
 
 T = TypeVar("T")
 
@@ -27,10 +26,9 @@ class Opening(Struct, frozen=True, array_like=True):
     first: Position | None = None  # after a recovery's own round
 
 
-async def state_origin(client: BucketClient, lineage: bytes, made_from: Position, anchor_round: int) -> None:
+async def state_origin(client: BucketClient, lineage: bytes, made_from: Position) -> None:
     """Stores the position that a lineage is made from, before a recovery uploads its snapshot."""
-    origin = Origin(**asdict(made_from), anchor_round=anchor_round)
-    await client.create(names.origin(lineage), wrap(Kind.CENSUS, made_from.store_id, lineage, pack(origin)))
+    await client.create(names.origin(lineage), wrap(Kind.CENSUS, made_from.store_id, lineage, pack(made_from)))
 
 
 async def state_opening(client: BucketClient, store_id: bytes, opening: Opening) -> None:

@@ -15,6 +15,7 @@ from bucketlog.protocol import names
 from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs
 from bucketlog.resets.succession import Place, look_at
 from bucketlog.resets.survey import RecoverySurvey
+from bucketlog.resets.waivers import Waivers
 
 
 class JobOutputs(NamedTuple):
@@ -28,7 +29,7 @@ class JobOutputs(NamedTuple):
 async def output_source(checkout: Checkout, server: BucketClient, url: str) -> Place:
     require_general_purpose(url)
     async with aclosing(server.at(url)) as client:
-        place = await look_at(client, server, checkout.folder)
+        place = await look_at(client, server, checkout.folder, Waivers())
     if place.found.store_id != checkout.store_id:
         raise InvalidInput(f"{url} holds no backup or copy of this store, so nothing was recovered.")
     return place

@@ -94,14 +94,14 @@ class Salvage:
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
             stored_at = self._listed.get(names.opened(lineage), self._listed[key]).modified
             self.opened_at[lineage] = min(stored_at, self.opened_at.get(lineage, stored_at))
-        last = max((round for key, round in named.items() if _is_segment(key) or "/snapshots/" in key), default=0)
+        last = max((round for key, round in named.items() if is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:
             """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
             if unsaved_notice(named[key], key) in heads:
                 return False
             is_newer = named[key] == last or self._listed[key].modified + _DATE_ROUNDING_S >= held.time
-            may_be_rival = named[key] == held.round and ("/heads/" in key or _is_segment(key))
+            may_be_rival = named[key] == held.round and ("/heads/" in key or is_segment(key))
             return named[key] > held.round or (is_newer and not is_sound) or may_be_rival
 
         notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
@@ -145,7 +145,7 @@ class Salvage:
 
         with suppress(Unavailable):  # it only spares a refusal
             stored = await self._stored_keys()
-            keys = [key for key in stored if _is_segment(key) and (names.round_of(key) or 0) > round]
+            keys = [key for key in stored if is_segment(key) and (names.round_of(key) or 0) > round]
             await run_each(sorted(keys, key=lambda key: -stored[key].size), note)
             stretches += await read_stretches(self._client, self._checkout.store_id)
         for stretch in sorted(stretches, key=lambda stretch: -stretch.last_round):
@@ -184,15 +184,14 @@ class Salvage:
         def decode(data: bytes) -> list[Frame]:
             if is_end_mark(data):
                 self._note_forward(data)
-                return []
-            return decode_frames(unwrap(Kind.SEGMENT, self._checkout.store_id, data))
+            return rounds_in(self._checkout.store_id, data)
 
         return await self._client.read(key, decode)
 
     async def _note_object(self, key: str) -> None:
         is_kept_head = "/heads/" in key  # its rounds may go on past its name
         async with self._unless_lost(key, (names.round_of(key) or 0) + is_kept_head):
-            if _is_segment(key):
+            if is_segment(key):
                 await self._note_segment(key)
             elif "/snapshots/" in key:
                 await self._note_snapshot(key)
@@ -371,8 +370,12 @@ class Salvage:
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
 
 
-def _is_segment(key: str) -> bool:
+def is_segment(key: str) -> bool:
     return "/segments/" in key and not key.endswith(names.outline_of(""))
+
+
+def rounds_in(store_id: bytes, segment: bytes) -> list[Frame]:
+    return [] if is_end_mark(segment) else decode_frames(unwrap(Kind.SEGMENT, store_id, segment))
 
 
 def _intact_frames(data: bytes) -> list[Frame]:

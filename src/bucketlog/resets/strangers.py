@@ -19,7 +19,5 @@ async def require_no_strangers(client: BucketClient) -> None:
 
 
 def _is_ours(key: str) -> bool:
-    is_named = names.round_of(key) is not None or names.SHARED_OUTPUT.fullmatch(key) or _PASSING_KEYS.fullmatch(key)
-    return key in _FIXED_KEYS or bool(
-        is_named or names.LINEAGE_NOTE.fullmatch(key) or names.EARLIER_HEAD.fullmatch(key)
-    )
+    patterns = names.SHARED_OUTPUT, names.LINEAGE_NOTE, names.EARLIER_HEAD, names.RECOVERY_CLAIM, _PASSING_KEYS
+    return key in _FIXED_KEYS or names.round_of(key) is not None or any(each.fullmatch(key) for each in patterns)

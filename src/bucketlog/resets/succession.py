@@ -18,9 +18,12 @@ from bucketlog.resets.head_status import HeadStatus, examine, forward_between, i
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.waivers import Waivers
 from bucketlog.stored_log.end_marks import mark_end, read_end_mark
+from bucketlog.stored_log.recovery_claims import claim
 
 # Given a client of a place, its `head` at the survey, and the one that is about to be replaced.
 Replacing = Callable[[BucketClient, HeadStatus, HeadStatus], Awaitable[object]]
+# Given a client of a place that is closed, its `head` at the survey, and the forwarding address.
+AfterClosing = Callable[[BucketClient, HeadStatus, bytes], Awaitable[object]]
 
 
 class Place(Struct, eq=False):
@@ -33,6 +36,7 @@ class Place(Struct, eq=False):
     awaited_after: int = -1  # the newest round of a forwarding address that leads here: even a copy may then open
     leads_on: bool = False  # its own forwarding address leads to a place that has been looked at
     unread: Unavailable | None = None  # why its `head`, which is listed, could not be read
+    number: int = 0  # of its next recovery
 
     def client(self) -> BucketClient:
         return self.server.at(self.url)
@@ -58,11 +62,28 @@ class Place(Struct, eq=False):
         return self.awaited_after >= 0 or not self.copy_of
 
 
-async def look_at(client: BucketClient, server: BucketClient, folder: Path, remembered: Home | None = None) -> Place:
+async def look_at(
+    client: BucketClient, server: BucketClient, folder: Path, waivers: Waivers, remembered: Home | None = None
+) -> Place:
     """`remembered` stands in for the home that a lost `head` named."""
     found = await examine(client)
+    if (number := await next_number(client, waivers)) > 1:
+        found = await examine(client)  # the last recovery may have landed since, and be taking writes
     home = found.home or (None if found.forward else remembered)
-    return Place(server, client.bucket.url, found, original_of(client.bucket, home, folder))
+    return Place(server, client.bucket.url, found, original_of(client.bucket, home, folder), number=number)
+
+
+async def next_number(client: BucketClient, waivers: Waivers) -> int:
+    """If it is taken after all, the recovery's claim fails."""
+    number = 1
+    while True:
+        try:
+            if not await client.listed(names.recovery_claim(number)):
+                return number
+        except Unavailable as error:
+            await client.listed(names.HEAD)  # which raises in an outage
+            waivers.do_without(client, names.recovery_claim(number), error)
+        number += 1
 
 
 class Predecessors:
@@ -71,8 +92,9 @@ class Predecessors:
     It asks only the two servers that the user has named.
     """
 
-    def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient) -> None:
+    def __init__(self, checkout: Checkout, origin: BucketClient, to: BucketClient, waivers: Waivers) -> None:
         self._checkout = checkout
+        self._waivers = waivers
         self._origin = origin  # of the checkout's own place, wherever its client has been sent since
         self._to = to
         self._servers = {client.bucket.endpoint: client for client in (to, origin)}
@@ -141,7 +163,7 @@ class Predecessors:
     async def _look_at(self, url: str, server: BucketClient, remembered: Home | None = None) -> Place:
         """It is no copy if it takes writes under any name of its server, though not under the one in use."""
         async with aclosing(server.at(url)) as client:
-            place = await look_at(client, server, self._checkout.folder, remembered)
+            place = await look_at(client, server, self._checkout.folder, self._waivers, remembered)
         if (home := place.found.home) and home.is_live_at(url) and any(map(home.lists, self._names_of(server))):
             place.copy_of = None
         return place
@@ -210,8 +232,8 @@ class Predecessors:
         held: Position,
         round: int,
         before_replacing: Replacing,
+        after_closing: AfterClosing,
         fences: Sequence[Fence],
-        waivers: Waivers,
     ) -> None:
         """Give it a forwarding address."""
         async with aclosing(place.client()) as old:
@@ -229,25 +251,31 @@ class Predecessors:
                 await retry.pause()
                 if (found := await examine(old)).body != body and not is_same_state(place.found, found):
                     raise Conflict(f"Someone else has just moved or recovered {place.url}, so nothing was recovered.")
-            rival = await mark_ends(old, held, found if found.head else place.found, body, waivers)
-            await self._yield_to_rival(old, place, rival)
-            await _keep_address(old, held, forward)
+            await self._finish_closing(old, place, found if found.head else place.found, held, body, after_closing)
 
-    async def finish_closings(
-        self,
-        held: Position,
-        waivers: Waivers,
-        require_no_late_round: Callable[[BucketClient, HeadStatus, Position], Awaitable[object]],
-    ) -> None:
+    async def finish_closings(self, held: Position, after_closing: AfterClosing) -> None:
         """Of the places that an earlier try has closed, which may have died just afterwards."""
         for place in self.places:
             if (forward := place.found.forward) and forward.round >= held.round and not place.must_be_closed:
                 async with aclosing(place.client()) as old:
-                    mark = closed_head(held.store_id, forward, Handover())
-                    rival = await mark_ends(old, held, place.found, mark, waivers)
-                    await self._yield_to_rival(old, place, rival)
-                    await _keep_address(old, held, forward)
-                    await require_no_late_round(old, place.found, held)
+                    address = closed_head(held.store_id, forward, Handover())
+                    await self._finish_closing(old, place, place.found, held, address, after_closing)
+
+    async def _finish_closing(
+        self, old: BucketClient, place: Place, last: HeadStatus, held: Position, address: bytes, then: AfterClosing
+    ) -> None:
+        await self._yield_to_rival(old, place, await mark_ends(old, held, last, address, self._waivers))
+        owner = address
+        try:
+            owner = await claim(old, place.number, address)
+        except Unavailable as error:
+            self._waivers.do_without(old, names.recovery_claim(place.number), error)
+        if not forward_in(owner):
+            raise Conflict(f"Someone else has just recovered {place.url}, so nothing was recovered.")
+        await self._yield_to_rival(old, place, owner)
+        # So that nobody recovers the store there if `head` is lost.
+        await old.create(names.new_object("heads", held, old.env.random), address)
+        await then(old, place.found, address)
 
     async def _yield_to_rival(self, old: BucketClient, place: Place, mark: bytes) -> None:
         """Its maker may open the place that an end mark leads to, even if the forwarding address was lost."""
@@ -267,11 +295,6 @@ class Predecessors:
         is_ours = found.forward and leads_to(old.bucket, found.forward, self._to.bucket)
         if is_ours and (await examine(self._to)).is_backup:
             await old.swap(names.HEAD, mark, found.replaces)
-
-
-async def _keep_address(old: BucketClient, held: Position, forward: Forward) -> None:
-    """So that nobody recovers the store there if `head` is lost."""
-    await old.create(names.new_object("heads", held, old.env.random), closed_head(held.store_id, forward, Handover()))
 
 
 async def mark_ends(client: BucketClient, held: Position, replaced: HeadStatus, mark: bytes, waivers: Waivers) -> bytes:

@@ -32,7 +32,7 @@ from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.old_heads import last_replaced_head, may_hide_a_lost_head
 from bucketlog.resets.salvage import Salvage
 from bucketlog.resets.second_names import may_be_live
-from bucketlog.resets.succession import Place, Predecessors, look_at
+from bucketlog.resets.succession import Place, Predecessors, look_at, next_number
 from bucketlog.resets.targets import require_unused, was_going_to
 from bucketlog.resets.waivers import Unread, Waivers, options_for, unread
 from bucketlog.snapshots.reports import Recovery, spell_span
@@ -63,7 +63,8 @@ class RecoverySurvey:
         self._target_url = (to or origin).bucket.url
         self.is_target_new = False  # the store neither is there nor was going there
         self.waivers = waivers
-        self.predecessors = Predecessors(checkout, origin, to or origin)
+        self.number = 0  # that the recovery must claim at its place
+        self.predecessors = Predecessors(checkout, origin, to or origin, waivers)
         self._surveyed: list[Place] = []
         self.to_close: list[Place] = []
         self.salvage = Salvage(checkout, waivers)
@@ -83,7 +84,8 @@ class RecoverySurvey:
 
     async def here(self) -> HeadStatus:
         bucket, remembered = self._client.bucket, remembered_home(self._checkout)
-        found = (place := await self._look_here(remembered)).found
+        place = await self._look_here(remembered)
+        found, self.number = place.found, place.number
         if found.forward:
             advice = (
                 f"`bucketlog sync` follows it. If it is lost there, run `bucketlog recover --to {found.forward.url}`."
@@ -127,17 +129,21 @@ class RecoverySurvey:
     async def _look_here(self, remembered: Home | None) -> Place:
         client = self._client
         try:
-            return await look_at(client, self._origin, self._checkout.folder, remembered)
+            return await look_at(client, self._origin, self._checkout.folder, self.waivers, remembered)
+        except Unread:
+            raise
         except Unavailable as error:
             if (guess := await guess_at_head(client)) is None:
                 raise
             self.waivers.do_without(client, names.HEAD, error)
-        return Place(self._origin, client.bucket.url, guess, self.original_of(remembered))
+        number = await next_number(client, self.waivers)
+        return Place(self._origin, client.bucket.url, guess, self.original_of(remembered), number=number)
 
     async def elsewhere(self, to: BucketClient, backup: Place | None) -> HeadStatus:
         """It leaves the checkout's client at the new place. `backup` gives no commits: it may be a rehearsal's."""
         checkout, earlier, is_own = self._checkout, self.predecessors, is_same_address(self._origin.bucket, to.bucket)
-        found = (target := await look_at(to, to, checkout.folder, remembered_home(checkout) if is_own else None)).found
+        target = await look_at(to, to, checkout.folder, self.waivers, remembered_home(checkout) if is_own else None)
+        found, self.number = target.found, target.number
         if found.store_id not in (None, checkout.store_id):
             raise occupied(to.bucket, "another store")
         force = self.waivers.force
@@ -224,6 +230,16 @@ class RecoverySurvey:
                 " Objects there may hold ERASED values, which stay until `bucketlog gc --keep-history 0` is run."
             )
 
+    @property
+    def is_at_a_former_home(self) -> bool:
+        """Whether the store may have taken writes at the recovery's place."""
+        return not self.is_elsewhere or self.predecessors.has_met_target
+
+    @property
+    def due_purge(self) -> Purge | None:
+        """None once commits are left out, since the older objects may be their last copy."""
+        return self.purge if self.left_out.commit is None else None
+
     def original_of(self, home: Home | None) -> Home | None:
         return original_of(self._client.bucket, home, self._checkout.folder)
 
@@ -242,7 +258,7 @@ class RecoverySurvey:
         for place in self._surveyed:
             if not (place.is_live or place.unread):
                 async with aclosing(place.client()) as client:
-                    if (await look_at(client, place.server, self._checkout.folder, None)).is_live:
+                    if (await look_at(client, place.server, self._checkout.folder, self.waivers)).is_live:
                         raise Conflict(f"{place.url} takes writes again, so nothing was recovered.")
 
     def require_nothing_lost(self) -> None:

@@ -17,8 +17,9 @@ from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, kind_of
 from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
-from bucketlog.protocol.places import RECOVERING_NOTICE, STOP_NOTICE, Forward, forward_in, handover_in
+from bucketlog.protocol.places import OVERTAKEN, RECOVERING_NOTICE, STOP_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.records import SYSTEM
+from bucketlog.stored_log.recovery_claims import claim_of
 from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.checker.history import EXPIRY
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -43,6 +44,7 @@ class Witness:
         self._head: Head | None = None
         self._head_before: Head | None = None
         self._rival: Head | None = None  # with a second round of one number, which only MinIO accepts
+        self._unclaimed: dict[bytes, bytes] = {}  # each recovery's `head`, by the claim that would make it count
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
         self._needed: set[str] = set()
@@ -64,7 +66,17 @@ class Witness:
             if key.startswith("output/") and SECRET.encode() in body:
                 self._stage.fail("secret shared", f"{key} holds the value of a secret variable")
             self._log_rival_if_it_wins(place, key, body)
-        elif self._is_next_head(place, body) and not self._is_rival(head := HeadBytes(body).whole()):
+            if names.RECOVERY_CLAIM.fullmatch(key) and (counted := self._unclaimed.pop(body, None)):
+                self._on_head(place, counted)
+        elif kind_of(body) == Kind.FRONT and _is_recovery(body):  # the checker objects if it is shown before it counts
+            self._unclaimed[claim_of(HeadBytes(body).header.position)] = body
+        elif self._unclaimed and body.startswith(STOP_NOTICE) and OVERTAKEN.encode() in body:
+            self._stage.reached["recovery overtaken"] += 1
+        else:
+            self._on_head(place, body)
+
+    def _on_head(self, place: VirtualBucket, body: bytes) -> None:
+        if self._is_next_head(place, body) and not self._is_rival(head := HeadBytes(body).whole()):
             self._log_round(place, head)
 
     def _log_round(self, place: VirtualBucket, head: Head) -> None:
