@@ -79,10 +79,11 @@ async def rolled_back(world):
 async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded():
     with World() as world:
         a, b = await rolled_back(world)
-        world.bucket.inject("internal", "PUT", "head")
-        with pytest.raises(OutcomeUnknown):
+        world.bucket.inject("internal", "PUT", "lineages/trail")  # any later, and it would stop the store
+        with pytest.raises(Unavailable):
             await recover_to(a, None, timeout=3)
         world.bucket.heal()
+        assert holding(world.bucket)
         await b.run(erase(b.db))
         assert not holding(world.bucket)
 

@@ -166,10 +166,8 @@ class LeftOut:
     @property
     def _are_older_recoveries(self) -> bool:
         """Such a recovery may also have stored the spare of its last round."""
-        branches = self._branches
-        return any(it.is_older_recovery for it in branches) and all(
-            it.is_older_recovery or it.is_unproven for it in branches
-        )
+        others = [each for each in self._branches if not each.is_older_recovery]
+        return len(others) < len(self._branches) and all(each.is_unproven for each in others)
 
     def __str__(self) -> str:
         if self._are_older_recoveries:
