@@ -972,7 +972,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loch-04](loch-04-jobs-are-dated-early.md) | jobs are dated up to 2 s early, so `--since` misses them | fixed |
 | [loch-05](loch-05-pending-job-deleted-under-a-commit.md) | a commit that submits a pending id is saved with no job, if that one is deleted first | fixed |
 | [loch-06](loch-06-reading-back-fills-the-link.md) | a runner filled its own link with copies of its result, so a finished job ran again | fixed |
-| [mend-01](mend-01-late-swap-of-a-killed-recovery.md) | the late swap of a killed recovery hides the writes of the one that won | partly fixed |
+| [mend-01](mend-01-late-swap-of-a-killed-recovery.md) | the late swap of a killed recovery hides the writes of the one that won | fixed |
 | [mere-01](mere-01-typed-read-undoes-rounding.md) | a typed read undoes the type's own rounding, and passes its bounds | fixed |
 | [mere-02](mere-02-long-number-under-a-respelled-key.md) | a typed read refuses a long number under a key that is a time or a UUID | fixed |
 | [mere-03](mere-03-second-loop-over-raw-batches.md) | a second loop over `raw_batches()` gave no records | fixed |
@@ -1001,7 +1001,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [race-04](race-04-unread-segment-stops-an-upgrade.md) | one unreadable old segment stops `upgrade` | fixed |
 | [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | fixed |
 | [race-06](race-06-move-from-an-emptied-place.md) | upgrade` records no move from a place that was emptied | fixed |
-| [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | open |
+| [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | fixed |
 | [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
 | [sieve-02](sieve-02-overtaken-mover-stops-the-store.md) | a second run of a move back stopped a healthy store | fixed |
 | [sound-01](sound-01-only-writers-date-is-behind.md) | jobs start late if the only writing machine's date is behind | partly fixed |
@@ -1089,6 +1089,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | fixed |
 | [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | fixed |
 | [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | fixed |
+| [ahead-01](ahead-01-rival-of-a-round-without-a-spare.md) | a recovery that is ahead of the spares loses a write that is saved while it runs | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | open |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |

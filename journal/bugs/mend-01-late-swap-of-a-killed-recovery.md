@@ -1,6 +1,6 @@
 # mend-01: the late swap of a killed recovery hides the writes of the one that won
 
-State: partly fixed
+State: fixed
 
 Found by: the developer `mend`, a model, on the virtual bucket.
 
@@ -19,20 +19,11 @@ winner's. A checkout that has followed the loser is told to recover in another.
 - The anchor has passed the fork since the recovery began. Its `origin` states the anchor's round, from before it looked
   at `head`. That also shows a winner with another fork, and one whose mark's name was taken.
 
-Still open:
-
-- Reads do not check a recovery's round, so they lack the winner's writes until a write or a recovery stops the store.
-- Writers go on if neither sign is there. The mark tells nothing if the forks differ or an earlier recovery left one.
-  The anchor tells nothing if it was lost too, or if the winner went elsewhere.
-
 Tried: A reader called `is_overtaken` before it showed a recovery that had not opened. The test of reads then passed. But
 `test_nothing_builds_on_a_killed_recovery_that_lacks_the_write` failed, since it needs a checkout that has joined such a
 `head`. It is not adopted: only `tests/copies` has run on it, and it does nothing if neither sign is there.
 
-Left to try: `origin` could list the lineages that had opened, and readers could check it too. That takes a listing of
-all of `lineages/`.
+Second fix: Those signs left reads unchecked, and writers too if the anchor was lost or the winner went elsewhere. Now a recovery counts only once it
+owns `lineages/recoveries/n`, and readers check that. The anchor's sign is deleted. See [the rules of recovery](../rules-of-recovery.md).
 
-Cost: A recovery reads the anchor a few more times. In an outage it takes up to a tenth of its timeout longer to fail.
-It also counts as overtaken if the other recovery saved nothing.
-
-Test: `tests/copies/test_rival_recoveries.py`. What is open is in `tests/known_issues/test_open_recoveries.py`.
+Tests: `tests/copies/test_rival_recoveries.py`, and `tests/resets/test_rival_recoveries_on_minio.py`.

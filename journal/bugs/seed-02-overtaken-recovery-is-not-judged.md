@@ -1,6 +1,6 @@
 # seed-02: the simulation cannot judge a recovery that a write overtook
 
-State: open
+State: fixed
 
 Found by: one of 500 fresh mixed seeds, 910313 at e2868d4.
 
@@ -10,8 +10,6 @@ and stopped the store for another, as it should.
 Cause: The simulation allows a stop notice only after a rival round. With that notice allowed, it objects that the second
 recovery left out the first one's commit. So the rest of that run is unjudged.
 
-Tried: No more than that.
+Fix: The simulation logs a recovery only when its claim is stored, which is when it counts. The checker objects if one is shown before that.
 
-Left to try: Take an overtaken recovery out of the simulation's log, as a rival that loses is.
-
-Test: none. It takes a seed, and any change of timing moves that.
+Test: `test_the_simulation_judges_a_recovery_that_was_overtaken`, in `tests/lab/simulation/test_overtaken_recoveries.py`.

@@ -17,7 +17,7 @@ from upkeep_helpers import (
     spares_in,
 )
 
-from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable, Unfinished
+from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -405,13 +405,13 @@ async def test_the_snapshot_of_an_unfinished_recovery_does_not_outrank_later_com
         await fill(b.db, 10, prefix="since")
         await b.db.snapshot()
         if history == "collected":
-            with pytest.raises(Unfinished, match="history is erased"):  # that snapshot is too new to delete
-                await b.db.gc(keep_history=0)
+            await b.db.gc(keep_history=0)  # which deletes that snapshot
         expected = await records(b.db)
         world.bucket.delete("head")
-        with pytest.raises(Diverged, match="earlier recovery"):  # it holds a write that the rollback took
-            await recover_to(stale, None)
-        await recover_to(stale, None, discard=True)
+        if history == "kept":
+            with pytest.raises(Diverged, match="earlier recovery"):  # it holds a write that the rollback took
+                await recover_to(stale, None)
+        await recover_to(stale, None, discard=history == "kept")
         assert await joined_records(world) == expected
 
 
