@@ -172,7 +172,7 @@ async def test_a_write_whose_task_a_callback_started_is_not_the_handles(world):
     db, tasks = (await world.start("a")).db, []
     await db.put("k", 1)
     with pytest.raises(Conflict):
-        await (handle := db.write()).commit(delete=keys(), submit=[], at_least={"absent": 1})
+        await (handle := db.write()).commit(delete=keys(), at_least={"absent": 1})
     assert await tasks[0] == 1
     assert not await handle.settle()
 

@@ -8,10 +8,9 @@ import os
 import sys
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, suppress
 from functools import partial, wraps
-from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, cast, overload
 
 from bucketlog.api.database import AsyncDatabase, AsyncDatabaseHandle, when_dropped
 from bucketlog.api.jobs import AsyncJobLedger
@@ -26,7 +25,7 @@ from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
-from bucketlog.checkout import Collected
+from bucketlog.checkout import CLOSED, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
 from bucketlog.history.events import Event
 from bucketlog.leases.fences import running_jobs
@@ -134,8 +133,11 @@ class WriteHandle(_RecordWrites):
         except Error:
             if not self._inner._is_closed:
                 raise
-        with ThreadPoolExecutor(1) as other:  # the database's loop has gone, and this thread may be running another
-            return other.submit(asyncio.run, self._inner.settle()).result()
+        try:
+            self._inner.settle().send(None)  # the loop has gone, but with a closed database it waits for nothing
+        except StopIteration as ended:
+            return cast(Outcome, ended.value)
+        raise Error(CLOSED)
 
 
 class Writes(_RecordWrites):
