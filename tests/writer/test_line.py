@@ -263,6 +263,26 @@ async def test_a_commit_that_plans_its_jobs_again_after_a_conflict_keeps_its_pla
     assert (await db.get("k")).value == 2
 
 
+@pytest.mark.parametrize("has_rival", [False, True])
+@pytest.mark.parametrize("is_in_commit", [False, True])
+@virtual
+async def test_submissions_whose_ids_are_taken_meanwhile_share_rounds(world, is_in_commit, has_rival):
+    def submit(db, n):
+        job = {"name": "job", "id": f"j{n * has_rival}"}
+        return db.commit(put={"last": n}, submit=[job]) if is_in_commit else db.jobs.submit(**job)
+
+    laptop, rival = await beside_two_writers(world), await world.start("rival")
+    world.bucket.inject("latency", "PUT", client="laptop", seconds=0.2)
+    began_at, calls = true_time(), [laptop.spawn(submit(laptop.db, n)) for n in range(100)]
+    await asyncio.gather(*(rival.spawn(rival.db.jobs.submit("job", f"j{n}")) for n in range(100 * has_rival)))
+    ends = await asyncio.gather(*calls)
+    assert true_time() - began_at < 3
+    if is_in_commit:
+        assert [end.commit for end in ends] == sorted(end.commit for end in ends)
+    else:
+        assert [end.created for end in ends] == [not has_rival] + [False] * 99
+
+
 async def in_own_line(db, call):
     with db.line():
         return await call

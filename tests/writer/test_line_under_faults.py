@@ -56,7 +56,7 @@ def call_of(db, n, random, returned):
         lambda: db.commit(put={f"many/{at}": n for at in range(2100)}, message=message): 0.7,
         lambda: db.commit(delete_prefix=["many/"], put={key: n}, message=message): 1,
         lambda: db.delete_prefix(random.choice(["own/", "many/"]), message=message): 1,
-        lambda: db.commit(put={key: n}, submit=[{"name": "job"}], message=message): 1,
+        lambda: db.commit(put={key: n}, submit=[{"name": "job", "id": f"j{n // 20}"}], message=message): 3,
         lambda: db.transact(function, message=message): 2,
     }
     [call] = random.choices(list(kinds), list(kinds.values()))

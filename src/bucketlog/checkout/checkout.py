@@ -564,7 +564,7 @@ class Checkout:
                 raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
             max_staleness_s = 0
         if (place := self._place()).is_linked:  # it was to be the call's one commit
-            place.leave()
+            place.end(None)
         return None
 
     async def plan_in_line(self, plan: Callable[[LocalView], T], max_staleness_s: float | None) -> T:

@@ -25,6 +25,7 @@ from bucketlog.replica.log import Log
 from bucketlog.tasks import Flag
 from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite
+from bucketlog.writer.verdicts import refusal
 from bucketlog.writer.vocabulary import WaitingWrite
 
 CLOSED = "This database is closed. Open it again."
@@ -256,8 +257,10 @@ class PendingWrites:
         for write in self.waiting():
             if error := write.lost_lease():
                 write.withdraw(error)
-            if write.place:
-                write.look_ahead(write.place)
+            if place := write.place:
+                if write.may_be_replanned and place.ahead and write.request and write.seen == at:
+                    self._withdraw_if_outdated(write, write.request, at)
+                write.look_ahead(place)
             if write.stage is Stage.UNSENT and write.request and not write.refusal:
                 write.prepare(at, partial(self._new_id, at, write.id))
                 is_current = self._replica.known.confirmed_by > write.head_requests_before
@@ -272,12 +275,23 @@ class PendingWrites:
 
     def _refuse_if_unmet(self, write: Write, request: Request, at: Position) -> None:
         """Without a round, since nothing of it can land, and that head was current after it began."""
-        if (view := self._local.view()).position == at and (refusal := Judge(view, at).refusal(request)):
-            write.refusal = Decision(write.id, refusal[0], at.commit, at.lineage, at.round, refusal[1])
+        if refused := self._refusal_at(at, write.id, request):
+            write.refusal = refused
             if self._log.is_confirmed(at):
                 write.note_confirmed(at.round)
             else:
                 self._work.set()
+
+    def _withdraw_if_outdated(self, write: Write, request: Request, at: Position) -> None:
+        """Its call plans again now. If each of a line waited for its own conflict, they would take a round each."""
+        plan = Request(expect=[each for each in request.expect if each[0].startswith(SYSTEM)], lineage=at.lineage)
+        with suppress(NotFetched):
+            if refused := self._refusal_at(at, write.id, plan):
+                write.withdraw(refusal(refused, plan))
+
+    def _refusal_at(self, at: Position, id: bytes, request: Request) -> Decision | None:
+        unmet = (view := self._local.view()).position == at and Judge(view, at).refusal(request)
+        return Decision(id, unmet[0], at.commit, at.lineage, at.round, unmet[1]) if unmet else None
 
     def _new_id(self, at: Position, dead_id: bytes) -> bytes:
         """Its window doubles, or a writer whose posts take longer than a window to arrive would never be heard."""
