@@ -77,7 +77,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Expiry](expiry.md) | How old a record is, and who deletes it | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work), and leases [share heartbeats](shared-heartbeats.md). |
-| [Failing safe](failing-safe.md) | Which leases a write is under when nothing has labelled it | |
+| [Failing safe](failing-safe.md) | Which leases a write is under when nothing has labelled it | A loss can [no longer be forgotten](losses-are-never-forgotten.md). |
+| [A loss is never forgotten](losses-are-never-forgotten.md) | Why `forget_lost_leases` went, how the log settles an unanswered release, and what the search for leases costs | |
 | [Renewals](renewals.md) | Why they have a thread | A runner's now have [a process](renewer.md). |
 | [The renewer](renewer.md) | Why one process renews a runner's leases. It replaces the stand-in of the bugs standin, wraps, shift and relief. | |
 | [Admission](admission.md) | Why a runner that is short of CPU takes fewer jobs | It takes them all, and they [share a heartbeat](shared-heartbeats.md). |

@@ -1,6 +1,7 @@
 """Fixtures for every test: a guard that keeps S3 clients on this machine, the test store, and MinIO."""
 
 import os
+import resource
 import shutil
 import signal
 import tempfile
@@ -10,7 +11,7 @@ from pathlib import Path
 import hypothesis
 import pytest
 
-from bucketlog.leases.holder_limit import set_limit
+from bucketlog.leases import holder_limit
 from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.store import SECRET_KEY, LocalStore
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
@@ -136,4 +137,5 @@ def seaweedfs(no_cloud):
 @pytest.fixture(autouse=True)
 def under_no_earlier_lease():
     """The programs of one test are no work of the leases that another lost in this process."""
-    set_limit("no holder", 0)
+    if holder_limit.limit_of(os.getpid()):
+        resource.setrlimit(holder_limit._RLIMIT_LOCKS, [resource.getrlimit(holder_limit._RLIMIT_LOCKS)[1]] * 2)

@@ -708,7 +708,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [keel-09](keel-09-target-emptied-during-a-backup.md) | on MinIO, a backup or move whose target is emptied exits 0 | fixed |
 | [keel-10](keel-10-recovery-leaves-the-trail.md) | `recover --to` leaves the trail behind | fixed |
 | [keel-11](keel-11-page-decoded-for-each-key.md) | on demand, a large rewind could not land beside a writer | fixed |
-| [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | partly fixed |
+| [labels-01](labels-01-threads-that-start-unseen.md) | a thread that a lost block started unseen writes once the loss is forgotten | fixed |
 | [labels-02](labels-02-thread-escapes-by-its-own-lease.md) | a lost block's thread saves once it takes a lease of its own | fixed |
 | [lead-16](lead-16-calls-overrun-their-timeout.md) | a transaction can take about twice its timeout | fixed |
 | [lead-18](lead-18-block-writes-to-another-store.md) | a block writes to another store after its lease is lost | fixed |
@@ -927,7 +927,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [isle-02](isle-02-neighbour-cancels-a-slow-served-write.md) | a slow served commit is never answered beside a busy process of its checkout | fixed |
 | [isle-03](isle-03-task-that-ended-before-its-gather.md) | `write_ids` misses a write whose task ended before it was gathered | fixed |
 | [isle-04](isle-04-long-number-under-an-enum.md) | a typed read refuses a long number under an enum or a time, or in an array-like struct | fixed |
-| [isle-05](isle-05-gevent-links-escape.md) | gevent's callbacks of a lost block write once the loss is forgotten | partly fixed |
+| [isle-05](isle-05-gevent-links-escape.md) | gevent's callbacks of a lost block write once the loss is forgotten | fixed |
 | [isle-06](isle-06-rounded-keys.md) | a typed read rounds the keys of a `dict[float, ...]` | fixed |
 | [isle-07](isle-07-held-export-is-stale.md) | `export --held` gives records that have been changed or deleted | fixed |
 | [isle-08](isle-08-stopped-serve-delays-every-command.md) | a `serve` that is stopped during a write adds 2 s to every later command | fixed |
@@ -989,9 +989,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ness-08](ness-08-second-pass-leaves-late-uploads.md) | a second pass leaves late output, and late uploads from before a recovery | fixed |
 | [oxbow-01](oxbow-01-gather-names-a-returned-write.md) | a later `gather` names a write that had already returned | fixed |
 | [oxbow-03](oxbow-03-write-slows-with-its-waiters.md) | an async write blocks its loop if thousands of tasks await its task | fixed |
-| [oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md) | forget_lost_leases()` refuses unrelated plain greenlets for good | partly fixed |
+| [oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md) | forget_lost_leases()` refuses unrelated plain greenlets for good | fixed |
 | [oxbow-05](oxbow-05-listing-awaited-after-a-loop.md) | a listing that was awaited after a loop gave `[]` | fixed |
-| [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md) | a program that was started outside every block, and cannot see its holder's file, is not fenced | open |
+| [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md) | a program that was started outside every block, and cannot see its holder's file, is not fenced | fixed |
 | [pond-01](pond-01-small-put-passes-a-burst.md) | on a narrow uplink, a small put passes its process's earlier burst | fixed |
 | [pond-02](pond-02-overlapping-writes-out-of-order.md) | overlapping writes of one process land out of order | fixed |
 | [pond-03](pond-03-short-wait-before-a-grant.md) | lock -w 1` takes 27 s if an outage begins just before its grant is sent | fixed |

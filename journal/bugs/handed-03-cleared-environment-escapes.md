@@ -47,4 +47,4 @@ ancestors, limits and files, and see the same bucket. So any rule that refuses t
 after any loss. A further trace, such as the hard limit or a keyring, would only be one more to drop.
 
 That does not cover a program that was started outside every block and cannot see the file, since it still has the limit. That is
-open as [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md).
+fixed as [oxbow-06](oxbow-06-older-sandboxed-program-escapes.md).

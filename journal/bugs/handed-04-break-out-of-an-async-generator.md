@@ -20,6 +20,6 @@ A later tester, a model, found that the caller's own first write is refused too 
 (closing-03).
 
 In 0.3.0: The caller's task and the block's are made from the same context by the same call, and the block's must be
-refused. So this is in the [manual](../../docs/leases.md#writes-that-are-refused-although-they-are-unrelated), and
+refused. So this is in the [manual](../../docs/leases.md#the-end-of-a-block), and
 `test_a_task_that_starts_after_a_break_out_of_a_generator_writes_only_if_that_was_closed` in
 `tests/leases/test_lost_leases.py` requires it.

@@ -1,6 +1,6 @@
 # isle-05: gevent's callbacks of a lost block write once the loss is forgotten
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `isle`, a model. 0.3.0 has it too.
 
@@ -14,14 +14,14 @@ Tried: Wrapping `Greenlet.link` or `SpawnedLink`, as `Future.add_done_callback` 
 which refuse a new attribute. Refusing for good all that the hub starts would also refuse every request of a gevent
 server after one loss.
 
-Fix: When a loss is forgotten, a link that is running is marked as any plain greenlet is. Those that still wait on a
+Fix in 0.4.0: When a loss is forgotten, a link that is running is marked as any plain greenlet is. Those that still wait on a
 greenlet of the lost block are wrapped, so that they are marked as they run, along with what they spawn.
 
 Cost: An unrelated link that is running at that moment is refused.
 
-Test: `test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgotten` in
-`tests/leases/test_work_of_lost_blocks.py`.
+Left open in 0.4.0: A link that the block adds to something that it did not spawn, and that runs only after the call. Nothing records who
+added a link. Marking all that wait would refuse for good each worker that a supervisor's link starts again.
 
-Still open: A link that the block adds to something that it did not spawn, and that runs only after the call. Nothing records who
-added a link. Marking all that wait would refuse for good each worker that a supervisor's link starts again. The test of
-this is in `tests/known_issues/test_open_label_bugs.py`.
+Fix: [A loss is never forgotten](../losses-are-never-forgotten.md), so a link is refused whoever added it. The wrapping of links is gone.
+
+Test: `test_a_lost_blocks_thread_or_callback_of_any_kind_is_refused` in `tests/leases/test_work_of_lost_blocks.py`.

@@ -22,9 +22,11 @@ write then looks the same as the first job's own. The manual promises that such 
 so saving it would let a cancelled job's work through.
 
 In 0.3.0: [Fences now fail safe](../failing-safe.md), so the refusal lasts until `db.forget_lost_leases()`. It is now in the
-[manual](../../docs/leases.md#writes-that-are-refused-although-they-are-unrelated), and
+[manual](../../docs/leases.md#pools-and-threads), and
 `test_cancelling_one_job_refuses_only_the_bare_threads_that_may_have_had_its_work` in `tests/leases/test_lost_leases.py`
 requires it.
+
+In 0.5.0: The refusal [lasts for good](../losses-are-never-forgotten.md), and such a thread can write with `job.put`.
 
 Still open: That refusal can fail a sound job. By the argument above, no fix exists. The test of this is in
 `tests/known_issues/test_open_untraced_work.py`.

@@ -1,6 +1,6 @@
 # labels-01: a thread that a lost block started unseen writes once the loss is forgotten
 
-State: partly fixed
+State: fixed
 
 Found by: a developer, a model, while fixing loss-87.
 
@@ -15,18 +15,15 @@ Tried: loss-87 labels all that has a hook or can be wrapped. `greenlet.greenlet`
 reports only switches, which need not come from the block that made the greenlet. Refusing every unlabelled thread for
 good would undo `forget_lost_leases()`.
 
-Fix: `forget_lost_leases()` searches the heap, if `greenlet` is loaded and a lease was lost. Each plain greenlet that exists
+Fix in 0.4.0: `forget_lost_leases()` searches the heap, if `greenlet` is loaded and a lease was lost. Each plain greenlet that exists
 then counts as the lost block's, unless it made that call or left the block. So do all of gevent's, if gevent was loaded
 after the block began.
 
 Cost: One pass over the heap for each loss that is forgotten. An older plain greenlet is refused too, which is
 [oxbow-04](oxbow-04-forgetting-refuses-unrelated-greenlets.md).
 
-Test: `test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_one_do_not` in
-`tests/leases/test_work_of_lost_blocks.py`.
-
-Still open: A thread that C starts, a greenlet of another subclass such as eventlet's, and a plain greenlet that is made after
-the call or takes a lease of its own. The test of this is in `tests/known_issues/test_open_label_bugs.py`.
+Left open in 0.4.0: A thread that C starts, a greenlet of another subclass such as eventlet's, and a plain greenlet that is made after
+the call or takes a lease of its own.
 
 A fix may exist for those. On Linux, a thread that the block starts is new in `/proc/self/task`, and inherits its creator's timer slack. A tester
 told it from an older C thread in both ways. Neither has been tried in the product, and nothing has been tried for subclasses of `greenlet`.
@@ -34,5 +31,9 @@ told it from an older C thread in both ways. Neither has been tried in the produ
 One case cannot be observed: a callback that is queued to an older C worker looks the same whether the block or an unrelated thread
 queued it. The manual says to drop such work before the call.
 
-Not chosen: Refusing every such thread that exists at the call. Those include the request threads of uWSGI and mod_wsgi, and
+Not chosen then: Refusing every such thread that exists at the call. Those include the request threads of uWSGI and mod_wsgi, and
 all of eventlet's workers, so one lost lease would stop those programs until they restart.
+
+Fix: [A loss is never forgotten](../losses-are-never-forgotten.md), so no thread has to be found. The search of the heap is gone.
+
+Test: `test_a_lost_blocks_thread_or_callback_of_any_kind_is_refused` in `tests/leases/test_work_of_lost_blocks.py`.

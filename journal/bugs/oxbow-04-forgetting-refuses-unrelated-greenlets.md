@@ -1,6 +1,6 @@
 # oxbow-04: `forget_lost_leases()` refuses unrelated plain greenlets for good
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `oxbow`, a model.
 
@@ -9,14 +9,17 @@ refused, also under a new lease and after making that call itself. 0.3.0 saves t
 
 Cause: labels-01's fix marks every plain greenlet, and took that guess for knowledge that the lost block had started it.
 
-Fix: A mark refuses only what the unforgotten loss did, so nothing under a lease of the greenlet's own. A greenlet that
+Fix in 0.4.0: A mark refuses only what the unforgotten loss did, so nothing under a lease of the greenlet's own. A greenlet that
 makes the call loses its guessed marks.
 
 Cost: A plain greenlet or link of the lost block can write under a lease of its own, as it can before the call.
 
-Test: `test_forgetting_a_loss_refuses_no_greenlet_that_has_its_own_lease_or_forgets_it_too` in `tests/leases/test_work_of_lost_blocks.py`.
+Left open in 0.4.0: An unrelated plain greenlet with no lease stays refused after another's call, and so does a gevent link that is running at
+that moment.
 
-Still open: An unrelated plain greenlet with no lease stays refused after another's call, and so does a gevent link that is running at
-that moment. The test is in `tests/known_issues/test_open_label_bugs.py`.
+Not chosen then: Undoing labels-01's fix. That bug saves a stale write, where this one loses nothing.
 
-Not chosen: Undoing labels-01's fix. That bug saves a stale write, where this one loses nothing.
+Fix: [A loss is never forgotten](../losses-are-never-forgotten.md), and no greenlet is marked. An unrelated one is still refused outside a lease, now by the rule
+that holds for every thread. `open(fenced=False)` spares it.
+
+Test: `test_a_plain_greenlet_writes_after_a_loss_only_under_a_lease_or_unfenced` in `tests/leases/test_work_of_lost_blocks.py`.

@@ -1,6 +1,6 @@
 # oxbow-06: a program that was started outside every block, and cannot see its holder's file, is not fenced
 
-State: open
+State: fixed
 
 Found by: the tester `oxbow`, a model, by reading.
 
@@ -9,7 +9,10 @@ still has the holder's limit, so it can be told from a user's own command.
 
 Cause: A missing file refuses only a program that was started under a lease or an unforgotten loss.
 
-Not chosen: Refusing whenever a trace leads to no file. That would refuse all that a holder starts in a sandbox, even if no lease
+Not chosen then: Refusing whenever a trace leads to no file. That would refuse all that a holder starts in a sandbox, even if no lease
 is ever lost. It is a trade, and no proof.
 
-Test: `test_an_older_program_that_cannot_see_its_holders_file_is_fenced` in `tests/known_issues/test_open_untraced_work.py`.
+Fix: The trade is taken, as part of [one rule](../losses-are-never-forgotten.md). Any program with a holder's limit needs that holder's
+file. One that started before the first lease has no limit, which is handed-03.
+
+Test: `test_a_program_of_a_holder_needs_its_file` in `tests/leases/test_missing_holder_files.py`.

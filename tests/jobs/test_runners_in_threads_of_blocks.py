@@ -32,7 +32,6 @@ with contextlib.suppress(bucketlog.LeaseLost), db.lease("startup") as lease:
     if ending == "lost":
         db.break_lease("startup")
         lease.put("refused", 1)
-db.forget_lost_leases()
 has_left.set()
 runner.join()
 """

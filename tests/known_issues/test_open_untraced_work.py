@@ -18,16 +18,6 @@ with lost_block():
     late = f"while [ -e /proc/{os.getpid()}/fd/0 ]; do sleep 0.05; done; ulimit -Sx hard; exec {shlex.join(PUT)}"
     posix.system(shlex.join([*CLEARED, "setsid", "bash", "-c", late]) + " &")
 """
-# Deleting the file stands in for a sandbox with folders of its own.
-OLDER_AND_SANDBOXED = """
-from bucketlog.leases import ancestry, holder_files
-with db.lease("earlier"):
-    pass
-server = subprocess.Popen([*PUT[:2], "serve"], stdin=subprocess.PIPE)
-with lost_block():
-    os.unlink(holder_files.read_listing(ancestry.own_id()).path)
-    server.communicate(os.linesep.encode())
-"""
 UNDER_A_LOSER = """
 def job(_):
     print("started", flush=True)
@@ -61,12 +51,6 @@ def printed_by(cli, main):
 @ON_LINUX
 def test_a_program_that_cannot_find_its_holder_is_fenced(cli):
     expect(printed_by(cli, WITH_NO_TRACE) != ["saved"], "it wrote past a lost lease")
-
-
-@open_bug("oxbow-06")
-@ON_LINUX
-def test_an_older_program_that_cannot_see_its_holders_file_is_fenced(cli):
-    expect(printed_by(cli, OLDER_AND_SANDBOXED) != ["saved"], "it wrote past a lost lease")
 
 
 @open_bug("fences-17")

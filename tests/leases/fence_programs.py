@@ -342,21 +342,6 @@ def thread_around_an_inner_loss(db):
             db.break_lease("inner")
 
 
-def thread_around_a_forgotten_inner_loss(db):
-    thread_around_an_inner_loss(db)
-    db.forget_lost_leases()
-
-
-def thread_of_a_job_around_a_forgotten_inner_loss(db):
-    thread_of_a_job_around_an_inner_loss(db)
-    db.forget_lost_leases()
-
-
-def thread_inside_a_forgotten_loss(db):
-    thread_inside_an_inner_loss(db)
-    db.forget_lost_leases()
-
-
 def thread_of_a_job_around_an_inner_loss(db):
     def job(_):
         threading.Thread(target=write).start()
@@ -385,6 +370,7 @@ def loss_whose_release_is_not_confirmed(db):
         threading.Thread(target=write).start()
 
         async def fail(_):
+            await db._inner.break_lease("x")
             lease._lease.stop("it was released")
             raise bucketlog.Unavailable
 

@@ -86,12 +86,11 @@ def test_an_interrupted_end_of_a_block_stops_its_renewals_and_its_fence(db, endi
                 raise ZeroDivisionError
 
     store_id = db._inner._checkout.store_id.hex()
-    for step in interrupted_everywhere(work):
+    for _ in interrupted_everywhere(work):
         until(lambda: leases[-1].is_lost)
         assert not entered_blocks()
-        assert not [it for it in read_listing(own_id()).leases.values() if it.store_id == store_id]
-        db.forget_lost_leases()
-        assert not ambient_fences(db._inner._checkout), step
+        until(lambda: not [it for it in read_listing(own_id()).leases.values() if it.store_id == store_id])
+        until(lambda: not ambient_fences(db._inner._checkout))  # so it is no loss either
     db.put("k", 1)
     gc.collect()  # while its warnings are filtered
 

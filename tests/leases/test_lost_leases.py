@@ -1,4 +1,4 @@
-"""Once a process has lost a lease, its unlabelled writes are refused until it forgets the loss."""
+"""Once a process has lost a lease, its unlabelled writes are refused for good, and later blocks go on."""
 
 import asyncio
 import threading
@@ -7,10 +7,12 @@ from contextlib import aclosing, suppress
 from contextvars import Context
 
 import pytest
+from waiting import until
 
 import bucketlog
 import bucketlog.aio
 from bucketlog import LeaseLost
+from bucketlog.leases.blocks import losses
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -74,32 +76,22 @@ async def test_a_worker_that_is_fed_through_a_queue_saves_nothing_once_the_lease
                 return (await b.db.get("site")).value
 
         assert await b.run(take_over()) == "new"
-        a.db.forget_lost_leases()
-        await a.run(a.db.put("site", "unrelated"))
 
 
-def test_a_loss_refuses_every_checkout_of_its_store_until_it_is_forgotten(db, url, tmp_path_factory):
+def test_a_loss_refuses_every_checkout_of_its_store(db, url, tmp_path_factory):
     bucketlog.join(url, same := tmp_path_factory.mktemp("same"))
     bucketlog.init(f"{url}-2", other := tmp_path_factory.mktemp("other"))
     with bucketlog.open(same) as same_store, bucketlog.open(other) as other_store:
         lose(db)
-        with pytest.raises(LeaseLost, match=r"lost the lease 'x'.*db\.unfenced\(\).*db\.forget_lost_leases\(\)"):
+        with pytest.raises(LeaseLost, match=r"lost the lease 'x'.*under a lease or in `db\.unfenced\(\)`"):
             unlabelled(db.put, "k", 1)
         assert [unlabelled(is_saved, it) for it in (same_store, other_store)] == [False, True]
-        other_store.forget_lost_leases()
-        assert not unlabelled(is_saved, db)
-        same_store.forget_lost_leases()
-        assert unlabelled(is_saved, db)
 
 
-def test_the_thread_that_left_the_block_goes_on_with_what_it_starts_but_not_past_anothers_loss(db):
+def test_the_thread_that_left_the_block_is_refused_with_all_that_it_starts(db):
     with ThreadPoolExecutor(1) as pool:
-        lose(db, "first"), lose(db, "second")
-        assert is_saved(db) and in_new_thread(is_saved, db) and pool.submit(is_saved, db).result()
-        assert not unlabelled(pool.submit, is_saved, db).result()
-        unlabelled(lose, db, "anothers")
-        lose(db, "third")
-        assert not is_saved(db) and not in_new_thread(is_saved, db)
+        lose(db)
+        assert not (is_saved(db) or in_new_thread(is_saved, db) or pool.submit(is_saved, db).result())
 
 
 def test_a_later_block_and_its_threads_are_clear_of_a_loss(db):
@@ -120,17 +112,31 @@ def test_a_thread_that_was_started_unfenced_is_under_later_losses(db):
     assert saved == [False]
 
 
-def test_forgetting_frees_nothing_while_the_lost_block_is_open_and_no_later_loss(db):
-    with pytest.raises(LeaseLost), db.lease("x") as lease:
+def test_a_later_blocks_thread_is_clear_of_a_lost_block_that_runs_on(db):
+    def later():
+        with db.lease("y"):
+            return in_new_thread(is_saved, db)
+
+    with pytest.raises(LeaseLost), db.lease("x"):
         db.break_lease("x")
-        lease._lease.stop("it was broken")
-        db.forget_lost_leases()
-        assert not is_saved(db) and not unlabelled(is_saved, db)
-    assert unlabelled(is_saved, db)
-    with pytest.raises(LeaseLost), db.lease("y"):
-        db.forget_lost_leases()
-        db.break_lease("y")
-    assert not unlabelled(is_saved, db)
+        until(lambda: (None, db._inner._checkout.store_id.hex()) in losses)
+        assert unlabelled(later)
+        assert not (is_saved(db) or in_new_thread(is_saved, db) or unlabelled(is_saved, db))
+
+
+def test_a_later_jobs_thread_is_clear_of_a_cancelled_job_that_runs_on(db):
+    is_over, saved = threading.Event(), []
+
+    def cancelled(job):
+        with db.unfenced():
+            db.jobs.cancel(job.id)
+        is_over.wait(120)
+
+    db.jobs.submit("cancelled"), db.jobs.submit("later")
+    db.work({"cancelled": cancelled}, until_idle=True)
+    db.work({"later": lambda _: saved.append(in_new_thread(is_saved, db))}, until_idle=True)
+    is_over.set()
+    assert saved == [True]
 
 
 def test_cancelling_one_job_refuses_only_the_bare_threads_that_may_have_had_its_work(db):
@@ -159,11 +165,11 @@ def test_cancelling_one_job_refuses_only_the_bare_threads_that_may_have_had_its_
     db.work({"idle": idle, "load": load}, concurrency=2, until_idle=True, on_event=listen)
     assert saved == {"early": False, "own": True, "pool": True, "late": True, "listener": True}
     assert db.jobs.show("load").state == "done"
-    assert is_saved(db) and not unlabelled(is_saved, db)
+    assert not is_saved(db)
 
 
 @pytest.mark.parametrize("ending", ["timeout", "stop"])
-def test_the_caller_of_a_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, ending):
+def test_the_caller_of_a_runner_is_refused_like_a_job_whose_thread_outlasts_it(db, ending):
     control, is_over, saved = bucketlog.WorkControl(), threading.Event(), Future()
 
     def job(_):
@@ -175,13 +181,13 @@ def test_the_caller_of_a_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, e
     db.jobs.submit("slow")
     slow = bucketlog.JobDefinition(function=job, timeout=1 if ending == "timeout" else None)
     db.work({"slow": slow}, control=control, on_event=lambda event: event.kind == "started" or control.stop())
-    assert is_saved(db)
+    assert not is_saved(db)
     is_over.set()
-    assert not saved.result() and is_saved(db)
+    assert not saved.result() and not is_saved(db)
 
 
 @pytest.mark.parametrize("ending", ["cancel", "stop"])
-async def test_the_caller_of_an_async_runner_is_clear_of_a_job_whose_thread_outlasts_it(db, tmp_path, ending):
+async def test_the_caller_of_an_async_runner_is_refused_like_a_job_whose_thread_outlasts_it(db, tmp_path, ending):
     control, is_over = bucketlog.WorkControl(), threading.Event()
 
     def job(job):
@@ -193,26 +199,10 @@ async def test_the_caller_of_an_async_runner_is_clear_of_a_job_whose_thread_outl
         await runner.jobs.submit("slow")
         try:
             await runner.work({"slow": job}, control=control, until_idle=True)
-            assert await runner.put("k", 1)
+            with pytest.raises(LeaseLost):
+                await runner.put("k", 1)
         finally:
             is_over.set()
-
-
-@virtual
-async def test_an_async_runners_caller_is_clear_of_its_jobs_losses():
-    with World() as world:
-        db = (await world.start("a")).db
-
-        async def job(job):
-            with db.unfenced():
-                await db.jobs.cancel(job.id)
-            await asyncio.sleep(60)
-
-        await db.commit(submit=[{"name": "job"}] * 2)
-        await db.work({"job": job}, until_idle=True)
-        await db.put("k", 1)
-        with pytest.raises(LeaseLost):
-            await asyncio.create_task(db.put("k", 1), context=Context())
 
 
 @virtual
@@ -230,18 +220,6 @@ async def test_a_task_that_is_cancelled_in_its_release_loses_nothing():
         await db.put("k", 1)
         await asyncio.sleep(0.02)  # for the spare of its release
         assert holding.cancelled() and await db.leases() == []
-
-
-@virtual
-async def test_a_release_that_gets_no_answer_counts_as_a_loss():
-    with World() as world:
-        db = (await world.start("a")).db
-        async with db.lease("x"):
-            world.bucket.inject("outage", client="a")
-        world.bucket.heal()
-        await db.put("k", 1)
-        with pytest.raises(LeaseLost):
-            await asyncio.create_task(db.put("k", 1), context=Context())
 
 
 @virtual

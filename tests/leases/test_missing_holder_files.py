@@ -33,42 +33,47 @@ else:
         os.environ["SCRIPT"] = str(os.getpid())
         contextvars.Context().run(subprocess.Popen, [*PUT[:2], "work"], stderr=subprocess.PIPE).stderr.read()
     db.close()
-    while any(it.names(ancestry.own_id()) for it in holder_limit.others_limits()): pass  # its renewer is ending
+    while holder_limit.limit_for(ancestry.own_id()) in holder_limit.others_limits(): pass  # its renewer is ending
+"""
+OLDER_THAN_THE_BLOCK = """
+with db.lease("earlier"):
+    pass
+server = subprocess.Popen([*PUT[:2], "serve"], stdin=subprocess.PIPE)
+with lost_block():
+    os.unlink(path())
+    server.communicate(os.linesep.encode())
 """
 PROGRAMS = {
     "in a lost block": ("with lost_block(): os.unlink(path()); unlabelled()", "refused"),
     "after a loss": ("with lost_block(): pass\nos.unlink(path()); unlabelled()", "refused"),
     "an orphan of a lost block": ("with lost_block(): orphan(f'rm {path()}')", "refused"),
-    "its file was emptied": ("with lost_block(): orphan(f': > {path()}')", "saved"),
+    "its file was emptied": ("with lost_block(): orphan(f': > {path()}')", "refused"),
     "its holder ended well": ("with db.lease('x'): orphan()", "saved"),
     "it became a holder before its own ended well": (BECOMES_A_HOLDER, "saved"),
-    "its holder was of 0.3.0": ("holder_limit.set_limit('gone', 1); unlabelled()", "saved"),
     "labelled": ("with db.lease('x'): os.unlink(path()); subprocess.run(PUT)", "saved"),
     "unfenced": ("with lost_block(), db.unfenced(): os.unlink(path()); subprocess.run(PUT)", "saved"),
-    "after a release": ("with db.lease('x'): pass\nos.unlink(path()); unlabelled()", "saved"),
-    "after a forgotten loss": (
-        "with lost_block(): pass\ndb.forget_lost_leases(); os.unlink(path()); unlabelled()",
-        "saved",
-    ),
+    "after a release": ("with db.lease('x'): pass\nos.unlink(path()); unlabelled()", "refused"),
+    "an orphan from after a release": ("with db.lease('x'): pass\norphan()", "saved"),
+    "older than the lost block": (OLDER_THAN_THE_BLOCK, "refused"),
 }
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-def test_a_program_that_was_started_under_leases_needs_their_holders_file(outcomes, name):  # noqa: F811
+def test_a_program_of_a_holder_needs_its_file(outcomes, name):  # noqa: F811
     main, outcome = PROGRAMS[name]
     assert outcomes(main, START) == [outcome]
 
 
 def test_a_dead_holders_file_stays_for_its_orphans_however_many_holders_follow(tmp_path, monkeypatch):
     def die(holder, above):
-        file = holder_files.HolderFile(holder, [holder_files.Above(above, {})])
+        file = holder_files.HolderFile(holder, [holder_files.Above(above, [])])
         file.write(holder_files.LatestLoss("store", "x", 1))
         file.disown()
         os.utime(holder_files.read_listing(holder).path, (int(holder, 16),) * 2)
 
     monkeypatch.setattr(holder_files, "FOLDERS", [str(tmp_path)])
     monkeypatch.setattr(holder_files, "_MOST_FILES", 4)
-    program = "from bucketlog.leases.holder_limit import set_limit; set_limit('b', 1); print(flush=True); input()"
+    program = "from bucketlog.leases.holder_limit import set_limit; set_limit('b'); print(flush=True); input()"
     with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as orphan:
         orphan.stdout.readline()
         for holder in ["a", "b", "c", *map(str, range(100, 110))]:

@@ -102,7 +102,8 @@ def test_a_lost_lease_fences_its_own_work_on_any_store_but_not_another_block_nor
                 db.put("opted out", 1)
                 with pytest.raises(LeaseLost):
                     lease.put("k", 1)
-        pool.submit(db.put, "afterwards", 1).result()
+        with db.lease("z"):
+            pool.submit(db.put, "afterwards", 1).result()
         assert list(db.scan().keys()) == ["afterwards", "opted out", "own block"]
 
 

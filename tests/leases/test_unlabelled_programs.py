@@ -84,11 +84,9 @@ def test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced(outco
     with lost_block():
         run()
     run()
-    db.forget_lost_leases()
-    run()
     """
-    assert outcomes(main) == ["saved", "saved", "refused", "refused", "saved"]
-    assert "lost the lease 'x'" in outcomes.errors and "call `db.forget_lost_leases()`" in outcomes.errors
+    assert outcomes(main) == ["saved", "saved", "refused", "refused"]
+    assert "lost the lease 'x'" in outcomes.errors and "`db.unfenced()`" in outcomes.errors
 
 
 def test_a_patched_method_that_was_looked_up_before_gc_freeze_and_the_first_lease_fences_its_work(outcomes):
@@ -152,7 +150,7 @@ def test_an_orphan_with_no_variables_in_a_session_and_checkout_of_its_own_is_fen
         {start}(shlex.join([*CLEARED, "setsid", "sh", "-c", late]) + " &")
     """
     assert outcomes(main) == [outcome]
-    assert outcome == "saved" or " empty the file /" in outcomes.errors
+    assert outcome == "saved" or "lost the lease 'x'" in outcomes.errors
 
 
 @ON_LINUX
@@ -191,7 +189,7 @@ def test_the_orphan_of_a_killed_holder_writes_only_until_the_grant_closes(outcom
         db.break_lease("x")
     holder.stdin.close()
     """
-    assert outcomes(main) == ["saved", "refused"] and " empty the file /" in outcomes.errors
+    assert outcomes(main) == ["saved", "refused"] and "lost the lease 'x'" in outcomes.errors
 
 
 def test_a_program_is_fenced_only_on_the_store_whose_lease_was_lost(outcomes, url, tmp_path):
@@ -235,13 +233,14 @@ def test_a_job_that_is_cancelled_refuses_its_own_programs_and_none_of_a_later_jo
 
     command = bucketlog.JobDefinition(command=["sh", "-c", shlex.join(PUT) + " > said"])
     for name, job in ("cancelled", cancelled), ("later", later), ("command", command):
-        db.jobs.submit(name)
+        with db.unfenced():
+            db.jobs.submit(name)
         db.work({name: job}, until_idle=True)
     print(open("said").read(), flush=True)
     subprocess.run(PUT)
     unlabelled()
     """
-    assert outcomes(main) == ["refused", *["saved"] * 5, "refused"]
+    assert outcomes(main) == ["refused", *["saved"] * 4, "refused", "refused"]
 
 
 def test_a_job_does_not_start_again_because_a_process_above_its_runner_lost_a_lease(outcomes):
@@ -353,12 +352,14 @@ def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_c
 
 
 @pytest.mark.parametrize("holding", ["job", "block"])
-@pytest.mark.parametrize(("is_sent", "outcome"), [(True, "saved"), (False, "refused")])
-def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_that_release(outcomes, holding, is_sent, outcome):
+@pytest.mark.parametrize("is_sent", [True, False])
+def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(outcomes, holding, is_sent):
+    """A takeover after a block's end is no loss, unless it is of a job, which then runs again."""
+    outcome = "saved" if is_sent or holding == "block" else "refused"
     main = f"""
     import contextvars, time
     from bucketlog.leases import holder, releases
-    commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {is_sent} else 3
+    commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {outcome == "saved"} else 3
 
     async def commit_and_block(checkout, request, *args):
         holder._commit_past_rewinds = commit
@@ -367,7 +368,7 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_that_relea
         decision = await asyncio.create_task(commit(checkout, request, *args), context=context)
         time.sleep(6)  # the TTL
         put()
-        if {is_sent}:  # it would wait for two minutes
+        if {outcome == "saved"}:  # it would wait for two minutes
             unlabelled()
         return decision
 
@@ -548,8 +549,7 @@ def test_processes_that_start_together_in_pid_namespaces_of_their_own_have_diffe
 
 def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):
     main = """
-    from bucketlog.leases import ancestry, holder_files, holder_limit
-    holder_limit.set_limit("no holder", 0)  # the test's own process may be one
+    from bucketlog.leases import ancestry, holder_files
     for _ in range(60):
         with db.lease("x"):
             path = holder_files.read_listing(ancestry.own_id()).path

@@ -13,7 +13,7 @@ from greenlet import greenlet
 import bucketlog
 
 HOLDER = """
-import _thread, bucketlog, contextlib, os, time
+import _thread, bucketlog, contextlib, ctypes, os, sched, sys, time
 
 def wait():
     while not os.path.exists("go"):
@@ -27,21 +27,27 @@ def write():
     except bucketlog.LeaseLost:
         said.append("refused")
 
-def after(block):
+@ctypes.CFUNCTYPE(None, ctypes.c_void_p)
+def write_in_c(_):
+    write()
+
+def after(name):
     said.clear()
-    with contextlib.suppress(bucketlog.LeaseLost), db.lease("x"):
+    older = gevent.spawn(wait) if "gevent" in globals() else None
+    with contextlib.suppress(bucketlog.LeaseLost), db.lease(name):
         {start}
-        block()
-    db.forget_lost_leases()
+        if name == "lost":
+            db.break_lease(name)
     open("go", "w").close()
+    scheduler.run()
     while not said:
         time.sleep(0.01)
     os.remove("go")
     return said[0]
 
 with bucketlog.open() as db:
-    said = []
-    print(after(lambda: None), after(lambda: db.break_lease("x")))
+    said, scheduler = [], sched.scheduler()
+    print(*map(after, sys.argv[1:]))
 """
 PATCHED = "import gevent.monkey, gevent.pool; gevent.monkey.patch_all()"
 
@@ -60,20 +66,23 @@ PATCHED = "import gevent.monkey, gevent.pool; gevent.monkey.patch_all()"
         (PATCHED, "gevent.spawn(wait).rawlink(lambda _: gevent.spawn(write))"),
         (PATCHED, "gevent.pool.Pool().apply_async(wait, callback=lambda _: write())"),
         ("", "import gevent; time.sleep = gevent.sleep; gevent.spawn(write)"),
+        ("", "ctypes.CDLL(None).pthread_create(ctypes.byref(ctypes.c_void_p()), None, write_in_c, None)"),
+        ("", "scheduler.enter(0, 0, write)"),
+        (PATCHED, "older.link(lambda _: write())"),
         ("import gevent", "gevent.get_hub().threadpool.spawn(write)"),
     ],
 )
-def test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgotten(url, tmp_path, first, start):
+def test_a_lost_blocks_thread_or_callback_of_any_kind_is_refused(url, tmp_path, first, start):
     bucketlog.init(url, tmp_path)
-    program = [sys.executable, "-c", first + HOLDER.format(start=start)]
+    program = [sys.executable, "-c", first + HOLDER.format(start=start), "held", "lost"]
     assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "saved refused\n"
 
 
-def test_a_link_that_is_older_than_the_lost_block_writes_once_the_loss_is_forgotten(url, tmp_path):
+@pytest.mark.parametrize("start", ["gevent.spawn", "gevent.spawn_raw", "gevent.pool.Pool().spawn"])
+def test_a_later_blocks_greenlet_is_clear_of_a_loss(url, tmp_path, start):
     bucketlog.init(url, tmp_path)
-    holder = HOLDER.format(start="pass").replace("said.clear()", "said.clear(); gevent.spawn(wait).link(linked)")
-    program = [sys.executable, "-c", PATCHED + "; linked = lambda _: write()" + holder]
-    assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "saved saved\n"
+    program = [sys.executable, "-c", PATCHED + HOLDER.format(start=f"{start}(write)"), "lost", "later"]
+    assert subprocess.check_output(program, cwd=tmp_path, text=True, timeout=100) == "refused saved\n"
 
 
 @pytest.fixture
@@ -116,28 +125,12 @@ def test_a_lost_blocks_thread_does_not_escape_by_taking_a_lease_of_its_own(db):
     with suppress(bucketlog.LeaseLost), db.lease("x"):
         (thread := threading.Thread(target=work)).start()
         db.break_lease("x")
-    db.forget_lost_leases()
     is_lost.set()
     thread.join()
     assert (db.get("k").value, db.get("unrelated").value) == (None, 1)
 
 
-def test_a_lost_blocks_plain_greenlet_stays_refused_but_its_holder_and_a_later_one_do_not(db):
-    def hold():
-        with suppress(bucketlog.LeaseLost), db.lease("x"):
-            work = greenlet(lambda: db.put("k", 1))
-            db.break_lease("x")
-        greenlet(db.forget_lost_leases).switch()
-        with pytest.raises(bucketlog.LeaseLost):
-            work.switch()
-        db.put("holder", 1)
-        greenlet(lambda: db.put("later", 1)).switch()
-
-    greenlet(hold).switch()
-    assert [record.key for record in db.scan()] == ["holder", "later"]
-
-
-def test_forgetting_a_loss_refuses_no_greenlet_that_has_its_own_lease_or_forgets_it_too(db):
+def test_a_plain_greenlet_writes_after_a_loss_only_under_a_lease_or_unfenced(db):
     def unrelated():
         with db.lease("mine") as lease:
             older.parent.switch()
@@ -146,12 +139,14 @@ def test_forgetting_a_loss_refuses_no_greenlet_that_has_its_own_lease_or_forgets
         with db.lease("fresh") as lease:
             db.add("n")
             greenlet(lease.add).switch("n")
-        db.forget_lost_leases()
-        db.add("n")
+        with db.unfenced():
+            db.add("n")
 
     (older := greenlet(unrelated)).switch()
     with suppress(bucketlog.LeaseLost), db.lease("x"):
+        left_behind = greenlet(lambda: db.add("n"))
         db.break_lease("x")
-    db.forget_lost_leases()
+    with pytest.raises(bucketlog.LeaseLost):
+        left_behind.switch()
     older.switch()
     assert db.get("n").value == 5

@@ -131,7 +131,6 @@ def saves(url, tmp_path, monkeypatch):
         "submit_is_traced",
         "system_as_a_class_attribute",
         "thread_inside_an_inner_loss",
-        "thread_inside_a_forgotten_loss",
         "thread_around_an_inner_loss",
         "thread_of_a_job_around_an_inner_loss",
         "thread_of_an_inner_block_of_a_loss",
@@ -186,8 +185,6 @@ def test_os_system_takes_no_command_for_the_shells_options(url, tmp_path, comman
     "program",
     [
         "cleared_in_a_block_that_returns",
-        "thread_around_a_forgotten_inner_loss",
-        "thread_of_a_job_around_a_forgotten_inner_loss",
         "unfenced_in_a_worker",
         "unfenced_in_a_program",
         "thread_of_a_forked_child",

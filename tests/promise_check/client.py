@@ -16,6 +16,7 @@ from zlib import crc32
 from promise_check.drivers import TIMEOUT_S, Async, Blocking, Command, CommandError, place, shown
 
 import bucketlog
+from bucketlog.leases.blocks import losses
 
 PADDING = "".join(random.Random(0).choices("abcdefghij", k=30_000))
 LONG_TEXT = re.compile(r'(?<=")[0-9a-j]{500,}')  # recorded as its checksum
@@ -160,8 +161,8 @@ class Client:
 
     def repeat(self, action, driver, *arguments):
         while not (self.folder / "calm").exists():
-            forget_lost_leases(driver)
-            action(driver, *arguments)
+            with clear_of_losses(driver):
+                action(driver, *arguments)
             time.sleep(self.random.random() * 0.1)
 
     def join(self, url):
@@ -213,18 +214,16 @@ class Client:
             self.settle(driver)
         answer = None
         while not answer:
-            forget_lost_leases(driver)
-            with self.writing() as (txn, answer):
+            with clear_of_losses(driver), self.writing() as (txn, answer):
                 answer.update(driver.write(**txn))
             self.read(driver, "get", self.key())
         while not self.read(driver, "scan", ""):
             time.sleep(0.2)
 
 
-def forget_lost_leases(driver):
-    """Before a step that is no part of the work under one."""
-    if not isinstance(driver, Command):
-        driver.db.forget_lost_leases()
+def clear_of_losses(driver):
+    """Wraps a step that is no part of the work under a lost lease."""
+    return driver.db.unfenced() if losses and not isinstance(driver, Command) else contextlib.nullcontext()
 
 
 def main(mode, folder, *arguments):

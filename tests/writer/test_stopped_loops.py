@@ -340,7 +340,6 @@ def test_a_write_does_not_wait_for_a_stopped_loop_to_release_a_broken_lease(url,
             blocking.put("k", 1)
         with pytest.raises(LeaseLost):
             loop.run_until_complete(task)
-        db.forget_lost_leases()
 
 
 @pytest.mark.parametrize("oldest", ["withdrawn", "on another loop"])

@@ -28,7 +28,6 @@ from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import CLOSED, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
 from bucketlog.history.events import Event
-from bucketlog.leases.fences import running_jobs
 from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.leases.leaving import always_left
 from bucketlog.local.view import LocalView
@@ -267,7 +266,7 @@ class Database(Writes, _StoreWrites):
     show = _blocking(AsyncDatabase.show)
     get_at = _blocking(AsyncDatabase.get_at)
     leases = _blocking(AsyncDatabase.leases)
-    work = running_jobs()(_blocking(AsyncDatabase.work))  # in the caller's own context
+    work = _blocking(AsyncDatabase.work)
     export = _blocking(AsyncDatabase.export)
     snapshot = _blocking(AsyncDatabase.snapshot)
     verify = _blocking(AsyncDatabase.verify)
@@ -354,10 +353,6 @@ class Database(Writes, _StoreWrites):
                 except BaseException:  # from a signal's handler
                     granted[0].leave()
                     raise
-
-    @_documented_as(AsyncDatabase.forget_lost_leases)
-    def forget_lost_leases(self) -> None:
-        self._inner.forget_lost_leases()
 
     @_documented_as(AsyncDatabase.line)
     def line(self) -> AbstractContextManager[None]:

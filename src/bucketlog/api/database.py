@@ -50,9 +50,7 @@ from bucketlog.history.events import Commit, Difference, Reverted
 from bucketlog.leases.fences import (
     ambient_fences,
     borrowed_clock,
-    forget_lost_leases,
     own_fences,
-    running_jobs,
     unfenced,
 )
 from bucketlog.leases.grants import DEFAULT_TTL_S, lease_of_kind, user_lease
@@ -76,6 +74,7 @@ if TYPE_CHECKING:
     from bucketlog.history.past import Past
     from bucketlog.jobs.definitions import JobDefinition, JobFunction
     from bucketlog.jobs.model import WorkControl, WorkEvent, WorkReport
+    from bucketlog.jobs.runner.execution import LeaseMethods
     from bucketlog.jobs.steering import SettingChange
     from bucketlog.leases.regaining import Holding
 
@@ -94,6 +93,8 @@ class AsyncDatabase(AsyncAdministration):
 
     Use it from the event loop that opened it.
     """
+
+    _lease_methods: LeaseMethods  # set as it is opened, since they need the blocking API
 
     def __init__(self, checkout: Checkout, max_staleness: float | None, follow: bool, opened_at: Path) -> None:
         super().__init__(checkout, max_staleness)
@@ -445,10 +446,10 @@ class AsyncDatabase(AsyncAdministration):
                 yield AsyncLease(checkout, lease)
                 await lease.goes_on_after(0)  # one that is only suspended is not lost
         except BaseException:
-            await block.release_even_if_cancelled(has_returned=False)
+            await block.release(has_returned=False)
             raise
         else:
-            await block.release_even_if_cancelled(has_returned=True)
+            await block.release(has_returned=True)
         finally:
             block.leave()
 
@@ -466,14 +467,6 @@ class AsyncDatabase(AsyncAdministration):
         It is a plain `with`, and covers this thread or task and the tasks that it starts.
         """
         return unfenced(self._checkout)
-
-    def forget_lost_leases(self) -> None:
-        """Let the rest of this process write to the store again, after it has lost a lease or had a job stopped.
-
-        Call it once the work under those leases has stopped. What their blocks started themselves stays refused.
-        It is a plain call.
-        """
-        forget_lost_leases(self._checkout)
 
     async def leases(self, *, offline: bool = False) -> list[LeaseInfo]:
         """The open grants at a current commit, or `offline` in the local copy, in order of kind and name."""
@@ -584,20 +577,20 @@ class AsyncDatabase(AsyncAdministration):
         from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.runner.runner import work
 
-        with running_jobs():
-            return await work(
-                self._checkout,
-                find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
-                async_in_threads=self._owns_loop,
-                concurrency=concurrency,
-                ttl=ttl,
-                until_idle=until_idle,
-                max_jobs=max_jobs,
-                queues=queues,
-                control=control,
-                on_event=on_event,
-                json_output=json_output,
-            )
+        return await work(
+            self._checkout,
+            find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
+            async_in_threads=self._owns_loop,
+            lease_methods=self._lease_methods,
+            concurrency=concurrency,
+            ttl=ttl,
+            until_idle=until_idle,
+            max_jobs=max_jobs,
+            queues=queues,
+            control=control,
+            on_event=on_event,
+            json_output=json_output,
+        )
 
     # Files
 

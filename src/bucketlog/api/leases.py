@@ -13,13 +13,15 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
-from bucketlog.leases.fences import Surroundings, inside, known_fences, new_block, note_left
+from bucketlog.leases.fences import Surroundings, inside, known_fences, new_block
 from bucketlog.leases.leaving import always_left
+from bucketlog.leases.unanswered import settle_from_log
 from bucketlog.protocol.documents import is_number
 from bucketlog.tasks import call_on, retrieve_failure, start_lazily
 
 if TYPE_CHECKING:
     from bucketlog.leases.regaining import Holding
+    from bucketlog.leases.tenure import Tenure
 
 
 class LeaseBlock:
@@ -28,7 +30,6 @@ class LeaseBlock:
     def __init__(self, checkout: Checkout, lease: Holding) -> None:
         self._lease, self._block = lease, new_block(checkout, lease)
         self._checkout, self._loop = checkout, asyncio.get_running_loop()
-        self._has_release_begun = False  # and so stops the renewals, however it ends
         self._releasing: asyncio.Task[None] | None = None
 
     @property
@@ -38,51 +39,47 @@ class LeaseBlock:
 
     @always_left
     def entered(self) -> Iterator[None]:
-        from bucketlog.leases.tenure import Tenure
-
         with inside(self._block):
             try:
                 yield
             finally:
                 if self.is_own:
-                    held = self._lease.lease if isinstance(self._lease, Tenure) else self._lease
-                    self._block.note_release(held.coming_release())
+                    self._block.note_release(self._lease.coming_release())
 
     async def release(self, has_returned: bool) -> None:
-        """Only a release that the log has confirmed lets the block's work go."""
-        self._has_release_begun = True
-        try:
-            await (self._lease.finish() if has_returned else self._lease.abandon())
-        finally:
-            self._block.settle(was_held=self._lease.is_closed and not self._lease.was_lost_at_end)
-
-    async def release_even_if_cancelled(self, has_returned: bool) -> None:
-        """Cut short, it would count as a loss, and so refuse the rest of the process's writes."""
-        if not self.is_own:
-            return
-        self._releasing = start_lazily(self.release(has_returned))
-        self._releasing.add_done_callback(retrieve_failure)
-        self._releasing.add_done_callback(lambda _: self._block.settle(was_held=False))  # if it never began
-        await asyncio.shield(self._releasing)
+        """It goes on even if the caller is cancelled."""
+        if self.is_own:
+            await asyncio.shield(self._start_release(has_returned))
 
     def leave(self) -> None:
-        """Last of all, in the caller's context. It can be repeated."""
-        if not self.is_own:
-            return
-        if self._releasing is None:
-            self._block.settle(was_held=False)
-            if not self._has_release_begun:
-                call_on(self._loop, self._give_up)
-        note_left(self._block)
+        """Last of all, in the caller's thread. It can be repeated."""
+        if self.is_own and self._releasing is None:
+            call_on(self._loop, self._start_release, False)
 
-    def _give_up(self) -> None:
-        if not (self._has_release_begun or self._lease.is_lost):
-            self._has_release_begun = True
-            self._checkout.in_background(self._lease.abandon())
+    def _start_release(self, has_returned: bool) -> asyncio.Task[None]:
+        if self._releasing is None:
+            if self._block.is_releasing and not self._block.release:  # a signal's handler raised first
+                self._block.note_release(self._lease.coming_release())
+            self._releasing = start_lazily(self._release(has_returned))
+            self._releasing.add_done_callback(retrieve_failure)
+            self._releasing.add_done_callback(lambda _: settle_from_log(self._checkout, self._block))
+        return self._releasing
+
+    async def _release(self, has_returned: bool) -> None:
+        lease, block = self._lease, self._block
+        try:
+            await (lease.finish() if has_returned else lease.abandon())
+        except LeaseLost:
+            block.settle(was_held=False)
+            raise
+        if lease.was_lost_at_end and block.release and block.release.is_in_time(self._checkout.env):
+            block.settle(was_held=False)
+        elif lease.is_closed and not lease.was_lost_at_end:
+            block.settle(was_held=True)
 
 
 class Held:
-    _lease: Holding
+    _lease: Holding | Tenure
     _generation: int  # the first, if a job has regained it since
 
     @property
@@ -113,7 +110,7 @@ class Held:
 class AsyncLease(Held, AsyncWrites):
     """Its writes are saved only while the lease is held, whichever task makes them."""
 
-    def __init__(self, checkout: Checkout, lease: Holding) -> None:
+    def __init__(self, checkout: Checkout, lease: Holding | Tenure) -> None:
         super().__init__(checkout, 0)
         self._lease, self._generation = lease, lease.generation
         self._surroundings = Surroundings(checkout, lease)

@@ -10,6 +10,7 @@ from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, loca
 from bucketlog.api.blocking import Database
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.guards import guarded
+from bucketlog.api.job_leases import JobLease
 from bucketlog.api.lingering import take_client, take_loop
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
@@ -80,6 +81,7 @@ def open_async(
     max_staleness: float | None = 5.0,
     *,
     follow: bool = True,
+    fenced: bool = True,
     poll_interval: float | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
@@ -91,7 +93,8 @@ def open_async(
     Reads are local while the bucket has confirmed the copy within `max_staleness` seconds, and otherwise catch up
     first or raise. 0 makes every read current, and None allows offline reads. With `follow=False` it makes no request
     unasked: no polling and no upkeep. `poll_interval` is the seconds between polls, in place of the store's pace.
-    A large or throttled fleet stretches it.
+    A large or throttled fleet stretches it. With `fenced=False` a write is fenced only by the blocks that it is in or
+    that handed it on, so that a server's one lost lease does not stop its other requests.
     `timeout` is the seconds that a call may wait for the bucket. `environment` and `bucket` are for simulations.
     """
 
@@ -109,8 +112,11 @@ def open_async(
         client.bucket.traits.recall(folder)
         client.bucket.traffic.will_fan_out = membership.keep is not None
         checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
+        checkout.is_fenced = fenced is not False
         announce()
-        return AsyncDatabase(checkout, max_staleness, follow, opened_at)
+        database = AsyncDatabase(checkout, max_staleness, follow, opened_at)
+        database._lease_methods = JobLease
+        return database
 
     return Opening(start)
 

@@ -4,6 +4,7 @@ import asyncio
 import sys
 import threading
 from contextlib import suppress
+from typing import NamedTuple
 
 from bucketlog.bucket.forks import hold_during_forks
 from bucketlog.errors import Error
@@ -23,6 +24,14 @@ class RunningLoop:
         self.ended = threading.Event()  # not `is_alive`, which stays false once a signal has interrupted it
         self.thread = threading.Thread(target=_run_loop, args=(self.loop, self.ended), name="bucketlog", daemon=True)
         self.thread.start()
+
+
+class CallersLoop(NamedTuple):
+    """One that somebody else runs and stops."""
+
+    loop: asyncio.AbstractEventLoop
+    thread: threading.Thread
+    ended: threading.Event
 
 
 def _run_loop(loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:

@@ -11,12 +11,11 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
-from bucketlog.api.running_loop import RunningLoop
+from bucketlog.api.running_loop import CallersLoop, RunningLoop
 from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock
-from bucketlog.leases.blocks import callers_context
 from bucketlog.leases.fences import borrowed_clock
 from bucketlog.tasks import call_on
 
@@ -33,7 +32,7 @@ class LoopThread:
     It never runs again once Python is finalizing, though a `__del__` or a suspended generator may still call in.
     """
 
-    def __init__(self, running: RunningLoop | None = None) -> None:
+    def __init__(self, running: RunningLoop | CallersLoop | None = None) -> None:
         running = running or RunningLoop()
         self.loop, self._thread, self._ended = running.loop, running.thread, running.ended
         self._pid = os.getpid()
@@ -125,7 +124,7 @@ class _Call:
             self._task.add_done_callback(lambda _: self._for_caller.put(None))
 
         self._is_started = True
-        callers_context().run(call_on, self._loop, begin)
+        call_on(self._loop, begin)
 
     async def call_back(self, function: Callable[[A], Any], argument: A) -> Any:
         answer: asyncio.Future[Any] = self._loop.create_future()

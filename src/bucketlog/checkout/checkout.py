@@ -116,6 +116,7 @@ class Checkout:
     def __init__(self, folder: Path, store_id: bytes, client: BucketClient, interval_s: float | None = None) -> None:
         self.folder = folder  # the .bucketlog directory
         self.store_id = store_id
+        self.is_fenced = True  # by every lease of the process, and not only by those of a write's own blocks
         self.client = client
         self.env = env = client.env
         self.timeout_s = client.patience_s
@@ -257,6 +258,10 @@ class Checkout:
             self._local.status()  # it may have been joined again
         if not self.is_whole:
             raise not_whole(what)
+
+    @property
+    def is_closing(self) -> bool:
+        return self._is_closing
 
     def in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work` until it ends or the checkout is closed."""

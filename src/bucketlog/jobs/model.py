@@ -78,14 +78,20 @@ class Submission(TypedDict):
     when: NotRequired[When]
 
 
-class RunningJob(Struct, frozen=True):
-    """What a job's function is given."""
+class RunningJob(Struct, frozen=True, dict=True):
+    """What a job's function is given. A callable's also has the methods of its lease, such as `put` and `check`."""
 
     id: str
     name: str
     args: Any
     generation: int  # grows with every lease, so other systems can use it as a fencing token
     attempt: int  # from 1
+
+    def __getattr__(self, name: str) -> Any:
+        """The lease is no field, so that the job can still be pickled or encoded."""
+        if name.startswith("_") or not hasattr(lease := vars(self).get("_lease"), name):
+            raise AttributeError(f"This job has no {name!r}. Only a callable's, in its runner, has a lease's methods.")
+        return getattr(lease, name)
 
 
 class Output(Struct, frozen=True):

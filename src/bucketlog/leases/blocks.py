@@ -5,8 +5,8 @@ import os
 import threading
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from contextvars import Context, ContextVar, Token, copy_context
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, runtime_checkable
+from contextvars import ContextVar, Token
+from typing import TYPE_CHECKING, Final, NamedTuple, Protocol, runtime_checkable
 
 from msgspec.structs import replace
 
@@ -16,14 +16,11 @@ from bucketlog.job_clock import JobClock, current_clock
 from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.grants import lease_key
-from bucketlog.leases.holder_files import FOLDERS, Forgotten, Hold, LatestLoss, Line, Listed, Unlisted, read_listing
-from bucketlog.leases.holder_limit import FIRST_PERIOD, set_limit
-from bucketlog.leases.holders_above import announce, own_descent, publish
-from bucketlog.leases.losses import Losses
+from bucketlog.leases.holder_files import FOLDERS, Hold, LatestLoss, Line, Listed, Unlisted, read_listing
+from bucketlog.leases.holders_above import publish
 from bucketlog.leases.notes import leases_folder
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import Release
-from bucketlog.leases.unseen_greenlets import callers_marks, has_gevent, has_greenlets, mark_unseen, unmark_caller
 
 if TYPE_CHECKING:
     from bucketlog.leases.block_notes import BlockNote
@@ -63,17 +60,14 @@ class Block:
         self.clock: JobClock | None = None
         self.pid = os.getpid()
         self.is_open = True
-        self.had_gevent = has_gevent()  # so that its greenlets are labelled
         self.dropped_entry: Token[tuple[Block, ...]] | None = None  # once a generator was closed in it
         self._release: Release | None = None  # once the log can show how it ends
-        self.is_released_in_log = False  # as one write has found, which spares the next its wait
-        self.loss = 0  # its number, if it has ended as one
-        self._period, self._runner = 0, origin.get().runner
+        self._number = 0
         self._ending = self._ending_if_held = BlockEnding.NONE
         self.store_id, self._env, self._folder = checkout.store_id.hex(), checkout.env, leases_folder(checkout)
         self._note: BlockNote | None = None
         self._listed: Listed | None = None
-        self._is_settled = self._is_forgotten = False
+        self._is_settled = False
 
     @property
     def name(self) -> str:
@@ -83,20 +77,24 @@ class Block:
         """Whether it fences work outside itself. A forked child knows it only as its parent's."""
         return self.pid == os.getpid() and not self._ending.lets_go(is_certain)
 
+    @property
+    def is_loss(self) -> bool:
+        return self._is_settled and self._ending is BlockEnding.NONE
+
     def begin(self) -> None:
         """From now on it fences the unlabelled writes of this process and its descendants."""
         self.clock = current_clock()
         with _changing:
-            held_blocks[self], self._period = None, next(_periods)
+            held_blocks[self], self._number = None, next(_numbers)
             try:
                 self._list()
             except OSError as error:
-                self._is_settled = self._is_forgotten = True  # nothing has run under it
+                self._ending_if_held = BlockEnding.RAISED
+                self.settle(was_held=True)  # nothing has run under it
                 raise DiskError(
                     f"Cannot list the lease for the programs that this one starts: {error}. "
                     f"Let this process write in {' or '.join(FOLDERS)}."
                 ) from error
-            _begin_period(self.scope, self._period)
         if self._held:
             self._held.on_change = self._note_change
 
@@ -129,7 +127,7 @@ class Block:
         self._note_change()
 
     def settle(self, was_held: bool) -> None:
-        """Call it after the release. Only the log can show that it `was_held`, and only the first call counts."""
+        """Only the log can show that it `was_held`, and only the first call counts."""
         with _changing:
             if self.pid != os.getpid():
                 return
@@ -143,16 +141,6 @@ class Block:
     @property
     def is_releasing(self) -> bool:
         return self._ending is BlockEnding.UNDECIDED
-
-    def forget_if_lost(self) -> None:
-        """It goes on fencing the process only until its code ends."""
-        if self._hold() is Hold.LOST or (self._hold() is Hold.HELD and self._is_lost()):
-            self._is_forgotten = True
-            self._suspect()
-
-    def _suspect(self) -> None:
-        if has_greenlets() and (self.scope not in _suspects or not self.had_gevent):
-            _suspects[self.scope] = self
 
     def as_parent(self, is_certain: bool) -> list[ParentLease]:
         """The block's lease, as handed to another process. Empty once it binds no more."""
@@ -170,10 +158,10 @@ class Block:
                         self._note.await_ending()
             path, ending_at = (str(self._note.path), self._note.ending_at) if self._note else ("", None)
             parent = ParentLease(self.store_id, self.name, self.fence.generation, path, True, ending_at, True, own_id())
-            return [parent if is_certain else parent.as_likely()]
+            return [replace(parent if is_certain else parent.as_likely(), is_lost=self.is_loss)]
 
     def disown(self) -> None:
-        """Lets go of the parent's note, in a forked child."""
+        """Its programs no longer wait for this process to tell them how it ended."""
         if self._note:
             self._note.disown()
 
@@ -185,45 +173,37 @@ class Block:
             return True
         return False
 
-    def _hold(self) -> Hold:
-        if self._is_settled:
-            return Hold.LOST
-        if not self.is_open:
-            return Hold.RELEASING
-        if isinstance(self.fence, _Suspendable):
-            return Hold.LOST if self.fence.has_ended else Hold.SUSPENDED if self.fence.is_suspended else Hold.HELD
-        return Hold.HELD
-
     def _note_change(self) -> None:
         """If the file cannot be written, descendants go on taking the lease for held, which only refuses more."""
         with _changing, suppress(OSError):
             if self not in held_blocks:
                 return
-            if self.is_open or not self._is_settled:
-                return self._list()
-            was_lost = self.binds(is_certain=False)
-            if was_lost and not (self._is_forgotten or self.loss):
-                self.loss = losses.setdefault(self.scope, Losses()).add(self.name, self._period, self._runner)
-                self._suspect()
+            if not self._is_settled:
+                has_ended = self.fence.has_ended if isinstance(self.fence, _Suspendable) else self._is_lost()
+                # Its code may run on for long, and what later blocks start meanwhile is to be clear of the loss.
+                return self.settle(was_held=False) if self.is_open and has_ended else self._list()
             if self._held:  # a cycle would keep the checkout until the next garbage collection
                 self._held.on_change = lambda: None
+            if self.is_loss:
+                losses[self.scope] = LatestLoss(self.store_id, self.name, next(_numbers))
+                with suppress(OSError):
+                    self._publish(losses[self.scope])
             with suppress(OSError):
-                if self.loss:
-                    _publish(self.scope, _latest_loss(self.scope))
-                elif was_lost and self._listed:
-                    _publish_forgotten(self.scope, self.name, losses.get(self.scope, Losses()).count + 1, self._period)
-            with suppress(OSError):
-                _publish(self.scope, Unlisted(self._period))
+                self._publish(Unlisted(self._number))
             del held_blocks[self]  # last, so that a write finds the block or its loss, and a second call the rest to do
-            if self._listed:
-                _begin_period_if_clear(self.scope)
 
     def _list(self) -> None:
+        is_suspended = isinstance(self.fence, _Suspendable) and self.fence.is_suspended
+        hold = Hold.RELEASING if not self.is_open else Hold.SUSPENDED if is_suspended else Hold.HELD
         generation = self.fence.generation if self.fence else 0
-        listed = Listed(self._period, self.store_id, self.name, generation, self._hold(), self.release)
+        listed = Listed(self._number, self.store_id, self.name, generation, hold, self.release)
         if listed != self._listed:
-            _publish(self.scope, listed)
+            self._publish(listed)
             self._listed = listed
+
+    def _publish(self, line: Line) -> None:
+        if self.scope[0] is None:
+            publish(line, (loss for (process, _), loss in losses.items() if process is None))
 
 
 class Origin(NamedTuple):
@@ -231,123 +211,50 @@ class Origin(NamedTuple):
 
     certain: tuple[Block, ...] = ()  # they handed this piece of work to a pool
     likely: tuple[Block, ...] = ()  # they started this thread, which may since have been given anyone's work
-    suspected: tuple[Block, ...] = ()  # they are lost, and may have made the greenlet that it comes from
     parents: tuple[ParentLease, ...] = ()  # another process's blocks handed it to a pool
     starts_worker: bool = False  # a pool is starting one, which will do anyone's work
     opted_out: frozenset[str] = frozenset()  # the stores on which another process handed it over in `unfenced`
     shared_on: frozenset[str] = frozenset()  # the stores on which this thread was started in `unfenced`
-    heard: Mapping[Scope, int] = {}  # how many of the first losses it is clear of
-    runner: object = None  # the call of `work` that it is a part of
+    heard: Mapping[Scope, int] = {}  # the number up to which it is clear of losses, since a later block started it
 
+
+NO_ORIGIN: Final = Origin()
 
 entered: ContextVar[tuple[Block, ...]] = ContextVar("bucketlog_fences", default=())
-origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=Origin())  # noqa: B039
-held_blocks: dict[Block, None] = {}  # until their code and their release have both ended
-losses: dict[Scope, Losses] = {}
+origin: ContextVar[Origin] = ContextVar("bucketlog_origin", default=NO_ORIGIN)
+held_blocks: dict[Block, None] = {}  # until they are settled
+losses: dict[Scope, LatestLoss] = {}
+losses_at_fork: dict[Scope, LatestLoss] = {}  # the parent's
 
-_suspects: dict[Scope, Block] = {}  # one that stands for all unforgotten losses, as the maker of unseen greenlets
-_periods = itertools.count(FIRST_PERIOD, 2)  # see `holder_limit`
-_left_by_exec: list[Line] | None = None  # once it has been read
+_numbers = itertools.count(1)  # of blocks and losses. A forked child counts on, since its contexts may have `heard`
+_has_resumed = False
 _changing = threading.RLock()
 
 
 def resume_after_exec() -> None:
     """`exec` keeps a process's name and descendants, so its file goes on. Nothing can release what was held then."""
-    global _left_by_exec, _periods
-    if _left_by_exec is not None:
+    global _has_resumed, _numbers
+    if _has_resumed:
         return
     with _changing:
-        if _left_by_exec is None and (listing := read_listing(own_id())):
-            _periods = itertools.count(max(FIRST_PERIOD, (own_descent().periods.get(own_id(), 0) + 1) | 1), 2)
-            for loss in listing.losses.values():  # no thread is left that had their work in hand
-                losses[None, loss.store_id] = Losses(loss.number, loss.number, loss.name, loss.since)
+        if not _has_resumed and (listing := read_listing(own_id())):
+            _numbers = itertools.count(max([0, *listing.leases, *(it.number for it in listing.losses.values())]) + 1)
+            losses.update(((None, store_id), loss) for store_id, loss in listing.losses.items())
             for lease in listing.leases.values():
-                losses.setdefault((None, lease.store_id), Losses()).add(lease.name, lease.block, None)
-            _left_by_exec = [*listing._replace(leases={}).lines(), *map(_latest_loss, losses)]
-        _left_by_exec = _left_by_exec or []
-
-
-def _publish(scope: Scope, line: Line) -> None:
-    if scope[0] is None:
-        announce()
-        publish(line, _left_by_exec or ())
-
-
-def _begin_period(scope: Scope, period: int) -> None:
-    if scope[0] is None:
-        set_limit(own_id(), period)
-
-
-def _begin_period_if_clear(scope: Scope) -> None:
-    if not held_blocks and all(lost.since is None for lost in losses.values()):
-        _begin_period(scope, next(_periods) + 1)
-
-
-def _latest_loss(scope: Scope) -> LatestLoss:
-    return LatestLoss(scope[1], losses[scope].latest, losses[scope].count, losses[scope].since)
-
-
-def _publish_forgotten(scope: Scope, name: str, number: int, since: int) -> None:
-    _begin_period(scope, period := next(_periods))
-    _publish(scope, Forgotten(scope[1], name, number, since, period))
-
-
-def forget_losses(scope: Scope) -> None:
-    with _changing:
-        for block in held_blocks:
-            if block.scope == scope:
-                block.forget_if_lost()
-        unmark_caller(lambda block: block.scope == scope)
-        if suspect := _suspects.get(scope):
-            mark_unseen(suspect, suspect.had_gevent, _lost_starters)
-            del _suspects[scope]
-        if (lost := losses.get(scope)) and lost.since is not None:
-            try:
-                _publish_forgotten(scope, lost.latest, lost.count, lost.since)
-                _publish(scope, LatestLoss(scope[1], lost.latest, lost.count, since=None))
-            except OSError as error:
-                raise DiskError(f"Cannot tell the programs that this one has started: {error}.") from error
-            lost.forget()
-            _begin_period_if_clear(scope)
-
-
-def _lost_starters(greenlet: Any) -> tuple[Block, ...]:
-    with suppress(ValueError):  # it is running in another thread
-        likely = (greenlet.gr_context or {}).get(origin, Origin()).likely
-        return tuple(block for block in likely if block.loss or block._is_forgotten)
-    return ()
-
-
-def suspected_blocks() -> tuple[Block, ...]:
-    """They refuse what an unforgotten loss would: nothing in another block, nor from code that has left them."""
-    came_from = origin.get()
-    marks = (*came_from.suspected, *callers_marks())
-    return tuple(it for it in marks if not (0 < it.loss <= came_from.heard.get(it.scope, 0) or is_labelled(it.scope)))
-
-
-def callers_context() -> Context:
-    """For a call that goes on in another thread, where the marks of the caller's greenlet do not show."""
-    context = copy_context()
-    if callers_marks():
-        context.run(origin.set, origin.get()._replace(suspected=suspected_blocks()))
-    return context
-
-
-def hear_of(scope: Scope, after: int, through: int) -> None:
-    """The caller has been told of those losses. That clears it only if it is clear of the earlier ones."""
-    came_from = origin.get()
-    if after <= max(came_from.heard.get(scope, 0), losses[scope].forgotten) < through:
-        origin.set(came_from._replace(heard={**came_from.heard, scope: through}))
+                losses[None, lease.store_id] = LatestLoss(lease.store_id, lease.name, next(_numbers))
+        _has_resumed = True
 
 
 def heard_by_caller() -> dict[Scope, int]:
-    """For work that it starts. Code in a block is no part of the work under any lease that was lost before."""
-    scopes = [*(block.scope for block in own_blocks()), *((None, it.store_id) for it in origin.get().parents)]
-    return {**origin.get().heard, **all_losses(filter(is_labelled, scopes))}
+    """For work that it starts. That of a block is no part of the work under another, which was lost before."""
+    own, came_from = own_blocks(), origin.get()
+    scopes = {*(block.scope for block in own), *((None, it.store_id) for it in came_from.parents)}
+    scopes -= {block.scope for block in not_opted_out([*came_from.likely, *own]) if block.is_loss}
+    return {**came_from.heard, **numbers_in(losses, filter(is_labelled, scopes))}
 
 
-def all_losses(scopes: Iterable[Scope]) -> dict[Scope, int]:
-    return {scope: losses[scope].count for scope in scopes if scope in losses}
+def numbers_in(lost: Mapping[Scope, LatestLoss], scopes: Iterable[Scope]) -> dict[Scope, int]:
+    return {scope: lost[scope].number for scope in scopes if scope in lost}
 
 
 def entered_blocks() -> list[Block]:
@@ -368,7 +275,7 @@ def own_blocks() -> list[Block]:
 
 def possible_blocks() -> list[Block]:
     """Those that it may work for, on the stores where it has none of its own."""
-    blocks = dict.fromkeys([*origin.get().likely, *suspected_blocks(), *held_blocks.copy()])
+    blocks = dict.fromkeys([*origin.get().likely, *held_blocks.copy()])
     return [it for it in blocks if it.binds(is_certain=False) and not is_labelled(it.scope)]
 
 
@@ -389,8 +296,7 @@ def is_labelled(scope: Scope) -> bool:
 def blocks_as_parents() -> list[ParentLease]:
     """The leases to hand to a process that the caller starts."""
     own = [parent for block in not_opted_out(own_blocks()) for parent in block.as_parent(is_certain=True)]
-    starters = *likely_blocks(), *suspected_blocks()
-    likely = [parent for block in starters for parent in block.as_parent(is_certain=False)]
+    likely = [parent for block in likely_blocks() for parent in block.as_parent(is_certain=False)]
     return [*without_opted_out(origin.get().parents), *own, *likely]
 
 
@@ -425,14 +331,14 @@ def not_opted_out(blocks: list[Block]) -> list[Block]:
 
 
 def _in_forked_child() -> None:
-    global _changing, _left_by_exec
-    _changing, _left_by_exec = threading.RLock(), []
+    global _changing, _has_resumed
+    _changing, _has_resumed = threading.RLock(), True
     for block in held_blocks:
         block.disown()
     held_blocks.clear()
-    _suspects.clear()
-    for lost in losses.values():
-        lost.forget()
+    losses_at_fork.clear()
+    losses_at_fork.update(losses)
+    losses.clear()  # they refuse this process through the parent's file
 
 
 os.register_at_fork(after_in_child=_in_forked_child)

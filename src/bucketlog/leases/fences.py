@@ -2,12 +2,15 @@
 
 A write from inside a block, or from work that it handed to a pool or a program, is labelled as that block's. Any other
 write may be any block's. So it is made under every lease that this process and its ancestors hold on its store, and is
-refused once one is lost. Labels only narrow that, so work that has missed its label is refused more, never less.
+refused for good once one is lost. Labels only narrow that, so work that lacks one is refused more, never less.
 """
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import lru_cache
+from itertools import repeat
+from pathlib import Path
 from typing import NamedTuple
 
 from bucketlog.checkout import BorrowedFence, Checkout, Fence, Lapse, borrowing_writes, lapse_of
@@ -15,12 +18,11 @@ from bucketlog.errors import LeaseHeld, LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.ancestry import inherited_leases
 from bucketlog.leases.blocks import (
+    NO_ORIGIN,
     Block,
     Scope,
     entered,
     entered_blocks,
-    forget_losses,
-    hear_of,
     held_blocks,
     inherited_in_force,
     is_labelled,
@@ -35,15 +37,22 @@ from bucketlog.leases.blocks import (
     without_opted_out,
 )
 from bucketlog.leases.grants import describe, lease_key
-from bucketlog.leases.holders_above import HoldersFence, Refusal, holders_fences, own_descent
+from bucketlog.leases.holders_above import (
+    HOLDERS_VARIABLE,
+    HoldersFence,
+    Refusal,
+    holders_fences,
+    own_descent,
+    possible_files,
+)
 from bucketlog.leases.labels import callers_holders, for_own_writes
 from bucketlog.leases.leaving import always_left
-from bucketlog.leases.notes import leases_folder
-from bucketlog.leases.parents import InheritedFence, ParentLease
-from bucketlog.leases.releases import Release, ReleaseWait
+from bucketlog.leases.notes import leases_folder, leases_folder_in
+from bucketlog.leases.parents import FENCES_VARIABLE, InheritedFence, ParentLease
+from bucketlog.leases.releases import ReleaseWait
 from bucketlog.local.descriptors import raise_if_shortage
 
-_ADVICE = "If this write is no part of that work, make it in `db.unfenced()`."
+_ADVICE = "If this write is no part of that work, make it under a lease or in `db.unfenced()`."
 
 
 class _Borrowed(BorrowedFence):
@@ -63,15 +72,6 @@ class _Borrowed(BorrowedFence):
     def lapse(self) -> Lapse | None:
         return lapse_of(self._fence) if self._fence else None
 
-    @property
-    def _release(self) -> Release | None:
-        """One that is under way, and lets this write go however the block's code ended."""
-        return self.block.release if self.block.is_releasing and not self._is_certain else None
-
-    @property
-    def _is_released(self) -> bool:
-        return self._release is not None and self.block.is_released_in_log
-
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.
         if not self._is_checked:
@@ -81,7 +81,8 @@ class _Borrowed(BorrowedFence):
             if self._fence:
                 self._fence.check()
         except LeaseLost as error:
-            if (release := self._release) and release.is_in_time(self._checkout.env):
+            release = self.block.release if self.block.is_releasing and not self._is_certain else None
+            if release and release.is_in_time(self._checkout.env):
                 return  # the grant judges it until the release lands
             raise LeaseLost(f"{error} {_ADVICE}") from None
 
@@ -94,11 +95,14 @@ class _Borrowed(BorrowedFence):
         wait = ReleaseWait(self._checkout, self.key, generation)
         self.is_waiting = True
         try:
-            while self.block.is_releasing and not (self._is_released or wait.is_over):
+            while self.block.is_releasing and not wait.is_over:
                 if wait.is_still_granted and self._passes():
                     break
-                if await wait.finds(self._release):
-                    self.block.is_released_in_log = True
+                was_held = await wait.was_held(release := self.block.release)
+                if was_held is False and release and release.ends_job:  # its runner has the last word
+                    break
+                if was_held is not None:
+                    self.block.settle(was_held)
         finally:
             self.is_waiting = False
         self._drop_if_let_go()
@@ -111,7 +115,7 @@ class _Borrowed(BorrowedFence):
         return False
 
     def _drop_if_let_go(self) -> None:
-        if self._is_released or not self.block.binds(self._is_certain):
+        if not self.block.binds(self._is_certain):
             self._fence, self.key = None, lease_key("")
 
 
@@ -191,30 +195,6 @@ def _leave(block: Block, has_returned: bool) -> None:
     entered.set(tuple(other for other in entered.get() if other is not block))
 
 
-def forget_lost_leases(checkout: Checkout) -> None:
-    forget_losses(_scope(checkout))
-
-
-def note_left(block: Block) -> None:
-    """The caller has seen how it ended, unless it only happened to close a generator that was dropped in it."""
-    if block.loss and not block.dropped_entry:
-        hear_of(block.scope, block.loss - 1, block.loss)
-
-
-@contextmanager
-def running_jobs() -> Iterator[None]:
-    """Wraps a runner. Its report tells the caller how the jobs ended, so their losses do not refuse the caller."""
-    outer = origin.get().runner
-    origin.set(origin.get()._replace(runner=(runner := outer or object())))
-    try:
-        yield
-    finally:
-        origin.set(origin.get()._replace(runner=outer))
-        for scope, lost in losses.copy().items():
-            if lost.runner is runner:
-                hear_of(scope, lost.before_runner, lost.count)
-
-
 def _wrap_standard_library() -> None:
     try:
         from bucketlog.leases.handing_on import wrap_standard_library  # which few commands need
@@ -242,7 +222,8 @@ def known_fences(checkout: Checkout) -> list[Fence]:
 
     A block in a thread is also inside those that started the thread.
     """
-    fences = _with_starters(checkout, likely_blocks() if is_labelled(_scope(checkout)) else [])
+    has_starters = is_labelled(_scope(checkout)) or not checkout.is_fenced  # or they come with all the others
+    fences = _with_starters(checkout, likely_blocks() if has_starters else [])
     return [*fences, *_other_stores_fences(checkout)]
 
 
@@ -288,12 +269,22 @@ def entered_fences() -> list[Fence]:
 
 def ambient_fences(checkout: Checkout) -> list[Fence]:
     """The fences of a user's write that names no lease."""
-    if is_labelled(scope := _scope(checkout)):
+    if not (held_blocks or losses or entered.get()) and origin.get() is NO_ORIGIN:
+        files = _files_of_holders(checkout.folder, os.environ.get(FENCES_VARIABLE), os.environ.get(HOLDERS_VARIABLE))
+        if files is not None and not any(map(os.access, files, repeat(os.F_OK))):
+            return []
+    if is_labelled(scope := _scope(checkout)) or not checkout.is_fenced:
         return known_fences(checkout)
     borrowed = _borrowed(checkout, possible_blocks(), is_certain=False)  # before the losses, which they may join
-    if scope in losses and (refusal := losses[scope].refusal(origin.get().heard.get(scope, 0))):
-        return [Refusal(refusal)]
+    if (loss := losses.get(scope)) and loss.number > origin.get().heard.get(scope, 0):
+        return [Refusal(f"This process lost {describe(loss.name)}, and may still be doing its work. {_ADVICE}")]
     return [*known_fences(checkout), *borrowed]
+
+
+@lru_cache(maxsize=64)
+def _files_of_holders(folder: Path, *variables: str | None) -> tuple[str, ...] | None:
+    """Most processes have nothing to do with leases, and need only see that none of these has appeared."""
+    return None if inherited_leases(leases_folder_in(folder)) else possible_files()
 
 
 def require_not_under(fences: list[Fence], name: str) -> None:
@@ -307,8 +298,9 @@ def require_not_under(fences: list[Fence], name: str) -> None:
 
 
 def _holders_fences(checkout: Checkout, parents: list[ParentLease]) -> list[Fence]:
-    is_simulated = checkout.env.process is not None
-    return [] if is_simulated else holders_fences(checkout, callers_holders(), own_descent(), parents)
+    if checkout.env.process is not None or not checkout.is_fenced:  # a simulated process has no ancestors
+        return []
+    return holders_fences(checkout, callers_holders(), own_descent(), parents)
 
 
 def _borrowed(checkout: Checkout, blocks: list[Block], is_certain: bool) -> list[Fence]:
@@ -364,3 +356,4 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
 
 
 os.register_at_fork(after_in_child=borrowing_writes.clear)
+os.register_at_fork(after_in_child=_files_of_holders.cache_clear)

@@ -21,21 +21,21 @@ from bucketlog.leases.ancestry import own_id
 from bucketlog.leases.blocks import (
     Origin,
     Scope,
-    all_losses,
     blocks_as_parents,
     entered,
     heard_by_caller,
     likely_blocks,
+    losses,
+    losses_at_fork,
     not_opted_out,
+    numbers_in,
     opted_out_stores,
     origin,
     own_blocks,
-    suspected_blocks,
     without_opted_out,
 )
 from bucketlog.leases.labels import Label, for_another_process, label_for_program
 from bucketlog.leases.programs import wrap_starters
-from bucketlog.leases.unseen_greenlets import keep_links_in_sight
 from bucketlog.leases.wrapping import Function, wrap_function, wrap_method
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
@@ -146,7 +146,7 @@ class _Initializer:
         if own_id() != self._holder:
             return _run_for(self._origin_in_process(), self._function, *args)
         likely = tuple(block for block in self._maker.likely if block.is_open)
-        return _run_for(self._maker._replace(likely=likely, suspected=(), heard=self._heard()), self._function, *args)
+        return _run_for(self._maker._replace(likely=likely, heard=self._heard()), self._function, *args)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _for_worker(self._function, self._origin_in_process())
@@ -156,7 +156,8 @@ class _Initializer:
         return Origin(parents=parents, heard=for_another_process(self._heard(), self._holder))
 
     def _heard(self) -> dict[Scope, int]:
-        return {**self._maker.heard, **all_losses(block.scope for block in self._own)}
+        lost = losses if own_id() == self._holder else losses_at_fork
+        return {**self._maker.heard, **numbers_in(lost, (block.scope for block in self._own))}
 
 
 def _origin_in_worker() -> Origin:
@@ -261,11 +262,9 @@ def _shared_origin() -> Origin:
     came_from = origin.get()
     return Origin(
         likely=(*likely_blocks(), *not_opted_out(own_blocks())),
-        suspected=suspected_blocks(),
         parents=tuple(parent.as_likely() for parent in without_opted_out(came_from.parents)),
         shared_on=came_from.shared_on | opted_out_stores(),
         heard=heard_by_caller(),
-        runner=came_from.runner,
     )
 
 
@@ -280,7 +279,6 @@ def _label_greenlet(greenlet: Any) -> None:
     if greenlet.gr_context is None and (came_from := _origin_of_thread()):
         (context := Context()).run(origin.set, came_from)
         greenlet.gr_context = context
-        keep_links_in_sight(greenlet)
 
 
 def _spawn_raw(original: Function, /, *args: Any, **kwargs: Any) -> Any:

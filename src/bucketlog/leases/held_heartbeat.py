@@ -89,6 +89,11 @@ class HeldHeartbeat(Generic[L]):
         writers = self._renewal, self._delegate, self._lapsed and self._lapsed.renewal
         return any(writer and writer.has_written for writer in writers)
 
+    @property
+    def is_given_up(self) -> bool:
+        """Nothing renews it, or ever will."""
+        return self._is_withdrawn
+
     def refresh_if_stale(self) -> None:
         """One look at the delegate serves all of its leases. Safe from any thread."""
         if (now := self.checkout.env.now()) > self._refreshed_at + _FRESH_S:

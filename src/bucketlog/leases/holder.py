@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import AbstractContextManager, aclosing, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, suppress
 from enum import Enum, auto
 
 from msgspec.structs import asdict, replace
@@ -19,7 +19,6 @@ from bucketlog.leases.grants import (
     Terms,
     closing,
     describe,
-    ends_by_break,
     is_closing,
     lease_lost,
     read_grant,
@@ -27,9 +26,10 @@ from bucketlog.leases.grants import (
 from bucketlog.leases.heartbeat import Exclusion
 from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
-from bucketlog.leases.releases import Release
+from bucketlog.leases.releases import Release, was_broken
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
+from bucketlog.tasks import call_on
 
 _RELEASED = "it was released"
 _BORROWERS_LOOK_S = 0.01  # they may be on other loops
@@ -53,7 +53,7 @@ class HeldLease:
 
     def __init__(self, checkout: Checkout, heartbeat: "HeldHeartbeat[HeldLease]", name: str, terms: Terms) -> None:
         self._checkout = checkout
-        self.env = checkout.env
+        self.env, self._loop = checkout.env, asyncio.get_running_loop()
         self.heartbeat = heartbeat
         self.asked_at = checkout.env.moment()
         self.state = LeaseState.PENDING
@@ -71,7 +71,7 @@ class HeldLease:
         self.is_awaited = False  # should it lapse, work waits for it to be replaced
         self.was_lost_at_end = False  # which only its release found out
         self.closing_ids: tuple[bytes, ...] = ()  # of the writes by which it closes its grant, unless it was lost first
-        self.on_change: Callable[[], object] = lambda: None  # to those
+        self.on_change: Callable[[], object] = lambda: None  # to those, or by its end
 
     @property
     def generation(self) -> int:
@@ -101,13 +101,17 @@ class HeldLease:
         """Its heartbeat shows that. Safe from any thread."""
         if exclusion != self.exclusion:
             self.deadline.detach(BROKEN)
-            self.exclusion = exclusion
-            self.heartbeat.exclude(self)
+            self._exclude(exclusion)
 
     def _drop(self) -> None:
         """Its heartbeat's other leases must not keep its grant open."""
-        self._is_dropped, self.exclusion = True, self.exclusion or Exclusion(self._checkout.clock.time())
+        self._is_dropped = True
+        self._exclude(self.exclusion or Exclusion(self._checkout.clock.time()))
+
+    def _exclude(self, exclusion: Exclusion) -> None:
+        self.exclusion = exclusion
         self.heartbeat.exclude(self)
+        call_on(self._loop, self.on_change)  # which writes files, and must hold up no renewal
 
     def stamp(self) -> Stamp:
         """Its deadline, for other processes. Safe from any thread."""
@@ -120,7 +124,7 @@ class HeldLease:
         self.heartbeat.renew_for_command()
 
     def coming_release(self) -> Release:
-        return Release(self.name, self.grant.token, self.stamp())
+        return Release(self.grant, self.open_at_round, self.stamp())
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
@@ -231,11 +235,7 @@ class HeldLease:
             view, grant = await checkout.read(lambda view: (view, read_grant(view, self.name)), 0)
             if grant and grant.token == self.grant.token:
                 return True
-            async with aclosing(checkout.rounds(self.open_at_round, view.position.round)) as batches:
-                async for frames in batches:  # a takeover may have followed the break
-                    for frame in frames:
-                        if (is_broken := ends_by_break(await checkout.changes_in(frame), self.grant)) is not None:
-                            return is_broken
+            return bool(await was_broken(checkout, view, self.grant, self.open_at_round))
         return False
 
     async def abandon(self) -> None:

@@ -12,41 +12,37 @@ from collections.abc import Iterable
 from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
-from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from bucketlog.environment import boot_name
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.ancestry import owner_of
-from bucketlog.leases.holder_limit import hash_of, is_under_leases, others_limits
+from bucketlog.leases.holder_limit import limit_for, others_limits
 from bucketlog.leases.notes import is_abandoned, remove_note
 from bucketlog.leases.releases import Release
 from bucketlog.local.disk import Descriptor
 
 FOLDERS: Final = ("/dev/shm", "/tmp")  # fixed, since a reader may have no variables. A full disk spares the first
 
-_PREFIX: Final = "bucketlog-holder-"
+_PREFIX: Final = "bucketlog-leases-"
 _SPARE_LINES: Final = 50  # out of date, before the file is written anew
 _MOST_FILES: Final = 1000
-_MOST_FORGOTTEN: Final = 200  # on one store. Then the oldest two are joined, which only refuses more
 
 
 class Hold(IntEnum):
     HELD = 0
     SUSPENDED = 1  # its job may yet get it back
     RELEASING = 2
-    LOST = 3  # and its block has yet to end
 
 
 class Listed(Struct, frozen=True, tag=True):
     """A block's lease."""
 
-    block: int  # the period that began with it
+    block: int  # its number
     store_id: str
     name: str
     generation: int
@@ -59,30 +55,21 @@ class Unlisted(Struct, frozen=True, tag=True):
 
 
 class LatestLoss(Struct, frozen=True, tag=True):
-    store_id: str
-    name: str
-    number: int  # among the process's losses on that store, from 1
-    since: int | None = 0  # the period that began with the earliest lost block. None once they are forgotten
-
-
-class Forgotten(Struct, frozen=True, tag=True):
-    """The periods from the start of a lost block until it was forgotten. What its work started stays refused."""
+    """It stands for all of the process's losses on that store."""
 
     store_id: str
     name: str
-    number: int  # a program that is clear of that many losses is none of that work
-    since: int
-    until: int  # the first that is not among them
+    number: int  # above that of every earlier one, so that one number says which of them some work is clear of
 
 
 class Above(Struct, frozen=True, tag=True):
     """The holder's own ancestors, which an orphan could not otherwise find."""
 
     holders: list[str]
-    periods: dict[str, int]  # in which each started it, where that is known
+    marked_by: list[str]  # those that are known to have files
 
 
-Line = Listed | Unlisted | LatestLoss | Forgotten | Above
+Line = Listed | Unlisted | LatestLoss | Above
 
 
 class Listing(NamedTuple):
@@ -90,21 +77,20 @@ class Listing(NamedTuple):
 
     path: str
     above: list[str]
-    periods_above: dict[str, int]
+    marked_by: list[str]
     leases: dict[int, Listed]
     losses: dict[str, LatestLoss]
-    forgotten: dict[str, list[Forgotten]]
 
     @classmethod
     def of(cls, path: str, lines: Iterable[Line]) -> "Listing":
-        listing = cls(path, [], {}, {}, {}, {})
+        listing = cls(path, [], [], {}, {})
         for line in lines:
             listing.apply(line)
         return listing
 
     @property
     def can_refuse(self) -> bool:
-        return bool(self.leases or self.losses or self.forgotten)
+        return bool(self.leases or self.losses)
 
     def apply(self, line: Line) -> None:
         match line:
@@ -114,18 +100,11 @@ class Listing(NamedTuple):
                 self.leases.pop(line.block, None)
             case LatestLoss():
                 self.losses[line.store_id] = line
-            case Forgotten():
-                (kept := self.forgotten.setdefault(line.store_id, [])).append(line)
-                if len(kept) > _MOST_FORGOTTEN:
-                    one, two = kept[:2]
-                    kept[:2] = [replace(two, number=max(one.number, two.number), since=min(one.since, two.since))]
             case Above():
-                self.above[:] = line.holders
-                self.periods_above.update(line.periods)
+                self.above[:], self.marked_by[:] = line.holders, line.marked_by
 
     def lines(self) -> list[Line]:
-        forgotten = chain.from_iterable(self.forgotten.values())
-        return [Above(self.above, self.periods_above), *forgotten, *self.losses.values(), *self.leases.values()]
+        return [Above(self.above, self.marked_by), *self.losses.values(), *self.leases.values()]
 
 
 class HolderFile:
@@ -164,7 +143,7 @@ class HolderFile:
 
     def _write_anew(self) -> None:
         """It moves only to a later folder, since readers look in that order."""
-        paths = _paths(self._holder)
+        paths = paths_of(self._holder)
         *others, last = paths[paths.index(self._said.path) :] if self._said.path else paths
         for path in others:
             with suppress(OSError):
@@ -192,31 +171,30 @@ class HolderFile:
 
     @property
     def _is_under_holder(self) -> bool:
-        return any(holder != self._holder for holder in self._said.periods_above)
+        return any(holder != self._holder for holder in self._said.marked_by)
 
     def _remove_if_empty(self) -> None:
         """Its limit replaced that of any holder above it, so only this file leads an orphan to those.
 
-        Nor can anything else tell a program that was started under its leases that they ended well.
+        Nor can anything else tell a program with its limit that its leases ended well.
         """
         if self._pid != os.getpid() or not self._said.path or self._said.can_refuse or self._is_under_holder:
             return
         with suppress(LeaseLost):
-            if not any(map(is_under_leases, _periods_of_descendants(self._holder))):
+            if not _has_marked_descendants(self._holder):
                 remove_note(Path(self._said.path))
 
 
-def _periods_of_descendants(holder: str) -> list[int]:
-    """Those in which it started the living ones. One that has become a holder itself has that in its own file."""
+def _has_marked_descendants(holder: str) -> bool:
+    """One that has become a holder itself has the mark in its own file."""
     limits = others_limits()
-    named = {limit.holder_hash for limit in limits}
-    below = filter(None, (read_listing(other) for other in holders_with_files() if hash_of(other) in named))
-    return [*(it.period for it in limits if it.names(holder)), *(it.periods_above.get(holder, 0) for it in below)]
+    below = filter(None, (read_listing(other) for other in holders_with_files() if limit_for(other) in limits))
+    return limit_for(holder) in limits or any(holder in it.marked_by for it in below)
 
 
 def read_listing(holder: str) -> Listing | None:
     """None if it has never held a lease, or has ended with none held or lost."""
-    for path in _paths(holder):
+    for path in paths_of(holder):
         if not os.access(path, os.F_OK):
             continue
         try:
@@ -232,11 +210,6 @@ def read_listing(holder: str) -> Listing | None:
         except (OSError, ValueError) as error:
             raise _unreadable(path, error) from error
     return None
-
-
-def has_file(holder: str) -> bool:
-    """Even one that has been emptied, to say that its work has stopped."""
-    return any(os.access(path, os.F_OK) for path in _paths(holder))
 
 
 @lru_cache(maxsize=8)
@@ -273,7 +246,7 @@ def _encode(lines: list[Line]) -> bytes:
     return b"".join(msgspec.json.encode(line) + b"\n" for line in lines)
 
 
-def _paths(holder: str) -> list[str]:
+def paths_of(holder: str) -> list[str]:
     return [f"{folder}/{_PREFIX}{holder}-{boot_name()}" for folder in FOLDERS]
 
 
@@ -291,9 +264,9 @@ def _remove_old(folder: Path, own_holders: list[str]) -> None:
     for path in paths:
         with suppress(OSError, ValueError):
             listings[path] = _read(str(path), object())
-    named = {limit.holder_hash for limit in others_limits()}
-    in_use = [listing for path, listing in listings.items() if listing and hash_of(_holder_in(path.name)) in named]
-    named |= {hash_of(holder) for listing in in_use for holder in listing.above} | set(map(hash_of, own_holders))
-    unused = [path for path in paths if hash_of(_holder_in(path.name)) not in named and is_abandoned(path)]
+    named = others_limits()
+    in_use = [listing for path, listing in listings.items() if listing and limit_for(_holder_in(path.name)) in named]
+    named |= {limit_for(holder) for listing in in_use for holder in listing.above} | set(map(limit_for, own_holders))
+    unused = [path for path in paths if limit_for(_holder_in(path.name)) not in named and is_abandoned(path)]
     for path in sorted(unused, key=worth)[: -_MOST_FILES // 2]:
         remove_note(path)

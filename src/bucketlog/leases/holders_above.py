@@ -17,7 +17,6 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseLost
@@ -27,29 +26,30 @@ from bucketlog.leases.holder_files import (
     Above,
     Hold,
     HolderFile,
+    LatestLoss,
     Line,
     Listed,
     Listing,
-    has_file,
     holders_with_files,
+    paths_of,
     read_listing,
 )
-from bucketlog.leases.holder_limit import LAST_PERIOD, is_under_leases, limit_of
+from bucketlog.leases.holder_limit import limit_for, limit_of, set_limit
 from bucketlog.leases.notes import is_abandoned
 from bucketlog.leases.parents import ParentLease
 from bucketlog.leases.releases import ReleaseWait
 from bucketlog.protocol.records import version_of
 
 HOLDERS_VARIABLE: Final = "BUCKETLOG_HOLDERS"
-UNFENCED: Final = 1 << 62  # as a number of losses: none of the holder's leases applies
+UNFENCED: Final = 1 << 62  # as the number of a loss: none of the holder's leases applies
 
-Holders = dict[str, dict[str, int]]  # by holder and store, how many of the first losses do not apply
+Holders = dict[str, dict[str, int]]  # by holder and store, the number up to which its losses do not apply
 
 _SUSPENDED_LOOK_S: Final = 0.1
 _NAMELESS: Final = "0"  # a holder of which only the limit tells
 _WITHOUT_FILE: Final = (
-    "This program was started under a Python lease, and cannot see its holder's file in /dev/shm or /tmp, so the lease "
-    "counts as lost. Share those folders with it. If it is no part of that work, "
+    "This program descends from a holder of Python leases, and cannot see that holder's file in /dev/shm or /tmp, so "
+    "the leases count as lost. Share those folders with it. If it does no work for any of them, "
     "start it in `db.unfenced()` with its variables, or after `ulimit -Sx hard`."
 )
 
@@ -60,8 +60,7 @@ class Descent(NamedTuple):
     """What a process's ancestors and its limit show."""
 
     holders: list[str]
-    periods: dict[str, int]  # in which each holder started it, where that is known
-    unbroken: set[str]  # the holders to which both variable and ancestors lead, so that no label has gone missing
+    marked_by: list[str]  # those that are known to have files
 
 
 def announce() -> None:
@@ -71,14 +70,16 @@ def announce() -> None:
             os.environ[HOLDERS_VARIABLE] = encode_holders(holders | {own_id(): {}})
 
 
-def publish(line: Line, left_by_exec: Iterable[Line]) -> None:
-    """It may raise `OSError`. Calls must not overlap."""
+def publish(line: Line, losses: Iterable[Line]) -> None:
+    """A new file begins with the `losses`, which `exec` may have left. It may raise `OSError`. No calls may overlap."""
+    announce()
     if not _own_file:
-        above = Above([], {})
+        above = Above([], [])
         with suppress(LeaseLost):
-            above = Above(list(holders_above()), own_descent().periods)
-        _own_file.append(HolderFile(own_id(), [above, *left_by_exec]))
+            above = Above(list(holders_above()), own_descent().marked_by)
+        _own_file.append(HolderFile(own_id(), [above, *losses]))
     _own_file[0].write(line)
+    set_limit(own_id())
 
 
 def encode_holders(holders: Holders) -> str:
@@ -112,15 +113,20 @@ def own_descent() -> Descent:
 
 def descent_of(pid: int, environ: Mapping[str, str]) -> Descent:
     holders, named = ancestors_of(pid), _decode(environ.get(HOLDERS_VARIABLE, ""))
-    unbroken, periods = named.keys() & holders, dict[str, int]()
+    marked_by = list[str]()
     if limit := limit_of(pid):
-        known = set(filter(limit.names, [*holders, *named, own_id()])) or set(filter(limit.names, holders_with_files()))
-        for holder in known or [_NAMELESS] * is_under_leases(limit.period):
+        known = [it for it in {*holders, *named, own_id()} if limit_for(it) == limit]
+        for holder in known or [it for it in holders_with_files() if limit_for(it) == limit] or [_NAMELESS]:
             listing = read_listing(holder) or Listing.of("", [])
-            if listing.path or is_under_leases(limit.period):
-                holders += [holder, *listing.above]
-                periods |= listing.periods_above | {holder: limit.period}
-    return Descent(holders, periods, unbroken)
+            holders += [holder, *listing.above]
+            marked_by += [holder, *listing.marked_by]
+    return Descent(holders, marked_by)
+
+
+def possible_files() -> tuple[str, ...] | None:
+    """Until one of these exists, neither this process nor any above it has held a lease. None if one is known to."""
+    paths = (path for holder in (own_id(), *holders_above()) for path in paths_of(holder))
+    return None if own_descent().marked_by else tuple(paths)
 
 
 def holders_fences(
@@ -133,17 +139,13 @@ def holders_fences(
         if (heard := stores.get(store_id, 0)) == UNFENCED:
             continue
         if (listing := read_listing(holder)) is None:
-            is_labelled = any(it.is_block for it in parents)
-            if is_under_leases(descent.periods.get(holder, 0)) and not (is_labelled or has_file(holder)):
+            if holder in descent.marked_by and not any(it.is_block for it in parents):
                 return [Refusal(_WITHOUT_FILE)]
-            continue
-        labels = [it for it in parents if (it.holder, it.store_id) == (holder, store_id)]
-        if not any(it.binds() for it in labels):
-            period = None if labels or holder in descent.unbroken else descent.periods.get(holder)
-            if refusal := _refusal_after_loss(holder, listing, store_id, heard, period):
-                return [Refusal(refusal)]
+        elif not any(it.binds() for it in parents if (it.holder, it.store_id) == (holder, store_id)):
+            if loss := _loss_after(heard, listing, store_id):
+                return [Refusal(_refusal(holder, loss.name))]
             leases = (it for it in listing.leases.values() if it.store_id == store_id)
-            fences += (HoldersFence(checkout, holder, listing, it, heard, period) for it in leases)
+            fences += (HoldersFence(checkout, holder, listing, it, heard) for it in leases)
     return fences
 
 
@@ -165,12 +167,10 @@ class Refusal:
 class HoldersFence:
     """An ancestor's lease, on a write that may be no part of its work, and so goes on once that is let go."""
 
-    def __init__(
-        self, checkout: Checkout, holder: str, listing: Listing, lease: Listed, heard: int, period: int | None
-    ) -> None:
+    def __init__(self, checkout: Checkout, holder: str, listing: Listing, lease: Listed, heard: int) -> None:
         self._checkout, self._holder, self._path, self._heard = checkout, holder, listing.path, heard
         self._lease: Listed | None = lease
-        self._period = period
+        self._is_lost = False
 
     @property
     def key(self) -> bytes:
@@ -181,19 +181,18 @@ class HoldersFence:
         return self._lease.generation if self._lease else 0
 
     def check(self) -> None:
-        if self._lease and self._lease.hold in (Hold.SUSPENDED, Hold.LOST):
-            raise LeaseLost(_refusal(self._holder, self._path, self._lease.name))
+        if self._lease and (self._is_lost or self._lease.hold is Hold.SUSPENDED):
+            raise LeaseLost(_refusal(self._holder, self._lease.name))
 
     async def goes_on_after(self, generation: int) -> bool:
         """Also true if it waited and the same grant turned out to have been renewed."""
-        if self._lease is None or self._lease.hold is Hold.LOST:
+        if self._lease is None or self._is_lost:
             return False
         block, store_id, has_waited = self._lease.block, self._lease.store_id, self._lease.hold is Hold.SUSPENDED
         wait = ReleaseWait(self._checkout, self.key, generation)
         while True:
             has_died = is_abandoned(Path(self._path))  # asked first, so that its last words are read
-            listing = read_listing(self._holder)
-            if listing and _refusal_after_loss(self._holder, listing, store_id, self._heard, self._period):
+            if (listing := read_listing(self._holder)) and _loss_after(self._heard, listing, store_id):
                 return False
             self._lease = lease = listing.leases.get(block) if listing else None
             if lease is None:
@@ -201,19 +200,18 @@ class HoldersFence:
             if lease.hold is Hold.HELD:
                 if has_waited or lease.generation != generation:
                     return True
-                if is_closed := self._is_closed():  # the holder may be dead. The next `check` says what to do
-                    self._lease = replace(lease, hold=Hold.LOST)
-                return is_closed
-            if has_died or lease.hold is Hold.LOST or wait.is_over:
-                return False
+                self._is_lost = self._is_closed()  # the holder may be dead. The next `check` says what to do
+                return self._is_lost
             if lease.hold is Hold.SUSPENDED:
                 await asyncio.sleep(_SUSPENDED_LOOK_S)
                 has_waited, wait = True, ReleaseWait(self._checkout, self.key, generation)
             elif wait.is_still_granted:
                 return has_waited
-            elif await wait.finds(lease.release):
-                self._lease = None
-                return True
+            elif (was_held := await wait.was_held(lease.release)) is not None:
+                self._lease = None if was_held else lease
+                return was_held
+            if has_died or wait.is_over:
+                return False
 
     def _is_closed(self) -> bool:
         with suppress(Error):
@@ -222,24 +220,14 @@ class HoldersFence:
         return False
 
 
-def _refusal_after_loss(holder: str, listing: Listing, store_id: str, heard: int, period: int | None) -> str:
-    """`period` is that in which the holder started the program, if any block may have done so."""
-    for it in listing.forgotten.get(store_id, ()):
-        if period is not None and min(it.since, LAST_PERIOD) <= period < it.until and it.number > heard:
-            return (
-                f"Process {pid_of(holder)} lost {describe(it.name)}, and may have started this program for that lease. "
-                "If it did not, start the program again."
-            )
-    loss = listing.losses.get(store_id)
-    return _refusal(holder, listing.path, loss.name) if loss and loss.since is not None and loss.number > heard else ""
+def _loss_after(heard: int, listing: Listing, store_id: str) -> LatestLoss | None:
+    return loss if (loss := listing.losses.get(store_id)) and loss.number > heard else None
 
 
-def _refusal(holder: str, path: str, name: str) -> str:
-    advice = "have that process call `db.forget_lost_leases()`"
+def _refusal(holder: str, name: str) -> str:
     return (
         f"This program descends from process {pid_of(holder)}, which lost {describe(name)}, and may be doing work "
-        f"for that lease. If it is not, start it in `db.unfenced()`. Once that work has stopped, "
-        f"{f'empty the file {path}' if is_abandoned(Path(path)) else advice}."
+        "for that lease. If it is not, start it under a lease, in `db.unfenced()` or from another process."
     )
 
 

@@ -25,6 +25,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.tasks import call_on
 
 _SHARING_ROUNDS = 16_384  # for which a heartbeat takes new grants. A sweeper deletes a stray one only afterwards.
+_MOST_GIVEN_UP: Final = 50  # heartbeats whose grants are still open. Whoever closes those deletes the rest.
 _REST_S_PER_LEASE: Final = 2e-4  # between looks at the log, so that they take a small share of the loop
 
 _holdings: dict[Checkout, "Holdings"] = {}
@@ -67,6 +68,8 @@ class Holdings:
         delegate = Holdings.delegate if grant.name.startswith((JOB_LEASES, USER_LEASES)) else None
         kind = grant.ttl_s, grant.may_be_regained, grant.name.partition("/")[0], delegate
         self._heartbeats = {heartbeat: its for heartbeat, its in self._heartbeats.items() if heartbeat.leases}
+        for heartbeat in [it for it in self._heartbeats if it.is_given_up][:-_MOST_GIVEN_UP]:
+            del self._heartbeats[heartbeat]
         for heartbeat, its_kind in self._heartbeats.items():
             if its_kind == kind and heartbeat.can_take(grant.last_round):
                 return heartbeat

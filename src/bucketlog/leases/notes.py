@@ -72,7 +72,11 @@ def marker_of(deadline_file: Path) -> Path:
 
 
 def leases_folder(checkout: Checkout) -> Path:
-    return checkout.folder / "leases"
+    return leases_folder_in(checkout.folder)
+
+
+def leases_folder_in(folder: Path) -> Path:
+    return folder / "leases"
 
 
 def write_note(path: Path, content: bytes) -> None:

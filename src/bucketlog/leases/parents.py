@@ -37,6 +37,7 @@ class ParentLease(Struct, frozen=True, omit_defaults=True):
     ending_at: int | None = None  # the place of a block's ending, if it has a deadline file
     is_certain: bool = True  # otherwise the work may be anyone's, and an exception lets it go too
     holder: str = ""  # a process whose other leases on that store do not apply while this one does
+    is_lost: bool = False  # before it was handed on
 
     def as_likely(self) -> "ParentLease":
         return replace(self, is_certain=False, holder="")
@@ -134,6 +135,8 @@ class InheritedFence:
     def _read(self) -> tuple[Stamp, bool]:
         """The stamp, and whether it shows time left."""
         parent = self.parent
+        if parent.is_lost:
+            raise self._lost("it has ended")
         # The clocks come first: a process that is frozen after reading the file would wake to find it expired.
         wall_time, now = self._env.wall_time(), self._env.now()
         self._read_ending()

@@ -10,6 +10,7 @@ from bucketlog.leases.acquire import obtain
 from bucketlog.leases.fences import own_fences
 from bucketlog.leases.grants import read_grant
 from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.releases import Release
 from bucketlog.leases.tenure import Tenure
 from bucketlog.tasks import call_on, stop
 
@@ -22,7 +23,6 @@ class RegainedLease(Tenure):
 
     def __init__(self, checkout: Checkout, lease: HeldLease) -> None:
         super().__init__(lease)
-        self.name, self.ttl_s = lease.name, lease.ttl_s
         self._checkout = checkout
         self._loop = asyncio.get_running_loop()
         self._is_watched = self._is_closing = self._was_not_regained = False
@@ -47,6 +47,9 @@ class RegainedLease(Tenure):
     @property
     def is_closed(self) -> bool:
         return self.lease.is_closed
+
+    def coming_release(self) -> Release:
+        return self.lease.coming_release()
 
     async def lost(self) -> None:
         while not self.is_lost:

@@ -1,20 +1,20 @@
-"""How a write waits to hear that a release found its lease still held, which lets the write go.
+"""How the log shows that a block's lease was still held as the block ended, which lets its work go.
 
-An async release needs its event loop, which may be blocked on that very write. So the holder notes the ids under
-which it sends the release, and the write asks the log what became of them.
+The answer to the release usually tells. But that answer may be lost, and an async release needs its event loop, which
+may be blocked on the very write that waits for it. So the holder notes what it is releasing, and anyone asks the log.
 """
 
 import asyncio
 import math
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from typing import Final
 
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
-from bucketlog.errors import Error
-from bucketlog.leases.grants import read_grant
+from bucketlog.errors import Error, HistoryGone, Unavailable
+from bucketlog.leases.grants import JOB_LEASES, Grant, ends_by_break, read_grant
 from bucketlog.leases.notes import Stamp
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Verdict
@@ -26,15 +26,42 @@ _LONGEST_WAIT_S: Final = 120.0
 
 
 class Release(Struct, frozen=True):
-    """The closing of a grant by its holder, which will let its block's work go."""
+    """The closing of a grant by its holder, whose block has ended ahead of its deadline."""
 
-    name: str
-    token: str
+    grant: Grant
+    open_at_round: int  # no break of it is in that round or before
     stamp: Stamp
     write_ids: tuple[bytes, ...] = ()
 
+    @property
+    def ends_job(self) -> bool:
+        """Then nothing but that commit lets the work go, since without it the job is to run again."""
+        return self.grant.name.startswith(JOB_LEASES)
+
     def is_in_time(self, env: Environment) -> bool:
         return self.stamp.boot_id == env.boot_id() and self.stamp.has_time(env.now(), env.wall_time())
+
+    async def was_held(self, checkout: Checkout, view: LocalView) -> bool | None:
+        """None if only the holder can yet tell. The view must have been current after the block ended."""
+        if (found := read_grant(view, self.grant.name)) and found.token == self.grant.token:
+            return False if found.generation != self.grant.generation else None if self.ends_job else True
+        if self.ends_job or self.is_in_time(checkout.env):
+            # Asking about an id cancels it if it is undecided, which does no harm once the grant is gone.
+            decisions = [await checkout.outcome(id) for id in self.write_ids]
+            return any(it and it.verdict is Verdict.COMMITTED for it in decisions) or None
+        with suppress(HistoryGone):  # nothing but a break ends a grant ahead of its deadline
+            return await was_broken(checkout, view, self.grant, self.open_at_round) is False
+        return False
+
+
+async def was_broken(checkout: Checkout, view: LocalView, grant: Grant, open_at_round: int) -> bool | None:
+    """Of a grant that the view no longer shows. None if the log does not say how it ended."""
+    async with aclosing(checkout.rounds(open_at_round, view.position.round)) as batches:
+        async for frames in batches:  # a takeover may have followed the break
+            for frame in frames:
+                if (is_broken := ends_by_break(await checkout.changes_in(frame), grant)) is not None:
+                    return is_broken
+    return None
 
 
 class ReleaseWait:
@@ -43,31 +70,22 @@ class ReleaseWait:
     def __init__(self, checkout: Checkout, key: bytes, generation: int) -> None:
         self._checkout, self._key, self._generation = checkout, key, generation
         self._began_at, self._asked_at = checkout.env.now(), -math.inf
-        self._is_broken = False  # so the release will fail
         self.is_still_granted = False  # so the log refused the write for some other lease
 
     @property
     def is_over(self) -> bool:
-        return self._is_broken or self._checkout.env.now() > self._began_at + _LONGEST_WAIT_S
+        return self._checkout.env.now() > self._began_at + _LONGEST_WAIT_S
 
-    async def finds(self, release: Release | None) -> bool:
-        """Whether the log shows it saved. If not, it pauses: call again with what the holder then says."""
+    async def was_held(self, release: Release | None) -> bool | None:
+        """It pauses first. After None, call again with what the holder then says."""
         await asyncio.sleep(_LOOK_S)
         if (now := self._checkout.env.now()) > self._asked_at + _ASK_EVERY_S:
             self._asked_at = now
-            with suppress(Error):
-                # Asking about an id cancels it if it is undecided, which does no harm once the grant is gone.
-                if await self._checkout.read(lambda view: self._is_gone(view, release), 0) and release:
-                    return any([await self._is_saved(id) for id in release.write_ids])
-        return False
-
-    def _is_gone(self, view: LocalView, release: Release | None) -> bool:
-        self.is_still_granted = version_of(view, self._key) == self._generation
-        if release and (grant := read_grant(view, release.name)) and grant.token == release.token:
-            self._is_broken = grant.broken_by is not None
-            return False
-        return True
-
-    async def _is_saved(self, id: bytes) -> bool:
-        decision = await self._checkout.outcome(id)
-        return decision is not None and decision.verdict is Verdict.COMMITTED
+            try:
+                view, version = await self._checkout.read(lambda view: (view, version_of(view, self._key)), 0)
+                self.is_still_granted = version == self._generation
+                return await release.was_held(self._checkout, view) if release else None
+            except Error as error:
+                if isinstance(error, Unavailable) and release and not release.ends_job:  # an outage is no loss
+                    raise self._checkout.client.nothing_written() from error
+        return None

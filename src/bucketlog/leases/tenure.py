@@ -28,7 +28,7 @@ class Tenure:
 
     def __init__(self, lease: HeldLease) -> None:
         self.lease, lease.is_awaited = lease, True
-        self.key = lease.key
+        self.name, self.key, self.ttl_s = lease.name, lease.key, lease.ttl_s
         self._loop = asyncio.get_running_loop()
         self.changed = Signal()  # it was resumed or ended
         self._ended_by: str | None = None
@@ -81,6 +81,14 @@ class Tenure:
         return self._ended_by is not None
 
     @property
+    def is_lost(self) -> bool:
+        return self.has_ended
+
+    async def lost(self) -> None:
+        while not self.has_ended:
+            await self.changed.wait()
+
+    @property
     def is_suspended(self) -> bool:
         return self.lease.is_lost and not self.has_ended
 
@@ -94,6 +102,9 @@ class Tenure:
         if self._ended_by is not None:
             raise lease_lost(self.lease.name, self._ended_by)
         self.lease.check()
+
+    def check_for_good(self) -> None:
+        self.check()
 
     def resume(self, lease: HeldLease) -> None:
         former, self.lease, lease.is_awaited = self.lease, lease, not self.has_ended

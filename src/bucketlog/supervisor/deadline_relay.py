@@ -255,8 +255,7 @@ class DeadlineRelay:
 
     def _write(self, stamp: Stamp) -> None:
         if stamp != self._written:
-            # An older release knows of no table. It must take the lease for lost at this deadline, and not wait.
-            stored = replace(stamp, can_resume=False, table=self._table.path.name) if self._job else stamp
+            stored = replace(stamp, table=self._table.path.name) if self._job else stamp
             write_note(self._path, msgspec.json.encode(stored))
             self._written = stamp
 

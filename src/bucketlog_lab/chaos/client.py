@@ -155,9 +155,7 @@ class Client(Caller):
         """Draw activities that begin, on average, `gap_s` apart, until the run ends. They never overlap."""
         due_at = max(self.now(), self.role.start.at)
         while await self.rest((due_at := due_at + self.rng.expovariate(1 / gap_s)) - self.now()):
-            with self.going_on():
-                if self.db:
-                    self.db.forget_lost_leases()  # a new activity is no part of the work under one
+            with self.going_on(), self.clear_of_losses():
                 await self.rng.choices(list(weights), list(weights.values()))[0](self)
             due_at = max(due_at, self.now() - gap_s)
 

@@ -49,9 +49,9 @@ async def _finish(client: Client) -> None:
     """Faults have stopped, and no process may need a restart."""
     if client.db is None:
         await client.open()
-    client.db.forget_lost_leases()  # the script has ended, and with it all work under them
     await client.insist(client.sync)
-    await client.insist(lambda: records.add(client), errors.Conflict)  # another member may be ending a rewind
+    with client.clear_of_losses():
+        await client.insist(lambda: records.add(client), errors.Conflict)  # another member may be ending a rewind
     await client.insist(lambda: client.scan(f"{client.prefix}count/"))
     for id, store_id in client.in_doubt.items():
         with suppress(errors.HistoryGone):  # its part of the log may have been collected

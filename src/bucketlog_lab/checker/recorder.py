@@ -4,13 +4,21 @@ import asyncio
 import itertools
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
+from contextlib import (
+    AbstractContextManager,
+    AsyncExitStack,
+    asynccontextmanager,
+    contextmanager,
+    nullcontext,
+    suppress,
+)
 from contextvars import Context, ContextVar
 from functools import partial
 from types import MappingProxyType
 from typing import Any
 
 from bucketlog.errors import NotFetched
+from bucketlog.leases.blocks import losses
 from bucketlog_lab.checker.events import (
     Event,
     Failed,
@@ -248,6 +256,12 @@ class Recorder:
                 lease = await stack.enter_async_context(self.db.lease(name, **options))
             with self._started(f"lock/{name}", lease.generation, began):
                 yield lease
+
+    def clear_of_losses(self) -> AbstractContextManager[None]:
+        """Wraps what is no work of a lost lease. Until the first loss, it goes on borrowing the process's fences."""
+        checkout = getattr(self.db, "_open_checkout", None)
+        has_lost = checkout and (checkout.env.process, checkout.store_id.hex()) in losses
+        return self.db.unfenced() if has_lost else nullcontext()
 
     async def in_unrelated_task(self, writing: Coroutine[Any, Any, object]) -> None:
         """The task inherits nothing, like a pool's thread. Its writes must still be fenced as this task's are."""

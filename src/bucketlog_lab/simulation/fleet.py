@@ -181,11 +181,10 @@ class Fleet:
     def _next_activity(self, client: Client) -> Awaitable[object]:
         name = pick(client.rng, self._plan.activities)
         self._stage.note(f"{client.name}: {name}")
-        client.node.db.forget_lost_leases()  # a new activity is no part of the work under one
         return self._activities[name](client)
 
     async def attempt(self, member: Member, client: Client, work: Awaitable[object]) -> None:
-        with self.tolerating_errors(member, client.node):
+        with self.tolerating_errors(member, client.node), client.clear_of_losses():
             await work
 
 

@@ -195,7 +195,6 @@ async def _read_everything(client: Client) -> None:
 
 
 async def _finish(client: Client) -> None:
-    client.node.db.forget_lost_leases()
     await records.add(client)
     await records.put_many(client)
     await _read_everything(client)

@@ -33,6 +33,8 @@ from bucketlog.protocol.documents import encode_value
 if TYPE_CHECKING:
     from bucketlog.supervisor.watchdog.messages import Exit
 
+LeaseMethods = Callable[[Checkout, Tenure], object]  # the API's, which lies above jobs
+
 _FUNCTION_CHILD: Final = "bucketlog.jobs.runner.function_child"
 _CANCEL_GRACE_S: Final = 5.0
 _STOPPING_SIGNALS: Final = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
@@ -88,13 +90,19 @@ class Executor:
     """Runs the code of one runner's jobs."""
 
     def __init__(
-        self, checkout: Checkout, control: WorkControl, block_watch: BlockWatch, async_in_threads: bool, echo: Echo
+        self,
+        checkout: Checkout,
+        control: WorkControl,
+        block_watch: BlockWatch,
+        async_in_threads: bool,
+        lease_methods: LeaseMethods,
+        echo: Echo,
     ) -> None:
         """A blocking caller's functions use the blocking API, which would deadlock on the database's own loop."""
         self._checkout = checkout
         self._control = control
         self.echo, self.block_watch = echo, block_watch
-        self._async_in_threads = async_in_threads
+        self._async_in_threads, self._lease_methods = async_in_threads, lease_methods
         self._bystander: subprocess.Popen[bytes] | None = None
 
     async def run(
@@ -186,7 +194,7 @@ class Executor:
             calling_job.set(job.id)
             try:
                 with on_clock(tenure.clock), own_line(), inside(block := new_block(self._checkout, tenure)):
-                    ending.block = block
+                    ending.block, vars(job)["_lease"] = block, self._lease_methods(self._checkout, tenure)
                     if inspect.iscoroutinefunction(function) and not self._async_in_threads:
                         result = function(job)
                     else:

@@ -21,7 +21,7 @@ from typing import Final
 
 from bucketlog.bucket.client import Retry
 from bucketlog.checkout import BorrowedFence, Checkout, Fence
-from bucketlog.errors import CannotStart, LeaseLost
+from bucketlog.errors import CannotStart, LeaseLost, Unavailable
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.runner import installation
@@ -154,7 +154,8 @@ async def _is_lost_for_good(fence: Fence) -> bool:
     try:
         fence.check()
     except LeaseLost:
-        return not await fence.goes_on_after(generation)
+        with suppress(Unavailable):
+            return not await fence.goes_on_after(generation)
     return False
 
 

@@ -41,7 +41,7 @@ from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.cancel_watch import CancelWatch
 from bucketlog.jobs.runner.chores import Chores, JobChore
 from bucketlog.jobs.runner.clock_check import check_clock, check_date
-from bucketlog.jobs.runner.execution import Executor
+from bucketlog.jobs.runner.execution import Executor, LeaseMethods
 from bucketlog.jobs.runner.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
@@ -86,6 +86,7 @@ async def work(
     definitions: Mapping[str, JobDefinition],
     *,
     async_in_threads: bool,
+    lease_methods: LeaseMethods,
     concurrency: int = 1,
     ttl: float = DEFAULT_TTL_S,
     until_idle: bool = False,
@@ -114,7 +115,8 @@ async def work(
     readiness, control = Readiness(checkout, definitions, served, reporter), control or WorkControl()
     ttl_s, board, cancels = require_ttl(ttl), Board(readiness.capabilities, definitions), CancelWatch(checkout)
     renewer = use_renewer(checkout, lambda: not installation.load().has_changed())
-    executor = Executor(checkout, control, BlockWatch(checkout, renewer, ttl_s), async_in_threads, Echo(json_output))
+    block_watch = BlockWatch(checkout, renewer, ttl_s)
+    executor = Executor(checkout, control, block_watch, async_in_threads, lease_methods, Echo(json_output))
     outbox = Outbox(checkout)
     shared = executor, reporter, readiness, board, cancels, outbox
     parts = RunnerParts(checkout, name, definitions, ttl_s, control, *shared)

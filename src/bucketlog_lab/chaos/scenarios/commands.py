@@ -76,9 +76,6 @@ class _Commands:
         document = json.dumps({name: part for name, part in changes.items() if part}).encode()
         return SimpleNamespace(**await self._run(["txn"], document, list(_FAULTS)))
 
-    def forget_lost_leases(self) -> None:
-        """Each command is a new process, which has lost none."""
-
     async def close(self) -> None:
         if self._host:
             _signal(self._host, signal.SIGKILL)
