@@ -1,6 +1,6 @@
 # buoy-08: a runner that cannot reach `lineages/` keeps a finished job running
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -20,13 +20,13 @@ takeovers late on a lossy link, so it is done only for excluded ones.
 
 Rejected: Posting the completion. Nobody reads the inbox of a quiet store.
 
-Still open: A sweeper of 0.3.0 makes no such round (dune-09), so a failed trial now counts only if others committed
+Left open in 0.4.0: A sweeper of 0.3.0 makes no such round (dune-09), so a failed trial now counts only if others committed
 during it. In a quiet store the job stays `running`, which is better than running twice.
 
 Cost: The job runs again elsewhere, as after any runner that is cut off.
 
 Test: `test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended` and the next, in
-`tests/jobs/test_job_outages.py`. The open part is in `tests/known_issues/test_open_sound_jobs.py`.
+`tests/jobs/test_job_outages.py`.
 
 Tried for a quiet store, and not kept: After a failed trial, the holder wrote an object under `leases/` that 0.3.0 takes
 for a spent heartbeat. Each sweeper that saw it tried one commit, which is the evidence that a quiet store lacks. The
@@ -38,3 +38,6 @@ open test then passed, but:
   without the change. The sweepers' reprieve prevented a second start, but a sweeper of 0.3.0 does not test commits.
 
 Left to try: The same, with more rises required before giving up, once the first of those is understood.
+
+Closed by [format 4](../format-4.md): every sweeper now tests that commits work, so two failed trials count whether or not others commit, and the holder's
+look at `head` is deleted. The test is `test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_quiet_store`.

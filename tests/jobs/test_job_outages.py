@@ -2,14 +2,12 @@
 
 import asyncio
 from contextlib import suppress
-from unittest.mock import AsyncMock
 
 import pytest
 from job_world import outcomes, start_runner, until
 from upkeep_helpers import recover
 
 from bucketlog import Error, JobDefinition, LeaseLost
-from bucketlog.jobs.runner import custody
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -344,27 +342,14 @@ async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync
 
 
 @virtual
-async def test_a_runner_keeps_a_job_that_has_ended_while_nobody_can_commit(world, starts, monkeypatch):
-    """A sweeper of 0.3.0 would take a job that is given up, without testing that commits work."""
-    monkeypatch.setattr(custody, "give_up_openly", giving_up := AsyncMock(wraps=custody.give_up_openly))
-    db = (await start_runner(world, "holder", starts.definition())).db
-    await db.jobs.submit("job", "one", {"seconds": 20})
-    await until(lambda: starts)
-    world.bucket.inject("internal", "PUT", "head")
-    await asyncio.sleep(305)
-    world.bucket.heal()
-    assert (outcomes(await db.jobs.wait("one", 100)), giving_up.call_count) == (["done"], 0)
-
-
-@virtual
-async def test_on_minio_a_runner_keeps_a_job_that_has_ended_while_nobody_can_store_spares(world, starts, monkeypatch):
+async def test_on_minio_no_job_that_has_ended_starts_again_though_nobody_could_store_spares(world, starts):
     """`head` then takes one more round, which is not saved."""
-    monkeypatch.setattr(custody, "give_up_openly", giving_up := AsyncMock(wraps=custody.give_up_openly))
     world.bucket.is_like_minio = True
     db = (await world.start("director", max_staleness=0)).db
     await db.jobs.submit("job", "one", {"seconds": 20})
     await start_runner(world, "holder", starts.definition())
     await until(lambda: starts)
+    await start_runner(world, "other", starts.definition())
     await asyncio.sleep(10)  # so that the rounds of its first chores have their spares
     world.bucket.inject("internal", "PUT", "lineages/")
     world.bucket.inject("internal", "PUT", "head", client="holder")
@@ -373,7 +358,7 @@ async def test_on_minio_a_runner_keeps_a_job_that_has_ended_while_nobody_can_sto
         with pytest.raises(Error):
             await db.put("k", number)
     world.bucket.heal()
-    assert (outcomes(await db.jobs.wait("one", 100)), giving_up.call_count) == (["done"], 0)
+    assert (outcomes(await db.jobs.wait("one", 100)), starts.ids) == (["done"], ["one"])
 
 
 @virtual
@@ -440,3 +425,15 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_all_its_ended_jobs_tog
         await db.put("k", number)
         await asyncio.sleep(2)
     assert len(starts) == 32
+
+
+@virtual
+async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_quiet_store(world, starts):
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await start_runner(world, "holder", starts.definition())
+    await until(lambda: starts)
+    await start_runner(world, "other", starts.definition())
+    world.bucket.inject("internal", None, "lineages/", client="holder")
+    await db.put("k", 0)
+    assert outcomes(await db.jobs.wait("one", 300)) == ["lost", "done"]

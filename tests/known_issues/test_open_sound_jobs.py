@@ -135,17 +135,3 @@ def test_a_job_that_keeps_the_gil_is_not_started_again_if_its_renewer_is_killed(
     is_started_again = comes_true(25, (cli.folder / "again").exists)
     assert runner.poll() is None
     expect(not is_started_again, "it started beside its first run")
-
-
-@open_bug("buoy-08")
-@virtual
-async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_quiet_store(world):
-    db, starts = (await world.start("director", max_staleness=0)).db, Starts()
-    await db.jobs.submit("job", "one", {"seconds": 20})
-    await start_runner(world, "holder", starts.definition())
-    await until(lambda: starts)
-    await start_runner(world, "other", starts.definition())
-    world.bucket.inject("internal", None, "lineages/", client="holder")
-    await db.put("k", 0)
-    outcomes = [attempt.outcome for attempt in (await db.jobs.wait("one", 300)).attempts]
-    expect(outcomes == ["lost", "done"], "the job is still running")

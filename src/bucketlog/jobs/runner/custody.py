@@ -23,7 +23,7 @@ from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.runner.completion import is_refusal
-from bucketlog.jobs.runner.giving_up import give_up_openly, newest_commit
+from bucketlog.jobs.runner.giving_up import give_up_openly
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.blocks import blocks_as_parents
@@ -212,9 +212,9 @@ class Custody:
     async def _let_go_if_commits_fail(self) -> None:
         """Renewals need no commit either. An idle one tells that from a result that is only slow to save.
 
-        A failure counts only if others commit meanwhile: an outage of everyone's commits must start no job again.
+        If nobody can commit, no job starts again: a sweeper first makes a round of its own.
         """
-        checkout, failures, seen = self._checkout, 0, 0
+        checkout, failures = self._checkout, 0
         trial = Request(ledger.writes_of({keys.slot_key(self.claim.runner, -1): None}), message="runner tries a commit")
         await asyncio.sleep(_SAVING_PATIENCE_S)
         cause = f" The last failure: {failure.detail}." if (failure := checkout.client.last_failure) is not None else ""
@@ -223,12 +223,10 @@ class Custody:
             lease = self.lease
             try:
                 lease.check()  # otherwise the trials would only slow its return from an outage
-                seen = max(seen, await newest_commit(checkout))
                 await checkout.commit(trial)
                 failures = 0
             except Error:
-                before, seen = seen, seen if lease.is_lost else max(seen, await newest_commit(checkout))
-                failures = 0 if lease.is_lost or seen == before else failures + 1
+                failures = 0 if lease.is_lost else failures + 1
             if failures >= _MOST_FAILED_TRIALS:
                 await give_up_openly(checkout, lease)
             await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
