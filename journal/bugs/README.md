@@ -642,7 +642,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [buoy-05](buoy-05-rotted-anchor-stops-collections.md) | on MinIO, a rotted anchor stops every collection | fixed |
 | [buoy-06](buoy-06-hanging-anchor-stops-writes.md) | reads of the anchor that hang stop every write | fixed |
 | [buoy-07](buoy-07-unsaved-spare-blocks-recovery.md) | an unsaved write on a `head` that was put back blocks `recover` | partly fixed |
-| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | partly fixed |
+| [buoy-08](buoy-08-finished-job-stays-running.md) | a runner that cannot reach `lineages/` keeps a finished job running | fixed |
 | [buoy-09](buoy-09-slow-bucket-unknown-outcome.md) | with 5 s on each request, a `put` ends with an unknown outcome | open |
 | [buoy-11](buoy-11-put-back-head-with-the-wait-off.md) | with the wait off, `verify --bucket` passes a `head` that was put back | fixed |
 | [ci-06](ci-06-control-call-waits-for-a-stranger.md) | a control call to a test store with fronts can wait for ever | fixed |

@@ -9,8 +9,9 @@ from copies.test_rival_rounds import in_step
 from spare_helpers import older_put, older_store
 from upkeep_helpers import ON_REQUEST, fill, joined_records
 
-from bucketlog import Conflict, JoinRefused, NeedsUpgrade, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, Diverged, JoinRefused, NeedsUpgrade, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -210,3 +211,28 @@ async def test_an_older_head_from_before_a_collection_that_stated_nothing_takes_
         await behind.db.put("owner", "second", if_absent=True)
     with pytest.raises(Unavailable, match="was put back"):
         await behind.db.upgrade()
+
+
+@pytest.mark.parametrize("goes_back", ["head", "the whole bucket"])
+@virtual
+async def test_a_round_on_a_head_that_was_put_back_blocks_a_recovery_only_if_it_may_be_saved(world, goes_back):
+    (behind, ahead), _ = await in_step(world, "behind", "ahead")
+    earlier = dict(world.bucket.objects)
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    if goes_back == "head":
+        world.bucket.objects["head"] = earlier["head"]
+        world.bucket.on_write = lambda key, _: key == "head" and behind.crash()
+    else:
+        world.bucket.objects = earlier
+    behind.spawn(behind.db.put("owner", "second", if_absent=True))
+    await asyncio.sleep(5)
+    world.bucket.on_write = None
+    world.bucket.delete(names.spare_after(HeadBytes(earlier["head"].body).header.position))
+    assert b"second" in world.bucket.read("head")
+    if goes_back == "head":
+        await recover_to(ahead, None)
+        assert (await joined_records(world))["owner"][0] == "first"
+    else:
+        with pytest.raises(Diverged):
+            await recover_to(ahead, None)

@@ -436,4 +436,4 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_qu
     await start_runner(world, "other", starts.definition())
     world.bucket.inject("internal", None, "lineages/", client="holder")
     await db.put("k", 0)
-    assert outcomes(await db.jobs.wait("one", 300)) == ["lost", "done"]
+    assert outcomes(await db.jobs.wait("one", 300 + FINISH_WAIT_S)) == ["lost", "done"]

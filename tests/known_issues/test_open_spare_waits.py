@@ -23,13 +23,13 @@ async def test_a_write_is_saved_though_each_request_takes_five_seconds(world):
 
 @open_bug("buoy-07")
 @virtual
-async def test_a_killed_writer_on_a_head_that_was_put_back_blocks_no_recovery(world):
+async def test_a_writer_that_is_killed_after_its_spare_on_a_head_that_was_put_back_blocks_no_recovery(world):
     (behind, ahead), _ = await in_step(world, "behind", "ahead")
     head = world.bucket.objects["head"]
     await go_on(ahead)
     await ahead.db.gc(keep_history=0)
     world.bucket.objects["head"] = head
-    world.bucket.on_write = lambda key, _: key == "head" and behind.crash()
+    world.bucket.on_write = lambda key, _: "/segments/" in key and behind.crash()
     behind.spawn(behind.db.put("owner", "second", if_absent=True))
     await asyncio.sleep(5)
     world.bucket.on_write = None

@@ -122,6 +122,10 @@ class Salvage:
             self._waivers.do_without(client, names.TRAIL, error)
             return 0
 
+    def forget_head(self, url: str, head: Head) -> None:
+        """As a trace of its last round."""
+        self.remains.pop(Remains(url, head.position, math.inf), None)
+
     def has_met(self, bucket: Bucket, key: str) -> bool:
         return key in self._surveyed.get((bucket.url, bucket.endpoint), ())
 

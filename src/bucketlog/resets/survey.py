@@ -38,7 +38,7 @@ from bucketlog.resets.waivers import Unread, Waivers, options_for, unread
 from bucketlog.snapshots.reports import Recovery, spell_span
 from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, is_overtaken, overtaken_notice
 from bucketlog.stored_log.put_back import predates_a_collection
-from bucketlog.stored_log.spares import is_emptied
+from bucketlog.stored_log.spares import is_emptied, spare_of
 
 _SET_ASIDE = (
     " Nothing proves that the bucket has this checkout's commits, up to {}, so its records are SET ASIDE in"
@@ -296,6 +296,21 @@ class RecoverySurvey:
         )
         return Recovery(finding, held.commit, salvaged, abandoned, 0, "", dry_run=True, effects=self._effects())
 
+    async def _is_unsaved(self, place: Place, head: Head) -> bool:
+        """Whether it adds only one round, with no spare, in place of one that the copy and the anchor have passed.
+
+        Each writer of format 4 reads the anchor before it reports a round.
+        """
+        round, stated = head.position.round, self.salvage.stated_rounds.get(place.address, 0)
+        if head.format < 4 or place.copy_of or not (head.frames and round < stated <= self.held.round):
+            return False
+        await self._go_to(place)
+        if await self._client.listed(spare_of(head, last := head.frames[-1])):  # the anchor may have been restored
+            return False
+        await self.salvage.trace_back(round - 1, None)
+        has = self.salvage.ancestry.has
+        return bool(has(round - 1, last.previous)) and has(round, head.position.chain) is False
+
     async def _take(self, places: list[Place]) -> None:
         """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
         checkout, salvage, env = self._checkout, self.salvage, self._checkout.env
@@ -351,7 +366,10 @@ class RecoverySurvey:
             if self.left_out.is_in_doubt(head, self.held):
                 await self._go_to(witness)
                 await self.salvage.trace_back(head.position.round, witness.found.last_head)
-        await self.left_out.note_head(place.url, head, self.held)
+        if await self._is_unsaved(place, head):
+            self.salvage.forget_head(place.url, head)
+        else:
+            await self.left_out.note_head(place.url, head, self.held)
         self.salvage.highest_commit = max(self.salvage.highest_commit, head.position.commit)
 
     async def _replaced_heads(self, places: list[Place]) -> tuple[dict[Place, bytes], Unread | None]:

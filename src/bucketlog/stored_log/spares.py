@@ -38,7 +38,7 @@ async def rival_of_last(client: BucketClient, head: Head) -> bytes:
     """The other round or the end mark that has the name of its last round's spare; empty if none. It only reads."""
     if not head.frames:
         return b""
-    key, store_id = _spare_of(head, frame := head.frames[-1]), head.position.store_id
+    key, store_id = spare_of(head, frame := head.frames[-1]), head.position.store_id
     if await is_spare_listed(client, key, store_id, frame):
         return b""
     return await read_rival(client, key, store_id, frame) or b""
@@ -52,10 +52,10 @@ async def is_emptied(client: BucketClient, head: Head) -> bool:
 
 def spares_of_unsealed(head: Head) -> set[str]:
     """Those that show up a rival of a round which no segment has yet."""
-    return {_spare_of(head, frame) for frame in head.unsealed()}
+    return {spare_of(head, frame) for frame in head.unsealed()}
 
 
-def _spare_of(head: Head, frame: Frame) -> str:
+def spare_of(head: Head, frame: Frame) -> str:
     return names.spare(parent_lineage(head, frame), frame.round, frame.previous)
 
 
