@@ -433,7 +433,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [third-05](third-05-blocking-call-changes-locals.md) | a blocking call changes its callers' `locals()` | fixed |
 | [third-06](third-06-dropped-spare-stalls-writes.md) | a spare that an outage swallowed holds up writes after it | fixed |
 | [closing-03](closing-03-first-write-after-break.md) | the first write after `break` out of an async generator that holds a lease is refused | listed with another bug |
-| [closing-04](closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | partly fixed |
+| [closing-04](closing-04-lagging-recoverer-keeps-erased.md) | `recover --to` keeps erased values if its checkout slept through the erasure | fixed |
 | [ending-01](ending-01-cancelled-id-used-again.md) | an id is cancelled, and then saved | fixed |
 | [ending-02](ending-02-named-write-sent-again.md) | a write whose swap failed lands after `outcome` has called it unsaved | fixed |
 | [ending-03](ending-03-slow-spare-stops-writes.md) | a spare that is slow to read stops every write | fixed |
@@ -983,7 +983,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ness-02](ness-02-no-trail-after-an-erasure.md) | a recovery after an erasure makes other checkouts keep the erased value | fixed |
 | [ness-03](ness-03-installed-under-a-running-process.md) | a process whose installation is replaced can stop its upkeep unnoticed | fixed |
 | [ness-04](ness-04-move-ignores-a-recoverys-mark.md) | a stalled move and a recovery elsewhere both open a store | fixed |
-| [ness-05](ness-05-backup-keeps-its-first-traits.md) | a backup that has `traits` never follows its store's encryption | partly fixed |
+| [ness-05](ness-05-backup-keeps-its-first-traits.md) | a backup that has `traits` never follows its store's encryption | fixed |
 | [ness-06](ness-06-move-leaves-late-output.md) | a move leaves behind output that is sent late | fixed |
 | [ness-07](ness-07-recovery-leaves-late-output.md) | recover --output-from` leaves out output that was late or cut short | fixed |
 | [ness-08](ness-08-second-pass-leaves-late-uploads.md) | a second pass leaves late output, and late uploads from before a recovery | fixed |
@@ -1010,7 +1010,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [sound-04](sound-04-import-forgets-a-leap.md) | an import makes a checkout forget that both dates leapt | fixed |
 | [sound-05](sound-05-unread-spares-keep-ended-jobs.md) | on MinIO, a runner that can neither commit nor read `lineages/` keeps its ended jobs | fixed |
 | [tarn-01](tarn-01-late-output-fails-a-backup.md) | late output that came during a backup failed it | fixed |
-| [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | partly fixed |
+| [tarn-02](tarn-02-earlier-encryption-returns.md) | a store takes an earlier encryption at a place that it had used before | fixed |
 | [tick-01](tick-01-stall-passes-for-a-step-of-the-date.md) | a stall between two readings of the clock passes for a step of the date | fixed |
 | [voe-01](voe-01-long-numbers-change-places.md) | a typed read swapped two long numbers that round up to one float | fixed |
 | [voe-02](voe-02-recomputed-number-is-refused.md) | a typed read is refused if its type computes a stored long number again | a stated limit |
@@ -1084,7 +1084,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [job-66](job-66-half-a-character-in-fail.md) | half a character in `fail` costs a job its result | fixed |
 | [job-67](job-67-step-longer-than-its-field.md) | `*/90 * * * *` is accepted, and runs every 60 minutes | fixed |
 | [other-54](other-54-output-glued-to-the-log.md) | a job's output is glued to the runner's JSON log | fixed |
-| [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | open |
+| [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | fixed |
 | [quince-05](quince-05-prefixes-are-compared-in-pairs.md) | 2,000 commits of 50 prefixes each blocked the loop for 50 s | fixed |
 | [rowan-01](rowan-01-unread-trail-hides-a-live-place.md) | a live former place whose trail cannot be read is said not to answer | fixed |
 | [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | fixed |

@@ -1,6 +1,6 @@
 # closing-04: `recover --to` keeps erased values if its checkout slept through the erasure
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the last fixes, a model.
 
@@ -20,8 +20,8 @@ Limit: If the trail is lost too, nothing shows that there was an erasure.
 Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased`, in
 `tests/copies/test_erasure_after_recovery.py`.
 
-Later: A recovery at a backup or a former place now always says so if the older objects stay, and to erase again.
+Left open by 0.4.0: If neither the bucket nor the checkout showed the erasure, the place's objects kept the value. Every byte
+that was left was the same as if there had been no erasure, so this entry said that no fix existed.
 
-Still open: If neither the bucket nor the checkout shows the erasure, those objects keep the value until then
-(rescue-03). No fix exists. Every byte that is left is the same as if there had been no erasure, and in that case the
-old objects are promised to stay. The test of this is in `tests/known_issues/test_open_erasures.py`.
+Closed in 0.5.0: A recovery takes no [used place](../used-places.md), so the fix above and its test are gone. The test is now
+`test_a_used_place_is_refused_and_an_empty_one_gets_no_erased_value`, in `tests/copies/test_used_places.py`.

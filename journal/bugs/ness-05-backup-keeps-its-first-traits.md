@@ -1,6 +1,6 @@
 # ness-05: a backup that has `traits` never follows its store's encryption
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `ness`, a model.
 
@@ -22,5 +22,6 @@ Later: With bare ETags, a backup that was already encrypted followed no change. 
 checksum there, and they refuse any new field that would tell the two apart. They always put `bare_etags` last, so this
 release puts it first. The test is `test_a_backup_on_a_server_with_bare_etags_follows_a_change_of_encryption`.
 
-Still open: A place that an earlier release encrypted on such a server follows no change. Its object has the same bytes as
-one with a key that a person chose for that place. The test is in `tests/known_issues/test_open_encryption.py`.
+Closed in 0.5.0: A place that an earlier release encrypted on such a server followed no change, since its object has the same
+bytes as one with a key that a person chose. If it differs from the store's, `backup` and `move` now stop and ask which is meant.
+The test is `test_a_backup_asks_about_traits_that_an_older_release_may_have_made_of_a_persons`.

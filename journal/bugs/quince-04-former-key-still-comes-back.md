@@ -1,13 +1,13 @@
 # quince-04: a recovery can still take a former place's KMS key
 
-State: open
+State: fixed
 
 Found by: the tester `quince`, a model.
 
 Showed: If that place had lost `head` too, it did so silently in two cases of three. This is what is left of nutmeg-06.
 
-Cause: Not traced further.
+Cause: A place that had lost its `head` was taken for the store's last, and its `traits` for the newest.
 
-Tried: No fix.
+Fix: Nothing is ranked any more. A recovery [asks](../used-places.md) if any two settings that it finds disagree.
 
-Test: none. There was no time to write one.
+Test: `test_a_former_place_does_not_bring_back_its_key`, and those before it, in `tests/bucket/test_traits.py`.

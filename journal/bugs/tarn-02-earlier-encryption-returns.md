@@ -1,6 +1,6 @@
 # tarn-02: a store takes an earlier encryption at a place that it had used before
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `tarn`, a model. 0.3.0 has it too. The tester `fir`, a model, showed it for a recovery in a checkout of
 the backup.
@@ -23,8 +23,8 @@ store's encryption and has no KMS key, until `traits` are uploaded there.
 
 Test: `test_a_store_that_goes_back_keeps_its_newer_encryption`, and those after it, in `tests/bucket/test_traits.py`.
 
-Still open: If the store's `traits` are lost too, nothing says whether the note or the target is newer. So a change from one
-key to another, or from KMS to AES256, can be undone. A recovery that sees both warns, since a refusal would hold up a store
-that is down. The test is in `tests/known_issues/test_open_encryption.py`.
+Left open by 0.4.0: If the store's `traits` were lost too, nothing said whether the note or the target was newer. So a change
+from one key to another, or from KMS to AES256, could be undone, with a warning.
 
-Left to try: Note the date of the `traits` object beside the note, and compare it with that of the target's.
+Closed in 0.5.0: A recovery takes no [used place](../used-places.md), and asks for `--sse` if the settings that it finds
+disagree. The test is `test_a_recovery_asks_if_its_checkout_and_the_backup_disagree_on_the_encryption`.

@@ -103,3 +103,12 @@ async def test_an_interrupted_move_is_finished_without_what_was_erased_as_it_ran
         await recover_to(await start_at(world, "b", old.url, follow=False), new.url)
         assert open_places(world) == [new.url] and not holding(new)
         assert list(await records((await start_at(world, "c", new.url)).db)) == ["kept"]
+
+
+@virtual
+async def test_a_forced_recovery_says_that_it_takes_nothing_from_a_live_original():
+    with World() as world:
+        a, behind = await idle(world, "a", "behind")
+        await a.db.put("later", 1)
+        finding = (await recover_to(behind, NEW, force=True, dry_run=True)).finding
+        assert f"{HOME} is live at commit 1, and NO commit is taken" in finding

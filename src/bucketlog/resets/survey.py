@@ -186,6 +186,10 @@ class RecoverySurvey:
                     if not (force and place is target):
                         self._require_own_home()
                 sources.append(place)
+            if place not in sources and (head := place.found.head) and head.position.commit > self.held.commit:
+                self._findings.append(
+                    f"{place.url} is live at commit {head.position.commit}, and NO commit is taken from it."
+                )
         if earlier.unchecked and not force:
             raise may_be_live(earlier.unchecked)
         if not force:
