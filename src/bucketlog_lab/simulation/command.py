@@ -7,11 +7,12 @@ import os
 import sys
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
 from bucketlog_lab.checker import Report
+from bucketlog_lab.simulation.chains import simulate_chain
 from bucketlog_lab.simulation.scenario import Result, simulate
 
 _SEEDS_PER_WORKER = 200  # then it is replaced, with whatever the crashed processes left open
@@ -25,6 +26,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--plain", action="store_true", help="on a server like Amazon S3, with no features mixed in")
     parser.add_argument("--mirror", action="store_true", help="give each store a mirror, with faults of its own")
     parser.add_argument("--on-demand", action="store_true", help="have some or all checkouts fetch records on demand")
+    parser.add_argument("--disasters", action="store_true", help="in place of faults, chains of losses and recoveries")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
 
@@ -36,18 +38,21 @@ def _seed_range(text: str) -> range:
     return range(int(first), int(end))
 
 
-def simulate_all(seeds: range, processes: int, **options: Any) -> Iterator[Result]:
+def simulate_all(
+    seeds: range, processes: int, story: Callable[..., Result] = simulate, **options: Any
+) -> Iterator[Result]:
     with multiprocessing.get_context("spawn").Pool(max(1, processes), gc.freeze, (), _SEEDS_PER_WORKER) as pool:
-        yield from pool.imap_unordered(partial(simulate, **options), seeds)
+        yield from pool.imap_unordered(partial(story, **options), seeds)
 
 
 def run(args: argparse.Namespace) -> int:
     options = {"is_mixed": not args.plain, "has_mirror": args.mirror, "has_on_demand": args.on_demand}
+    story: Callable[..., Result] = simulate_chain if args.disasters else partial(simulate, **options)
     if args.seed is not None:
-        result = simulate(args.seed, verbose=args.verbose, **options)
+        result = story(args.seed, verbose=args.verbose)
         print(*result.trace, Report(result.violations, result.endings), f"fingerprint {result.fingerprint}", sep="\n")
         return 1 if result.violations else 0
-    results = simulate_all(args.seeds, args.processes, **options)
+    results = simulate_all(args.seeds, args.processes, story)
     if args.fingerprints:
         for seed, fingerprint in sorted((r.seed, r.fingerprint) for r in results):
             print(seed, fingerprint)
@@ -74,5 +79,6 @@ def run(args: argparse.Namespace) -> int:
     print(f"{len(args.seeds):,} seeds in {time.monotonic() - began:.0f} s, {len(failed):,} failed")
     if failed:
         flags = " --plain" * args.plain + " --mirror" * args.mirror + " --on-demand" * args.on_demand
+        flags += " --disasters" * args.disasters
         print(f"Replay one with: bucketlog-lab simulate{flags} --seed {min(failed)} --verbose")
     return 1 if failed else 0

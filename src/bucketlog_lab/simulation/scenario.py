@@ -78,7 +78,7 @@ def simulate(
     bucket.is_behind_proxy, bucket.is_versioned = plan.is_behind_proxy, plan.is_versioned
     bucket.is_like_minio = plan.is_like_minio
     with (
-        _without_cycle_collection(),
+        without_cycle_collection(),
         _limiting_cpu(),
         World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
@@ -250,7 +250,7 @@ async def _read_log(client: Client) -> None:
 
 
 @contextmanager
-def _without_cycle_collection() -> Iterator[None]:
+def without_cycle_collection() -> Iterator[None]:
     """The collector runs when it likes, and what it frees holds file locks."""
     gc.disable()
     try:
