@@ -582,9 +582,9 @@ def an_interruption_names_no_write(noted_ids, error):
     return []
 
 
-@plant(UnsettledWrites, "ids", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
-def a_write_does_not_wait_for_an_abandoned_one(ids, unsettled):
-    return []
+@plant(UnsettledWrites, "has_any", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
+def a_write_does_not_wait_for_an_abandoned_one(has_any, unsettled):
+    return False
 
 
 @plant(PendingWrites, "read_decisions", breaks=["refused write applied"], needs=["put", "doubtful writes"])
