@@ -97,6 +97,8 @@ about 6 ms following it, where 0.1.0 spent about 1 ms.
 
 ## The rules for dates in full
 
+These are as of 0.4.0. [Delays](delays-between-two-dates.md), and [pruning and collection](counted-ages.md), now have rules of their own.
+
 Slots, delays, pruning and the length of the history all follow the bucket's clock, which is read from the `Date` of its
 replies. Servers round that up or down, and a slot never starts early. It starts promptly on S3, which rounds up, and on
 servers such as MinIO that list the times of writes exactly; elsewhere, a second late. One wrong date could delete

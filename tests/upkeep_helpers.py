@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import contextmanager, suppress
 from functools import partial
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 from waiting import until_async
@@ -18,6 +19,8 @@ from bucketlog.protocol.records import Changes
 from bucketlog.transfer.landing import Landing
 from bucketlog.transfer.workspace import Workspace
 from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation.bucket import VirtualBucket
+from bucketlog_lab.simulation.world import World
 
 # Upkeep happens only when a test asks for it.
 ON_REQUEST = Tuning(
@@ -45,6 +48,16 @@ UNASKED = replace(
     collect_least_bytes=2000,
     collect_grace_s=5,
 )
+
+
+def at_amazon(seed=0, tuning=None):
+    """A world in which the two dates are enough to delete by."""
+    return World(seed, tuning, VirtualBucket(seed, endpoint=""))
+
+
+def ages_at(date):
+    """For a plan that goes by that date alone."""
+    return SimpleNamespace(date=date, is_over=lambda keep_s, dated_at, _: dated_at + keep_s <= date)
 
 
 def head_of(world):

@@ -62,7 +62,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-55](loss-55-discarded-rewind-vouches.md) | a checkout loses a saved write that a recovery left out, and keeps no copy | fixed |
 | [loss-56](loss-56-two-collections.md) | two collections at once left less history than either was to keep | fixed |
 | [loss-57](loss-57-non-blocking-export.md) | an export to a non-blocking pipe was cut short | fixed |
-| [loss-58](loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | partly fixed |
+| [loss-58](loss-58-two-dates-ahead.md) | two dates that are both ahead drop history and ended jobs | fixed |
 | [loss-59](loss-59-replication-turned-on.md) | turning on two-way replication under open databases lost saved writes | partly fixed |
 | [loss-60](loss-60-cloned-server.md) | cloned server | partly fixed |
 | [loss-61](loss-61-collection-through-a-proxy.md) | a collection through a proxy deletes the only spares | fixed |
@@ -731,8 +731,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-69](loss-69-a-yes-drops-unread-output.md) | a yes to discarding commits lets 503s drop a job's output | fixed |
 | [loss-70](loss-70-prefix-delete-passes-a-rewind.md) | a prefix's deletion passes a rewind, and deletes what that put back | fixed |
 | [loss-71](loss-71-deleted-result.md) | a job whose result was deleted is done with nothing saved | fixed |
-| [loss-72](loss-72-two-dates-ahead-expire-records.md) | two dates that leap ahead expire new records | partly fixed |
-| [loss-73](loss-73-slow-clock-hides-a-held-write.md) | a bucket's clock that is behind hides the delay of a write | partly fixed |
+| [loss-72](loss-72-two-dates-ahead-expire-records.md) | two dates that leap ahead expire new records | fixed |
+| [loss-73](loss-73-slow-clock-hides-a-held-write.md) | a bucket's clock that is behind hides the delay of a write | fixed |
 | [loss-74](loss-74-upgrade-stores-no-spares.md) | an upgraded store loses its older writes with `head` | fixed |
 | [loss-75](loss-75-lost-reply-passes-the-probe.md) | one lost reply lets the wait be turned off on MinIO | fixed |
 | [loss-76](loss-76-damaged-old-head-under-kms.md) | under KMS, a damaged old `head` hides the sound one before it | fixed |
@@ -1002,7 +1002,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [race-05](race-05-older-rehearsal-closes-the-original.md) | the recovery of a rehearsal closes an original that has moved back | fixed |
 | [race-06](race-06-move-from-an-emptied-place.md) | upgrade` records no move from a place that was emptied | fixed |
 | [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | fixed |
-| [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | open |
+| [sieve-01](sieve-01-two-dates-behind-age-earlier-records.md) | writes made while two dates are behind make all earlier records look that old | fixed |
 | [sieve-02](sieve-02-overtaken-mover-stops-the-store.md) | a second run of a move back stopped a healthy store | fixed |
 | [sound-01](sound-01-only-writers-date-is-behind.md) | jobs start late if the only writing machine's date is behind | partly fixed |
 | [sound-02](sound-02-open-database-clears-the-doubt.md) | a database that has just seen the bucket's date jump lets a delayed job start early | fixed |

@@ -1,6 +1,6 @@
 # loss-58: two dates that are both ahead drop history and ended jobs
 
-State: partly fixed
+State: fixed
 
 Found by: the `suspects` tester, a model.
 
@@ -23,5 +23,10 @@ in `tests/jobs/test_job_clocks.py`.
 Limit: Two dates that stay wrong together for over an hour are believed. Every clock and the log then show just what
 they would if the store had been silent for that long, so no rule can tell the two apart. It can only wait longer.
 
-Still open: Two dates that stay wrong for an hour drop history, expire records, and prune jobs, whose ids can then run
-again. By the argument above, no fix exists. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.
+Left at first: Two dates that stay wrong for an hour drop history, expire records, and prune jobs, whose ids can then run
+again. By the argument above, no fix exists.
+
+Last fix: The argument above leaves out clocks since boot. Except at Amazon, they must now have counted the age too, and
+`latest_believable` is deleted. See [Counted ages](../counted-ages.md). The tests are
+`test_two_dates_that_stay_ahead_drop_no_history_until_its_age_is_counted` and
+`test_two_dates_that_stay_ahead_prune_nothing_until_its_age_is_counted`.

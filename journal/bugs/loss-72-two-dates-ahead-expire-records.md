@@ -1,6 +1,6 @@
 # loss-72: two dates that leap ahead expire new records
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -30,11 +30,15 @@ after one, expiry goes by the date from before it. The test is
 Its cost: The stamp lacks the bucket's date. So if the machine's date was only put right, or its boot clock stood still
 in a sleep, that checkout expires records late for as long.
 
-Still open: A checkout with no stamp from before the leap believes one of under two hours, so a record can go that much
+Left at first: A checkout with no stamp from before the leap believes one of under two hours, so a record can go that much
 early. A checkout also forgets a leap if 0.3.0 writes in it and, from reading, if it diverges, loses its state to
 damage, or turns from a copy on demand into a full one. A file of their own could keep the leaps, which was not tried.
 For a new checkout, or one whose machine has restarted, no fix exists. Take one run in which
 a store is silent for 90 minutes, and one in which both dates leap by 90 minutes. A new checkout finds the same bytes
 and the same dates in both. In the first, `gc` must delete a record that is kept for an hour, and so it does in the
 second. A smaller bound than two hours would only move the line, and break the promise that expiry is late by at most a
-tenth of the `keep`. The test of this is in `tests/known_issues/test_open_wrong_dates.py`.
+tenth of the `keep`.
+
+Last fix: All three guards are deleted. Except at Amazon, clocks since boot must have counted a record's age, so a new
+checkout waits. That gives up the bound on lateness where no machine stays up. See [Counted ages](../counted-ages.md). The test is
+`test_two_dates_that_leap_ahead_and_stay_expire_nothing_early`.

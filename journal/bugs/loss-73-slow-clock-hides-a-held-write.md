@@ -1,6 +1,6 @@
 # loss-73: a bucket's clock that is behind hides the delay of a write
 
-State: partly fixed
+State: fixed
 
 Found by: a tester, a model.
 
@@ -36,5 +36,9 @@ wait. The test is `test_a_writer_that_saw_the_bucket_go_back_under_its_write_say
 
 Failed attempt: Timing the writer's own swap. A swap that is held for so long has timed out, and lands unheard.
 
-Still open: The step is unknown if the next round or sweep is by a process that did not see it. One that did could make
+Left at first: The step is unknown if the next round or sweep is by a process that did not see it. One that did could make
 an empty round to tell of it. That was not built: it would race the others, and a reader may not write.
+
+Last fix: Nobody can count a write's age before it is stored, so the bucket's date no longer matters, except at Amazon,
+where it is assumed to be right. `date_lag_s` and `fall_s` are deleted. See [Counted ages](../counted-ages.md). The test is
+`test_a_bucket_that_is_behind_hides_no_delay_of_a_round`, with a step of 7 s.

@@ -1,6 +1,6 @@
 # sieve-01: writes made while two dates are behind make all earlier records look that old
 
-State: open
+State: fixed
 
 Found by: mixed seed 283 of the simulation.
 
@@ -17,8 +17,7 @@ Tried: The index kept the latest date on which both clocks had agreed, and no ro
 smaller case. But after three writes with both dates 3,000 days ahead, a new record with a `keep` of 10 s was still there three
 hours later, and nothing would end that for 3,000 days. Which side of a step back is wrong cannot be told.
 
-Left to try: Note the step, as a rewind notes what it puts back, so that only the records from before it count from a
-later time.
+Fix: Except at Amazon, clocks since boot must have counted the age too. See [Counted ages](../counted-ages.md).
 
 Test: `test_writes_made_while_both_dates_are_behind_do_not_age_earlier_records` in
-`tests/known_issues/test_open_expiry_bugs.py`. Seeds with expiry leave out one kind of wrong date, as long as this is open.
+`tests/maintenance/test_counted_ages.py`. Seeds with expiry now take every kind of wrong date, and both dates together.

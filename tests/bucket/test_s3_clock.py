@@ -81,4 +81,4 @@ def test_neither_slow_replies_nor_stalls_of_the_process_pass_for_a_step_of_the_d
         observe(clock, now + latency_s, latency_s=latency_s)
         now += 2 * latency_s
         keeper.note_reply()
-        assert keeper.fall_s() == keeper.leap_s(math.inf) == 0
+        assert keeper.is_proven

@@ -10,7 +10,7 @@ from bucketlog.environment import Environment
 
 class MinutesAgo(Environment):
     def boot_id(self):
-        return "earlier"  # in this boot the checkout would see that no minutes have passed, and the dates have leapt
+        return "earlier"  # so no clock has counted those minutes
 
     def wall_time(self):
         return time.time() - 600
@@ -33,7 +33,12 @@ def test_a_rule_needs_agreement_and_then_its_records_go(cli):
     assert cli.json("apply", "--dry-run")["expiring"] == 2
     assert cli.json("gc")["expired"] == 0
     assert cli("apply", "--yes").out == "t/: keep added as '5m'; that removes 2 records now\n"
-    cli("gc")
+    assert "no machine has counted" in cli("gc").err
+    assert "LATE" in cli("status").out
+    assert "deletes 2 expired records" in cli("gc", "--by-dates", code=2).err
+    assert cli.json("gc", "--by-dates", "--dry-run")["expired"] == 2
+    cli("gc", "--by-dates", "--yes")
+    assert not cli.json("status")["is_expiry_late"]
     assert (cli("scan", "--keys").out, cli("apply").out) == ("u\n", "t/: keep unchanged\n")
 
 
@@ -57,5 +62,5 @@ def test_a_yes_covers_only_the_rules_that_were_shown(cli, changed):
         cli("apply", "--config", "other.toml")
     terminal.type("y\n")
     terminal.finish()
-    cli("gc")
+    cli("gc", "--by-dates", "--yes")
     cli("get", "u" if changed == "file" else "t/a")

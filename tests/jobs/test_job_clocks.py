@@ -6,9 +6,10 @@ import pytest
 from job_world import apply_and_start, start_runner, until
 from msgspec.structs import replace
 from schedule_world import ScheduleWorld
+from upkeep_helpers import at_amazon
 
 from bucketlog import JobDefinition, Unavailable
-from bucketlog.bucket.timekeeping import PROOF_S, SURE_SHARE
+from bucketlog.bucket.timekeeping import SURE_SHARE
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
@@ -234,15 +235,16 @@ async def test_a_change_under_wrong_dates_starts_from_now(world, starts, error_s
 
 
 @virtual
-async def test_pruning_sees_through_times_that_0_1_0_took_from_a_wrong_date(world, starts):
-    engineer = await world.start("engineer")
-    changes = {keys.PRUNED: ledger.encode(int(EPOCH_S + MONTH_S))}
-    changes |= ledger.store("just ended", ledger.JobRecord("job", EPOCH_S).ended("done", EPOCH_S - MONTH_S))
-    changes |= ledger.store("old", ledger.JobRecord("job", EPOCH_S - MONTH_S).ended("done", EPOCH_S - MONTH_S))
-    await engineer.db._checkout.commit(Request(ledger.writes_of(changes)))
-    runner = await start_runner(world, "a", starts.definition())
-    await asyncio.sleep(10)
-    assert [job.id for job in await runner.db.jobs.list()] == ["just ended"]
+async def test_pruning_sees_through_times_that_0_1_0_took_from_a_wrong_date(starts):
+    with at_amazon() as world:
+        engineer = await world.start("engineer")
+        changes = {keys.PRUNED: ledger.encode(int(EPOCH_S + MONTH_S))}
+        changes |= ledger.store("just ended", ledger.JobRecord("job", EPOCH_S).ended("done", EPOCH_S - MONTH_S))
+        changes |= ledger.store("old", ledger.JobRecord("job", EPOCH_S - MONTH_S).ended("done", EPOCH_S - MONTH_S))
+        await engineer.db._checkout.commit(Request(ledger.writes_of(changes)))
+        runner = await start_runner(world, "a", starts.definition())
+        await asyncio.sleep(10)
+        assert [job.id for job in await runner.db.jobs.list()] == ["just ended"]
 
 
 async def start_a_month_ahead(world, name, definitions=None):
@@ -390,15 +392,15 @@ async def test_a_bucket_that_stays_far_ahead_cuts_no_delay_short(world, starts):
 
 
 @virtual
-async def test_two_dates_that_leap_ahead_prune_nothing_until_they_have_lasted(starts):
+async def test_two_dates_that_stay_ahead_prune_nothing_until_its_age_is_counted(starts):
     with World(tuning=Tuning(job_prune_interval_s=600)) as world:
         me = await world.start("me", follow=False)
         await me.db.jobs.submit("job", "payroll")
-        await me.run(me.db.work(starts.definition(), until_idle=True))
+        await me.run(me.db.work(starts.definition(keep_days=0.1), until_idle=True))
         runner = await start_a_month_ahead(world, "a", starts.definition())
-        await asyncio.sleep(PROOF_S - 100)
+        await asyncio.sleep(8600)
         assert len(await runner.db.jobs.list()) == 1
-        await asyncio.sleep(800)
+        await asyncio.sleep(1100)
         assert await runner.db.jobs.list() == []
 
 

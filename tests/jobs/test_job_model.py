@@ -9,13 +9,13 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from upkeep_helpers import ages_at
 
 from bucketlog import Conflict
-from bucketlog.jobs.ledger import holds, keys, ledger, limits, manage, submit
+from bucketlog.jobs.ledger import holds, keys, ledger, limits, manage, pruning, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, Limit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobRecord
 from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
-from bucketlog.jobs.runner import chores
 from bucketlog.protocol.judge import derive
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
@@ -218,7 +218,7 @@ class Trial:
         return self.change(manage.delete, ("pending", "running", "stopping"), (), lambda job: self.jobs.pop(job.id))
 
     def prune(self):
-        old = [each for each in chores._expired(self.records, FOR_EVER_S) if self.random.random() < 0.5]
+        old = [each for each in pruning._expired(self.records, ages_at(FOR_EVER_S)) if self.random.random() < 0.5]
         ids = [key.removeprefix(keys.JOB).decode() for key, _ in old if key.startswith(keys.JOB)]
 
         def pruned():

@@ -9,7 +9,7 @@ from lease_stage import checkout_of, open_names, take
 
 from bucketlog import JobDefinition
 from bucketlog.errors import CannotStart
-from bucketlog.jobs.runner import chores
+from bucketlog.jobs.ledger import pruning
 from bucketlog.jobs.runner.execution import Executor
 from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
@@ -239,14 +239,14 @@ async def test_a_slot_for_every_second_does_not_keep_an_idle_runner(world, start
 @pytest.mark.parametrize("is_drained", [False, True])
 @virtual
 async def test_a_runner_finishes_the_pruning_that_it_has_begun(world, starts, monkeypatch, is_drained):
-    async def slowly(*arguments, read=chores.read_off_the_loop):
+    async def slowly(*arguments, read=pruning.read_off_the_loop):
         await asyncio.sleep(100)
         return await read(*arguments)
 
     db = (await with_backlog(world, 2, seconds=1)).db
     await db.work(starts.definition(keep_days=0), max_jobs=1)
     await asyncio.sleep(3700)
-    monkeypatch.setattr(chores, "read_off_the_loop", slowly)
+    monkeypatch.setattr(pruning, "read_off_the_loop", slowly)
     runner = await start_runner(world, "runner", starts.definition(), max_jobs=1)
     await until(lambda: len(starts) == 2)
     if is_drained:

@@ -1,7 +1,13 @@
 import asyncio
+import functools
 import json
 
-from bucketlog_lab.simulation import true_time
+from bucketlog_lab.simulation import run, true_time
+
+
+def for_weeks(test):
+    """Like `virtual`, with time to sleep for that long while no database is open."""
+    return functools.wraps(test)(lambda **parameters: run(test(**parameters), limit_s=1e7))
 
 
 async def set_keeps(node, keeps, **options):

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, fill, head_of, recover
+from upkeep_helpers import ON_REQUEST, ages_at, fill, head_of, recover
 
 from bucketlog.maintenance.retention import plan_floor
 from bucketlog.protocol import names
@@ -128,14 +128,14 @@ def head_with(**index_fields):
 def test_a_snapshot_stays_for_a_while_after_it_is_replaced():
     snapshots = [SnapshotRef(str(n), replace(START, round=n, time=float(n)), 0, time=float(n)) for n in range(3)]
     head, tuning = head_with(snapshots=snapshots), Tuning()
-    assert plan_floor(head, 10.0, 86400.0, tuning).drop_snapshots == []
-    assert plan_floor(head, 10.0 + tuning.snapshot_every_s, 86400.0, tuning).drop_snapshots == ["1"]
+    assert plan_floor(head, ages_at(10.0), 86400.0, tuning).drop_snapshots == []
+    assert plan_floor(head, ages_at(10.0 + tuning.snapshot_every_s), 86400.0, tuning).drop_snapshots == ["1"]
 
 
 def test_the_floor_follows_the_last_collection_and_with_no_history_the_newest_round():
     head, tuning = head_with(collected=replace(START, round=40, time=1.0)), Tuning()
-    assert plan_floor(head, 2 * tuning.collect_grace_s, 86400.0, tuning).floor == 40
-    assert plan_floor(head, 0.0, 0.0, tuning).floor == 100
+    assert plan_floor(head, ages_at(2 * tuning.collect_grace_s), 86400.0, tuning).floor == 40
+    assert plan_floor(head, ages_at(0.0), 0.0, tuning).floor == 100
 
 
 @virtual

@@ -7,7 +7,7 @@ import pytest
 from expiry_helpers import keys_of, life_of_a_held_write, set_keeps
 from msgspec import json
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, head_of
+from upkeep_helpers import ON_REQUEST, UNASKED, at_amazon, bulk_import, head_of
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
@@ -51,7 +51,7 @@ async def test_gc_deletes_in_batches_what_was_last_written_too_long_ago():
 @pytest.mark.parametrize("on_demand", [False, True])
 @virtual
 async def test_a_long_gc_does_not_hold_its_deletions_in_memory(on_demand):
-    with World(tuning=IN_TENS) as world:
+    with at_amazon(tuning=IN_TENS) as world:
         db = (node := await world.start("a", follow=False)).db
         await set_keeps(node, {"t/": "10s"})
         await bulk_import(db, {f"t/{n}": n for n in range(1500)})
@@ -65,7 +65,7 @@ async def test_a_long_gc_does_not_hold_its_deletions_in_memory(on_demand):
 @pytest.mark.parametrize("keep_s", [100, 3000])
 @virtual
 async def test_upkeep_is_late_by_under_a_tenth_and_then_leaves_the_store_idle(keep_s):
-    with World(tuning=UNASKED) as world:
+    with at_amazon(tuning=UNASKED) as world:
         a, *_ = [await world.start(name) for name in "abc"]
         await set_keeps(a, {"t/": f"{keep_s}s"})
         began_at = true_time()
@@ -200,9 +200,10 @@ async def test_writes_to_some_old_records_do_not_keep_the_rest():
 
 @pytest.mark.parametrize("wrong", ["machine", "bucket"])
 @pytest.mark.parametrize(("as_written_s", "as_swept_s"), [(-30 * DAY_S, 0), (0, 30 * DAY_S), (-2.5, 0), (0, 2.5)])
+@pytest.mark.parametrize("place", [World, at_amazon])
 @virtual
-async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, as_written_s, as_swept_s):
-    with World(tuning=ON_REQUEST) as world:
+async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(place, wrong, as_written_s, as_swept_s):
+    with place(tuning=ON_REQUEST) as world:
         await set_keeps(await world.start("first", follow=False), {"t/": "2h"})
         await asyncio.sleep(7300)
         clock = (world.bucket, "clock_error_s") if wrong == "bucket" else (world.machine("a").clock, "wall_error_s")
@@ -215,41 +216,25 @@ async def test_no_one_clock_makes_a_record_old_however_long_it_is_wrong(wrong, a
             await asyncio.sleep(due_at - left_s - true_time())
             await db.keep_up()
             assert await keys_of(db) == ["t/a"]
-        await asyncio.sleep(240)
+        await asyncio.sleep(240 if place is at_amazon else 360)
         assert (await db.gc()).expired == 1
 
 
-async def gc_with_both_dates_ahead(world, ahead_s):
-    world.bucket.clock_error_s = world.machine("a").clock.wall_error_s = ahead_s
-    async with (await world.start("a", follow=False)).db as db:
-        return (await db.gc()).expired
-
-
 @virtual
-async def test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on():
-    with World(tuning=ON_REQUEST) as world:
-        await set_keeps(first := await world.start("first", follow=False), {"t/": "14d"})
-        await first.db.put("t/a", 1)
-        for wait_s, expired in (0, 0), (60, 0), (PROOF_S, 1):
-            await asyncio.sleep(wait_s)
-            assert await gc_with_both_dates_ahead(world, 30 * DAY_S) == expired
-
-
-@virtual
-async def test_a_silence_does_not_hold_back_a_short_keep_of_what_is_written_after_it():
-    with World(tuning=ON_REQUEST) as world:
+async def test_a_new_checkout_at_amazon_goes_by_the_dates():
+    with at_amazon(tuning=ON_REQUEST) as world:
         await set_keeps(first := await world.start("first", follow=False), {"t/": "100s"})
         await asyncio.sleep(4 * PROOF_S)
         await first.db.put("t/a", 1)
         await asyncio.sleep(105)
-        assert await gc_with_both_dates_ahead(world, 0) == 1
+        assert (await (await world.start("a", follow=False)).db.gc()).expired == 1
 
 
 @pytest.mark.parametrize("then", ["nothing", "its own write", "another's write", "an erasure", "a move"])
 @pytest.mark.parametrize("trouble", ["a pause", "a clock that stands", "a pause of days"])
 @virtual
 async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(trouble, then, monkeypatch):
-    with World(tuning=ON_REQUEST) as world:
+    with at_amazon(tuning=ON_REQUEST) as world:
         a, b = await world.start("a", follow=False, timeout=600), await world.start("b", follow=False)
         await set_keeps(b, {"t/": "100s"})
         swap = HeadRequests.swap
@@ -285,7 +270,7 @@ async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(t
 
 
 @pytest.mark.parametrize("is_followed", [False, True])
-@pytest.mark.parametrize(("as_built_s", "as_stored_s"), [(-60, -60), (-5, -5), (-DAY_S, -DAY_S), (0, -60)])
+@pytest.mark.parametrize(("as_built_s", "as_stored_s"), [(-60, -60), (-5, -5), (-DAY_S, -DAY_S), (0, -60), (0, -7)])
 @virtual
 async def test_a_bucket_that_is_behind_hides_no_delay_of_a_round(as_built_s, as_stored_s, is_followed):
     with World(tuning=UNASKED) as world:
@@ -296,7 +281,7 @@ async def test_a_bucket_that_is_behind_hides_no_delay_of_a_round(as_built_s, as_
 @pytest.mark.parametrize(("into_second_s", "held_s"), [(0.1, 1.8), (0.5, 1.4), (0.9, 0.9), (0.1, 0)])
 @virtual
 async def test_a_round_that_is_held_up_briefly_counts_from_its_storing(into_second_s, held_s, next_writer, monkeypatch):
-    with World(tuning=ON_REQUEST) as world:
+    with at_amazon(tuning=ON_REQUEST) as world:
         nodes = {name: await world.start(name, follow=False) for name in "ab"}
         await set_keeps(nodes["b"], {"t/": "10s"})
         swap, sent_at = HeadRequests.swap, []
@@ -377,12 +362,6 @@ async def test_a_checkout_that_was_used_before_both_dates_leapt_expires_nothing_
             await asyncio.sleep(wait_s)
             async with await a.machine.new_node().open(follow=False) as db:
                 assert (await db.gc()).expired == expired
-
-
-@virtual
-async def test_a_writer_that_saw_the_bucket_go_back_under_its_write_says_so_in_its_next_round():
-    with World(tuning=UNASKED) as world:
-        assert 15 <= await life_of_a_held_write(world, 0, -7, is_followed=True) < 25
 
 
 @pytest.mark.parametrize("importer", ["a", "other"])

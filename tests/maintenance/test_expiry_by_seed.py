@@ -1,6 +1,7 @@
 """Whatever happens to a store, no record goes before its time, and each goes in the end."""
 
 import asyncio
+import math
 from collections import Counter
 from contextlib import aclosing, suppress
 from random import Random
@@ -8,11 +9,12 @@ from random import Random
 import pytest
 from expiry_helpers import set_keeps
 from msgspec.structs import replace
-from upkeep_helpers import UNASKED, bulk_import, records
+from upkeep_helpers import UNASKED, at_amazon, bulk_import, records
 
 from bucketlog import Conflict, Error, HistoryGone, aio
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.history import dates
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.maintenance.expiry import expired, sweep
 from bucketlog.protocol.dates import DateTable
 from bucketlog_lab.simulation import true_time, virtual
@@ -116,10 +118,14 @@ class Story:
             machine.clock.wall_error_s = 0
 
     async def skew(self):
-        """Each seed has one kind of wrong clock, since a process may remember a date after it has been put right."""
+        """At Amazon a seed has one kind of wrong clock, since a process may remember a date that has been put right."""
         self.set_clocks_right()
         error_s = self.random.choice([-1e6, -40, -2.5, 0, 2.5, 40, 1e6])
-        if self.world.seed % 2:
+        if self.place.endpoint:  # not Amazon's
+            self.place.clock_error_s = error_s
+            for machine in self.world.machines.values():
+                machine.clock.wall_error_s = error_s
+        elif self.world.seed % 2:
             self.place.clock_error_s = error_s
         else:
             self.world.machine(self.random.choice(["user", "a"])).clock.wall_error_s = error_s
@@ -152,15 +158,16 @@ class Story:
 
 
 @virtual
-async def tell(seed):
-    with World(seed, TUNING) as world:
+async def tell(seed, place):
+    with place(seed, TUNING) as world:
         await (story := Story(world)).run()
         assert story.seen["expired"] >= 10
 
 
+@pytest.mark.parametrize("place", [at_amazon, World])
 @pytest.mark.parametrize("seed", range(10))
-def test_no_record_is_removed_early_and_none_stays(seed):
-    tell(seed)
+def test_no_record_is_removed_early_and_none_stays(seed, place):
+    tell(seed, place)
 
 
 def unguarding(deleting=sweep.deleting):
@@ -181,6 +188,7 @@ def undoubting(saved_rounds=dates.saved_rounds):
 
 
 PLANTS = {
+    "counts nothing": (Ages, "counted_through", lambda *_: math.inf),
     "trusts the machine": (Timekeeper, "widest_bounds", lambda clock: (clock._env.wall_time(),) * 2),
     "trusts the bucket": (Timekeeper, "widest_bounds", lambda clock: (clock.time(), clock.time() + 1)),
     "trusts the log's times": undoubting(),
@@ -196,4 +204,4 @@ def test_a_planted_bug_removes_a_record_early(plant, monkeypatch):
     monkeypatch.setattr(*PLANTS[plant])
     with pytest.raises(RemovedEarly):
         for seed in range(10, 70):
-            tell(seed)
+            tell(seed, World if plant == "counts nothing" else at_amazon)

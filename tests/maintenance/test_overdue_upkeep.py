@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from expiry_helpers import keys_of, set_keeps
 from msgspec.structs import replace
-from upkeep_helpers import head_of, joined_records
+from upkeep_helpers import at_amazon, head_of, joined_records
 
 from bucketlog import Error
 from bucketlog.api.administration import keep_up_if_overdue
@@ -129,7 +129,7 @@ async def test_a_throw_away_runner_expires_records_that_it_must_download():
     async def job(_):
         pass
 
-    with World(tuning=Tuning(layer_log_bytes=5000)) as world:
+    with at_amazon(tuning=Tuning(layer_log_bytes=5000)) as world:
         writer = await store_of_expired_records(world)
         await throw_away_runner(world, "runner", job)
         assert await keys_of(writer.db) == []
@@ -138,7 +138,7 @@ async def test_a_throw_away_runner_expires_records_that_it_must_download():
 @pytest.mark.parametrize("is_process_killed", [False, True])
 @virtual
 async def test_an_expiry_that_is_cut_short_goes_on(is_process_killed):
-    with World(tuning=Tuning(expiry_records=10)) as world:
+    with at_amazon(tuning=Tuning(expiry_records=10)) as world:
         writer = await store_of_expired_records(world)
         world.bucket.inject("latency", "PUT", "head", seconds=0.4)
         process, finishing = await put_as_a_command(world, "command", "k")
@@ -171,7 +171,7 @@ async def expired_records_left(writer):
 @pytest.mark.parametrize(("expiring", "keeps"), [(3, None), (200, None), (3, {"tmp/kept/": "30d"})])
 @virtual
 async def test_a_command_on_demand_expires_a_small_prefix_in_a_large_part(expiring, keeps):
-    with World() as world:
+    with at_amazon() as world:
         writer = await store_with_one_large_part(world, expiring, keeps)
         assert await put_as_a_command(world, "command", "k", on_demand=True) is None
         assert await expired_records_left(writer) == 0
@@ -180,7 +180,7 @@ async def test_a_command_on_demand_expires_a_small_prefix_in_a_large_part(expiri
 @pytest.mark.parametrize("expiring", [300, 3000])
 @virtual
 async def test_a_command_on_demand_reads_only_the_index_of_a_large_prefix_and_only_once(expiring):
-    with World() as world:
+    with at_amazon() as world:
         writer = await store_with_one_large_part(world, expiring)
         world.bucket.bytes.clear()
         assert await put_as_a_command(world, "command", "k", on_demand=True) is None
@@ -193,7 +193,7 @@ async def test_a_command_on_demand_reads_only_the_index_of_a_large_prefix_and_on
 
 @virtual
 async def test_a_follower_on_demand_leaves_a_store_idle_once_a_prefix_in_a_large_part_is_empty():
-    with World() as world:
+    with at_amazon() as world:
         await store_with_one_large_part(world, 0)
         await (node := world.machine("follower").new_node()).run(node.join(on_demand=True))
         await node.run(node.open())
@@ -205,7 +205,7 @@ async def test_a_follower_on_demand_leaves_a_store_idle_once_a_prefix_in_a_large
 
 @virtual
 async def test_a_command_on_demand_expires_a_small_prefix_in_large_layers():
-    with World(tuning=Tuning(layered_least_bytes=1)) as world:
+    with at_amazon(tuning=Tuning(layered_least_bytes=1)) as world:
         writer = await world.start("writer", follow=False)
         for layer, count in enumerate((4000, 600, 200)):
             keys = [f"tmp/old/{layer}", *(f"{prefix}/{layer}/{n}" for prefix in "az" for n in range(count))]
@@ -234,7 +234,7 @@ async def test_only_a_process_whose_answers_stay_slow_waits_for_nearer_ones(slow
 
 @virtual
 async def test_a_command_on_demand_measures_only_one_of_many_overdue_prefixes():
-    with World() as world:
+    with at_amazon() as world:
         writer = await store_with_one_large_part(world, 6000)
         await set_keeps(writer, {f"tmp/old/{n:04}/empty/": "60s" for n in range(0, 6000, 300)}, prune=True)
         await asyncio.sleep(120)
@@ -245,7 +245,7 @@ async def test_a_command_on_demand_measures_only_one_of_many_overdue_prefixes():
 
 @virtual
 async def test_measuring_a_prefix_does_not_download_its_later_commits():
-    with World() as world:
+    with at_amazon() as world:
         writer = await store_with_one_large_part(world, 3000)
         await writer.db.commit(put={f"tmp/new/{n}": world.bucket.random.randbytes(1000).hex() for n in range(200)})
         world.bucket.bytes.clear()
@@ -255,7 +255,7 @@ async def test_measuring_a_prefix_does_not_download_its_later_commits():
 
 @virtual
 async def test_a_command_on_demand_expires_a_prefix_of_a_small_store_whatever_rules_lie_under_it():
-    with World() as world:
+    with at_amazon() as world:
         writer = await world.start("writer", follow=False)
         inner = {f"tmp/kept{n}/": "30d" for n in range(60)}
         keys = ["tmp/old/1", *(f"{prefix}1" for prefix in inner)]

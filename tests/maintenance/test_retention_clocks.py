@@ -1,9 +1,10 @@
-"""History is dropped only by a time that two sources say has come."""
+"""History is dropped only once both dates say that it is old, and except at Amazon, once that has been counted."""
 
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of
+from expiry_helpers import for_weeks
+from upkeep_helpers import ON_REQUEST, UNASKED, at_amazon, fill, head_of
 
 from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog_lab.simulation import virtual
@@ -54,7 +55,7 @@ async def test_a_machine_that_is_minutes_behind_does_not_let_an_old_date_into_th
 @pytest.mark.parametrize(("machine_s", "bucket_s"), [(0, MONTH_S), (MONTH_S, 0), (-MONTH_S, MONTH_S)])
 @virtual
 async def test_gc_under_a_wrong_date_drops_no_history(machine_s, bucket_s):
-    with World(tuning=ON_REQUEST) as world:
+    with at_amazon(tuning=ON_REQUEST) as world:
         await make_history((await world.start("a")).db)
         world.machine("b").clock.wall_error_s, world.bucket.clock_error_s = machine_s, bucket_s
         node = await world.start("b")
@@ -62,16 +63,17 @@ async def test_gc_under_a_wrong_date_drops_no_history(machine_s, bucket_s):
         assert (await node.db.gc()).snapshots_dropped == oldest_commit(world) == 0
 
 
+@pytest.mark.parametrize("place", [World, at_amazon])
 @virtual
-async def test_the_bucket_overrules_a_machine_once_it_has_kept_to_its_date():
-    with World(tuning=ON_REQUEST) as world:
+async def test_the_bucket_never_overrules_a_machine(place):
+    with place(tuning=ON_REQUEST) as world:
         node = await world.start("a", follow=False)
         await make_history(node.db)
         world.bucket.clock_error_s = MONTH_S
         await node.db.sync()
         await asyncio.sleep(PROOF_S + 1)
         await node.db.gc()
-        assert oldest_commit(world) == 30
+        assert oldest_commit(world) == 0
 
 
 async def gc_a_month_ahead(world, **options):
@@ -81,17 +83,15 @@ async def gc_a_month_ahead(world, **options):
     await node.run(node.db.close())
 
 
-@virtual
-async def test_two_dates_that_leap_ahead_drop_no_history_until_the_log_has_gone_on():
+@for_weeks
+async def test_two_dates_that_stay_ahead_drop_no_history_until_its_age_is_counted():
     with World(tuning=ON_REQUEST) as world:
-        await make_history((await world.start("a", follow=False)).db)
-        for wait_s in 0, 60:
+        await make_history(db := (await world.start("a", follow=False)).db)
+        await db.close()
+        for wait_s, oldest in (0, 0), (60, 0), (PROOF_S, 0), (13 * 86_400, 0), (2 * 86_400, 30):
             await asyncio.sleep(wait_s)
             await gc_a_month_ahead(world)
-            assert oldest_commit(world) == 0
-        await asyncio.sleep(PROOF_S)
-        await gc_a_month_ahead(world)
-        assert oldest_commit(world) == 30
+            assert oldest_commit(world) == oldest
 
 
 @virtual

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, joined_records, records, until
+from upkeep_helpers import ON_REQUEST, UNASKED, ages_at, at_amazon, fill, head_of, joined_records, records, until
 
 from bucketlog import InvalidInput
 from bucketlog.maintenance.census import counted
@@ -191,7 +191,7 @@ async def test_a_dry_run_deletes_nothing_and_names_what_a_real_one_deletes():
 
 @virtual
 async def test_fourteen_days_of_history_can_be_read_after_collection():
-    with World(tuning=ON_REQUEST) as world:
+    with at_amazon(tuning=ON_REQUEST) as world:
         a, commits = await world.start("a", follow=False), []
         for day in range(30):
             world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S
@@ -207,7 +207,7 @@ async def test_fourteen_days_of_history_can_be_read_after_collection():
 
 def test_thinning_never_drops_a_reset_inside_the_history():
     snapshots = [SnapshotRef(str(n), START.position, 1, n if n % 10 == 0 else 0, 0, n * 3600.0) for n in range(1, 500)]
-    dropped = unwanted_snapshots(replace(START.index, snapshots=snapshots), 500 * 3600.0, 14 * DAY_S, Tuning())
+    dropped = unwanted_snapshots(replace(START.index, snapshots=snapshots), ages_at(500 * 3600.0), 14 * DAY_S, Tuning())
     kept = [int(snapshot.key) for snapshot in snapshots if snapshot.key not in dropped]
     assert kept == [500 - 14 * 24, *range(170, 500, 10), 499]
 

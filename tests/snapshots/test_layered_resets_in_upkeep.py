@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from snapshots.layered_stores import LAYERED, add_layers, newest_manifest, with_a_base
-from upkeep_helpers import ON_REQUEST, bulk_import, head_of, joined_records, records, recover
+from upkeep_helpers import ON_REQUEST, at_amazon, bulk_import, head_of, joined_records, records, recover
 
 from bucketlog.local.merge import merge, without_deletions
 from bucketlog.tuning import Tuning
@@ -61,7 +61,7 @@ async def test_a_recovery_that_passes_a_reset_makes_no_other_checkout_keep_its_o
 
 @virtual
 async def test_history_moves_on_in_a_store_that_only_takes_imports():
-    with World(tuning=Tuning(layered_least_bytes=1, snapshot_least_bytes=20_000)) as world:
+    with at_amazon(tuning=Tuning(layered_least_bytes=1, snapshot_least_bytes=20_000)) as world:
         node, random, commits = await world.start("a", follow=False), Random(0), []
         await node.db.gc(keep_history=2 * DAY_S, remember=True)
         for day in range(10):

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, newest_manifest, with_a_base
-from upkeep_helpers import fill, head_of, joined_records, records, recover, until
+from upkeep_helpers import at_amazon, fill, head_of, joined_records, records, recover, until
 
 from bucketlog import Corrupt
 from bucketlog.local.merge import cut, merge, without_deletions
@@ -106,7 +106,7 @@ async def test_the_log_under_layers_is_kept_until_a_base_has_replaced_them():
 
 @virtual
 async def test_daily_snapshots_of_a_quiet_store_keep_its_history_short():
-    with World(tuning=LAYERED) as world:
+    with at_amazon(tuning=LAYERED) as world:
         a, commits = await with_a_base(world), []
         await a.db.gc(keep_history=2 * DAY_S, remember=True)
         for day in range(10):
@@ -141,7 +141,7 @@ async def test_one_old_record_costs_a_few_blocks_of_large_tables():
 
 @virtual
 async def test_a_month_of_upkeep_makes_a_base_every_third_day_and_keeps_fourteen_days():
-    with World(tuning=replace(LAYERED_UNASKED, snapshot_least_bytes=3000)) as world:
+    with at_amazon(tuning=replace(LAYERED_UNASKED, snapshot_least_bytes=3000)) as world:
         a, commits, bases = await with_a_base(world), [], set()
         for day in range(30):
             world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S
@@ -153,8 +153,8 @@ async def test_a_month_of_upkeep_makes_a_base_every_third_day_and_keeps_fourteen
                 assert "snapshot" in await a.db.keep_up()
             bases.add(head_of(world).index.base)
         assert len(bases) == 10
-        assert [(await a.db.get_at("day", commits[day])).value for day in range(15, 30)] == list(range(15, 30))
-        assert head_of(world).index.snapshots[0].commit > commits[11]
+        assert [(await a.db.get_at("day", commits[day])).value for day in range(16, 30)] == list(range(16, 30))
+        assert head_of(world).index.snapshots[0].commit > commits[12]
 
 
 @virtual

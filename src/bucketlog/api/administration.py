@@ -7,6 +7,8 @@ from collections.abc import Callable, Sequence
 from contextlib import aclosing
 from typing import TYPE_CHECKING, cast
 
+from msgspec.structs import replace
+
 from bucketlog.api.leases import wait_s
 from bucketlog.api.ordering import ordered, ordered_as
 from bucketlog.api.results import (
@@ -56,13 +58,21 @@ class AsyncAdministration(AsyncWrites):
 
     @ordered_as(Holds.NOT)
     async def gc(
-        self, *, dry_run: bool = False, keep_history: float | None = None, remember: bool = False
+        self,
+        *,
+        dry_run: bool = False,
+        keep_history: float | None = None,
+        remember: bool = False,
+        by_dates: bool = False,
     ) -> Collection:
         """Delete what the log no longer needs, and the records that are past their `keep`.
 
         It keeps `keep_history` seconds of history, or the store's own setting, which is 14 days unless an earlier
         call gave `remember=True`. History begins at a base, so more may be kept. A commit records who
         dropped history or changed the setting.
+
+        Except at Amazon, an age must also have been counted by machines that stayed up. With `by_dates` it need not,
+        and ended jobs are pruned too, so give it only if you know that this machine's date or the bucket's is right.
         """
         from bucketlog.maintenance.collection import collect
 
@@ -80,8 +90,11 @@ class AsyncAdministration(AsyncWrites):
             history_s=keep_history,
             remember=remember,
             is_asked_for=True,
+            by_dates=by_dates,
             fences=ambient_fences(self._checkout),
         )
+        if by_dates:
+            collection = replace(collection, pruned=await _prune_by_dates(self._checkout, dry_run))
         if keep_history == 0 and not dry_run:
             await _erase_pruned_output(self._checkout, collection.oldest_commit)
         return collection
@@ -254,6 +267,17 @@ async def _erase_pruned_output(checkout: Checkout, oldest_commit: int) -> None:
             f"The collection dropped the history before commit {oldest_commit}, and then failed to delete the output "
             f"of deleted jobs. {error.problem}. Run it again to finish."
         ) from error
+
+
+async def _prune_by_dates(checkout: Checkout, dry_run: bool) -> int:
+    from bucketlog.jobs.ledger import keys, pruning
+    from bucketlog.jobs.output.output import delete_shared_of_pruned
+
+    expired, lineage = await pruning.prunable(checkout, by_dates=True)
+    if expired and not dry_run:
+        await pruning.prune(checkout, expired, lineage, ambient_fences(checkout))
+        await delete_shared_of_pruned(checkout)
+    return sum(key.startswith(keys.JOB) for key, _ in expired)
 
 
 async def erase_late_output(checkout: Checkout, last_generation: int) -> None:

@@ -108,6 +108,7 @@ class AsyncDatabase(AsyncAdministration):
             checkout.follow()
         else:
             checkout.in_background(_unpin_old_files(checkout))
+        checkout.in_background(checkout.keep_stamping())
         self._unasked_upkeep = checkout.in_background(_keep_up_the_store(checkout)) if follow else None
 
     async def close(self) -> None:
@@ -284,9 +285,11 @@ class AsyncDatabase(AsyncAdministration):
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
         from bucketlog.history.second_passes import last_due_at
         from bucketlog.jobs.ages import Ages
+        from bucketlog.jobs.ledger import pruning
+        from bucketlog.maintenance.lateness import is_late
         from bucketlog.maintenance.mirror import examine_mirror
 
-        checkout = self._checkout
+        checkout, is_expiry_late = self._checkout, False
         state: SyncState = "offline"
         bucket = problem = copy_of = mirror = None
         if not offline:
@@ -294,6 +297,9 @@ class AsyncDatabase(AsyncAdministration):
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
                 copy_of = await _copy_of(checkout, head.index.home)
                 mirror = None if copy_of else await examine_mirror(checkout, head)
+                is_expiry_late = not copy_of and (
+                    await is_late(checkout, head) or await pruning.is_late(checkout, head)
+                )
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
@@ -315,6 +321,7 @@ class AsyncDatabase(AsyncAdministration):
             mirror=mirror,
             on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep),
             second_pass_at=await checkout.read_as_is(last_due_at),
+            is_expiry_late=is_expiry_late,
             **ages._asdict(),
         )
 

@@ -255,6 +255,7 @@ class Status(Struct, frozen=True):
     mirror: MirrorStatus | None = None  # None if the store has none, or the state is not "current"
     on_demand: OnDemandStatus | None = None  # None if it holds every record
     second_pass_at: float | None = None  # when upkeep is to look again for erased values, if it still must
+    is_expiry_late: bool = False  # old records, history or jobs stay, since no machine has counted their age
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

@@ -61,7 +61,7 @@ def parse_date(header: bytes) -> float | None:
 class Trust(enum.Enum):
     NONE = enum.auto()  # no reply yet, or this machine disagrees with dates that have only just begun
     SETTLED = enum.auto()  # the bucket has kept to them for SETTLE_S: enough to start work by
-    PROVEN = enum.auto()  # this machine has agreed, or they have lasted for PROOF_S: enough to delete by
+    PROVEN = enum.auto()  # this machine has agreed, or they have lasted for PROOF_S: enough to undo another's work by
 
 
 class Timekeeper:
@@ -78,7 +78,6 @@ class Timekeeper:
         self._steady_since = math.inf  # when the run of replies that agree with the newest began
         self._stamp, self._stamp_heard_at = -math.inf, -math.inf
         self._disputed_until = -math.inf
-        self._offsets: list[tuple[float, float, float]] = []  # the bucket's and this machine's, with when they ended
 
     def note_reply(self) -> None:
         began_at = self._env.now()
@@ -90,7 +89,6 @@ class Timekeeper:
         offset_s = date - now
         if not _agree(offset_s, self._newest_offset_s):
             self._steady_since = now
-        self._note_offsets(now, offset_s, offset_s - error_s)
         self._newest_offset_s, steady_s = offset_s, now - self._steady_since
 
         is_borne_out = _agree(offset_s, self._trusted_offset_s) or _agree(error_s, self._wall_error_s)
@@ -105,28 +103,6 @@ class Timekeeper:
             self._trust = Trust.SETTLED if steady_s >= SETTLE_S else Trust.NONE
         self._used_offset_s = self._trusted_offset_s = offset_s
         self._wall_error_s = error_s
-
-    def _note_offsets(self, now: float, buckets_s: float, own_s: float) -> None:
-        if not self._offsets or not all(map(_agree, self._offsets[-1], (buckets_s, own_s))):
-            recent = [(buckets, own, min(end, now)) for buckets, own, end in self._offsets if end > now - PROOF_S]
-            self._offsets = [*recent, (buckets_s, own_s, math.inf)]
-
-    def leap_s(self, within_s: float) -> float:
-        """How far this process has seen both dates run ahead of its own count, in so many seconds or the last hour."""
-        now = self._env.now()
-        recent = [each for each in self._offsets if each[2] > now - min(within_s, PROOF_S)]
-        own_s = self._env.wall_time() - now
-        leap_s = max((min(self._newest_offset_s - buckets, own_s - own) for buckets, own, _ in recent), default=0.0)
-        return leap_s + _AGREEMENT_S if leap_s > _AGREEMENT_S else 0.0
-
-    def fall_s(self) -> float:
-        """The furthest that this process has seen the bucket's date step back behind this machine's, within an hour."""
-        since, highest_s, fall_s = self._env.now() - PROOF_S, -math.inf, 0.0
-        for buckets, own, end in self._offsets:
-            if end > since:
-                highest_s = max(highest_s, buckets)
-                fall_s = max(fall_s, min(highest_s, own) - buckets)
-        return fall_s + _ROUNDING_S if fall_s > _AGREEMENT_S else 0.0
 
     def note_stamp(self, stamp: float) -> None:
         """A time that the bucket has just given without rounding it. Its clock has reached that, whatever its dates."""
@@ -154,11 +130,6 @@ class Timekeeper:
     @property
     def is_proven(self) -> bool:
         return self._trust is Trust.PROVEN and self.is_settled
-
-    @property
-    def has_lasted(self) -> bool:
-        """Whether this process has itself counted PROOF_S of the present dates."""
-        return self.is_proven and self._env.now() - self._steady_since >= PROOF_S
 
     @property
     def has_heard(self) -> bool:
@@ -220,17 +191,12 @@ class Timekeeper:
         return min(times) - _ROUNDING_S, max(times)
 
     def widest_bounds(self) -> tuple[float, float]:
-        """For the ages of users' records. No source is ever overruled, however long the others have agreed.
+        """For ages. No source is ever overruled, however long the others have agreed.
 
         An age is the difference of two such bounds, so it does not matter which way the bucket rounds its dates.
         """
         dates, own = (self.time(), self.bucket.time() or self.time()), self._env.wall_time()
         return min(*dates, own), max(max(dates) + _ROUNDING_S, own)
-
-    def date_lag_s(self) -> int:
-        """The most by which the bucket's date is behind this machine's; 0 if its rounding explains the difference."""
-        lag_s = self._env.wall_time() - (self.bucket.time() or self.time())
-        return math.ceil(lag_s) if lag_s > _ROUNDING_S else 0
 
     def credible(self, stored_time: float) -> float:
         """A time from the past, as the log gives it; or the latest it can be, if a wrong clock must have written it."""

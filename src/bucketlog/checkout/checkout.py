@@ -31,12 +31,14 @@ from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.damage_note import leave_damage_note, take_damage_note
 from bucketlog.local.disk import is_absent, unusable
 from bucketlog.local.holding import not_whole
+from bucketlog.local.stamps import Stamps
 from bucketlog.places.aliases import ProbeDenied
 from bucketlog.places.residence import require_format
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Decision, Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.places import is_amazon
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Changes
@@ -67,6 +69,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _FROZEN_S = 2.0
+_STAMP_EVERY_S = 0.5
 _QUICK_S = 0.5  # for a reply
 
 borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this process's checkouts, with their fences
@@ -105,7 +108,7 @@ class Checkout:
 
     - `local`: what this machine holds.
     - `poller`: when it asks for news.
-    - `clock`: the bucket's time.
+    - `clock`: the bucket's time. `stamps` has this machine's own count.
     - `client`: the bucket's objects, other than `head` and the inbox.
     - `rebuilder`: for a recovery.
     - `fetching`: for reads of a copy on demand, outside `read`, `update` and `repairing`.
@@ -139,6 +142,7 @@ class Checkout:
         self.local: LocalData = local
         self.poller: PollControl = log.poller
         self.clock = client.clock
+        self.stamps = Stamps(folder, env, local.identity)
         self.rebuilder = Rebuilder(client, local, log.replica)
         self.fetching = Fetching(local, log, self.while_progressing, client.patience_s)
         self.changed, self.residence = log.replica.changed, log.replica.residence
@@ -247,6 +251,16 @@ class Checkout:
                 self.in_background(fetch_announced(self._replica, self.client))
             else:
                 self.in_background(self.fetching.keep_moving_on())
+
+    async def keep_stamping(self) -> None:
+        """It waits first, so that a stamp holds up no write or read."""
+        while True:
+            await asyncio.sleep(_STAMP_EVERY_S)
+            if not self._stamp():
+                await self.changed.wait()
+
+    def _stamp(self) -> bool:
+        return not is_amazon(self.bucket.endpoint) and self.stamps.add()
 
     @property
     def is_whole(self) -> bool:
@@ -680,6 +694,7 @@ class Checkout:
                 if self._replica.is_damaged:
                     await self.sync()
                 elif self._replica.known.confirmed_by:
+                    self._stamp()
                     await self.fetching.move_on_in_parting()
                     if self._local.needs_compacting():
                         await self.env.offload(lambda: self._local.compact(quick=True))

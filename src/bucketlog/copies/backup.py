@@ -138,7 +138,7 @@ class Copier:
         to = self._to
         try:
             if self._uploads and (head := await self._live_head()):
-                is_garbage = await garbage_test(to, head, head.index.history_s)
+                is_garbage = await garbage_test(to, head, first_collected_round(self._checkout, head))
                 await to.delete(sorted(filter(is_garbage, self._uploads)))
                 await to.delete(await of_pruned_jobs(self._checkout, sorted(self._uploads)))
         except Error as error:
@@ -358,7 +358,7 @@ class Copier:
     async def prune(self, head: Head) -> int:
         """Only what was listed before `head` was published, since the copy may have gone live since."""
         with suppress(Missing):  # a later backup has pruned it
-            is_garbage = await garbage_test(self._to, head, head.index.history_s)
+            is_garbage = await garbage_test(self._to, head, first_collected_round(self._checkout, head))
             unused = [key for key in self._listed if is_garbage(key) or is_earlier_head(key, head)]
             is_needed = await earlier_need_test(self._to, head, self._earlier)
             doomed = [key for key in unused if not is_needed(key)]
@@ -442,7 +442,7 @@ class Copier:
             return False
         if _was_recovered(ours, forward.round) and not await self._leads_here(self._to, forward):
             return False
-        if forward.round < first_collected_round(self._to, ours, ours.index.history_s):  # so pruning spares it
+        if forward.round < first_collected_round(self._checkout, ours):  # so pruning spares it
             return True
         last = last or await kept_by_move(self._to, forward, await rounds_below(self._to, forward.round + 1))
         is_recorded = partial(has_left, url=self._to.bucket.url, forward=forward, last=last)

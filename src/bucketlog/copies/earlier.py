@@ -12,8 +12,8 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Unfinished
 from bucketlog.history.earlier import read_earlier_head
 from bucketlog.history.erasures import erased_through
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.maintenance.collection import garbage_test
-from bucketlog.maintenance.retention import time_to_age_by
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import EarlierHistory
@@ -26,8 +26,12 @@ async def keep_earlier(checkout: Checkout, to: BucketClient, theirs: Head, ours:
     if at.commit and index.history_round < ours.index.history_round:
         first = index.snapshots[0].commit
         earlier.append(EarlierHistory(index.history_round, at.round, first, at.commit, ours.index.snapshots[0]))
-    begins_at = time_to_age_by(ours, checkout.clock) - ours.index.history_s
-    kept = [each for each in earlier if ours.index.history_s and each.successor.time > begins_at]
+    ages, history_s = Ages(checkout, ours), ours.index.history_s
+    kept = [
+        each
+        for each in earlier
+        if history_s and not ages.is_over(history_s, each.successor.time, each.successor.commit)
+    ]
     if kept and kept[-1] not in index.earlier:
         await to.overwrite(names.earlier_head(at.round), replace(theirs, index=replace(index, earlier=[])).encode())
     return kept

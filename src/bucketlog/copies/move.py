@@ -30,7 +30,7 @@ from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
 from bucketlog.leases.observations import Observations
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.collection import garbage_test
+from bucketlog.maintenance.collection import first_collected_round, garbage_test
 from bucketlog.maintenance.mirror import empty_mirrors_left
 from bucketlog.places.departures import Departure, recording
 from bucketlog.places.residence import new_home, not_home, require_format
@@ -106,11 +106,11 @@ async def _collected_to(client: BucketClient, store_id: bytes) -> Reached:
     return await read_anchor(client, store_id) or Reached(max(await read_collected_rounds(client, store_id), default=0))
 
 
-async def _drop_collected(new: BucketClient, last: Head) -> None:
+async def _drop_collected(checkout: Checkout, new: BucketClient, last: Head) -> None:
     """What the old place let go after it had been copied may hold erased values. An earlier `head` there needs it."""
     try:
         with suppress(Missing):  # the new place has had a collection of its own
-            is_garbage = await garbage_test(new, last, last.index.history_s)
+            is_garbage = await garbage_test(new, last, first_collected_round(checkout, last))
             await new.delete([entry.key for entry in await new.listing(names.LINEAGES) if is_garbage(entry.key)])
     except Unavailable as error:
         logger.warning("Run `bucketlog gc`, or %s may keep what was erased during the move: %s", new.bucket.url, error)
@@ -248,7 +248,7 @@ class _Mover:
             await self._open(last, handover, self._with_endpoints(home or await self._resume(last), last))
         except _Open:
             await self._copier.take_back()
-        await _drop_collected(to, last)
+        await _drop_collected(self._checkout, to, last)
         return replace(last.position, round=last.position.round + 1, commit=last.position.commit + 1)
 
     async def _back_up(self) -> Handover | None:
@@ -400,8 +400,8 @@ class _Mover:
             found = await self._prune_again(last, found)
         id = new_id(at.round, 1, self._env.random)
         index = replace(index, home=home, floor=at.round + 1)
-        index, (_, made_by) = replace(index, date_lag_s=to.clock.date_lag_s()), to.clock.widest_bounds()
-        delay_s = last.delay_s(self._checkout.head_stored_at(), made_by)
+        _, made_by = to.clock.widest_bounds()
+        delay_s = last.delay_s(self._checkout.head_stored_at())
         endpoints = [self._old.bucket.endpoint, *(last.index.home.endpoints if last.index.home else ())]
         left = recording([Departure.of(self._old.bucket.url, self._forward_from(at), at, endpoints)])
         opened = last.then_noting(id, self._note, index, to.clock.fine_time(), self._env.tuning, made_by, delay_s, left)
@@ -415,7 +415,7 @@ class _Mover:
         """Before the opening, since nobody would run the move again for a mover that was killed after it."""
         while not found.forward and await self._to.swap(names.HEAD, self._copier.as_backup(last), found.replaces):
             found = await self._require_waiting(last.position.round)
-        await _drop_collected(self._to, last)
+        await _drop_collected(self._checkout, self._to, last)
         return await self._require_waiting(last.position.round)
 
     async def _hand_over(self, last: Head, heartbeats: list[str]) -> tuple[HeadStatus, Index]:

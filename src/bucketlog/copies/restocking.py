@@ -22,7 +22,7 @@ async def restock(checkout: Checkout, copier: Copier, to: BucketClient, gone: se
     """`head` must be no older than the listing, so that nothing comes back which the store itself has deleted."""
     indexed = gone & {*(ref.key for ref in head.index.snapshots), *(ref.key for ref in head.index.segments)}
     await copier.send_again(sorted(indexed))
-    is_garbage = await garbage_test(to, head, history_s=0)
+    is_garbage = await garbage_test(to, head, spared_below=0)
     outputs = {key for key in gone if key.startswith(names.OUTPUTS)}
     await copier.send_again([key for key in sorted(gone - indexed - outputs) if not is_garbage(key)])
     await copier.publish_traits()

@@ -71,7 +71,7 @@ async def saved_rounds(
     async with _rounds_back(checkout, head, after, min(through + 1, head.position.round)) as frames:
         async for frame in frames:
             if frame.round == head.position.round:
-                delay_s = head.delay_s(checkout.head_stored_at(), checkout.clock.widest_bounds()[1])
+                delay_s = head.delay_s(checkout.head_stored_at())
             if frame.round <= through:
                 yield frame, max(frame.made_by, frame.time + delay_s)
             delay_s = frame.previous_delay_s

@@ -145,7 +145,9 @@ async def _count_expiring(checkout: Checkout, rules: Rules, prune: bool) -> dict
         if needs_agreement(before, after, prefix) and (keep_s := keep_of(after, prefix)):
             if not counts:
                 await wait_out_rounding(checkout)
-            counts[prefix] = await (await Expired.by(checkout, await checkout.head(), after, prefix, keep_s)).count()
+            # By the dates, since a yes must cover all that will go once its age is counted.
+            expired = await Expired.by(checkout, await checkout.head(), after, prefix, keep_s, by_dates=True)
+            counts[prefix] = await expired.count()
     return counts
 
 

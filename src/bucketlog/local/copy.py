@@ -92,7 +92,7 @@ class LocalCopy:
         state = self._state()
         return self._status_of(state) if state else None
 
-    def identity(self) -> tuple[object, Position | None]:
+    def identity(self) -> tuple[tuple[str, float] | None, Position | None]:
         """What tells it from other copies that the folder has held, and its position. Neither, if it is unreadable."""
         with suppress(Corrupt):
             if state := self._database.state():

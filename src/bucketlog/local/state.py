@@ -12,15 +12,6 @@ from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.position import Position
 
 _DIVERGED_IN = "diverged in "  # before a boot's id, so that no release takes the time beside it for a stamp
-_LEAST_LEAP_S = 3.0
-_MOST_LEAPS = 8
-
-
-class Leap(Struct, frozen=True, array_like=True, gc=False):
-    """This machine's date ran ahead of its boot clock, some time between two stamps."""
-
-    before: Moment
-    seen_at: float
 
 
 class Confirmation(Struct, frozen=True):
@@ -51,7 +42,6 @@ class CopyStatus(Struct, frozen=True):
     history_round: int = 0  # where the store's history was last known to begin
     vouched: Moment | None = None  # like `confirmed_at`, on a mirror's word
     keep: Keep | None = None  # None for a full copy
-    leaps: tuple[Leap, ...] = ()
     features: Features = Features()
 
     def age_s(self, env: Environment) -> float:
@@ -97,7 +87,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     snapshot: str = ""  # and its tables are those of this manifest
     manifest: ManifestRef | None = None  # set once its table sets serve only the kept ranges, and that the rest
     began: tuple[str, float] | None = None  # the boot, and when the request that brought its first position was sent
-    leaps: tuple[Leap, ...] = ()  # the newest in this boot
+    unused: tuple[object, ...] = ()  # 0.4.0 had leaps of the date here
     features: Features = Features()  # as of `position`
 
     @property
@@ -116,8 +106,8 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     def status(self, boot_id: str) -> CopyStatus:
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
-        vouched, leaps = (None, ()) if confirmed_at is None else (self.vouched, self.leaps)
-        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep, leaps, self.features)
+        vouched = None if confirmed_at is None else self.vouched
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep, self.features)
 
     def began_after(self, confirmation: Confirmation | None, boot_id: str) -> bool:
         """Then the reply may hold commits that the bucket has lost since, and for which a copy was set aside."""
@@ -148,17 +138,4 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,
             confirmed_wall=confirmation.sent_wall if is_newest else self.confirmed_wall,
             vouched=max(filter(None, (self.vouched, confirmation.vouched)), default=None) if is_stamped else None,
-            leaps=self._leaps_until(confirmation) if is_stamped else (),
         )
-
-    def with_leaps_of(self, replaced: "CopyState", confirmation: Confirmation | None, boot_id: str) -> "CopyState":
-        if confirmation is None or replaced.boot_id != boot_id:
-            return self
-        return replace(self, leaps=replaced._leaps_until(confirmation))
-
-    def _leaps_until(self, confirmation: Confirmation) -> tuple[Leap, ...]:
-        before, since_s = Moment(self.confirmed_at, self.confirmed_wall), confirmation.sent_at - self.confirmed_at
-        has_leapt = before.wall and confirmation.sent_wall > before.wall + since_s + _LEAST_LEAP_S
-        if not has_leapt or since_s < 0 or any(leap.before == before for leap in self.leaps):
-            return self.leaps
-        return (*self.leaps, Leap(before, confirmation.sent_at))[-_MOST_LEAPS:]

@@ -47,7 +47,6 @@ def switch_to(
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
         began = held.began if held else (boot_id, confirmation.sent_at) if confirmation else None
         state = replace(state, began=began).confirmed(confirmation, boot_id)
-        state = state.with_leaps_of(held, confirmation, boot_id) if held else state
         # Its own files may be newer than the history, but the machine's cache need not be.
         state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it

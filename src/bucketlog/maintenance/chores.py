@@ -3,13 +3,14 @@
 import enum
 from contextlib import suppress
 
-from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.history.second_passes import due_passes
+from bucketlog.maintenance.ages.noting import keeps_to_note_for
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.maintenance.expiry.due import due_prefixes
 from bucketlog.maintenance.merging import plan_merges
-from bucketlog.maintenance.retention import time_to_age_by, unwanted_snapshots
+from bucketlog.maintenance.retention import unwanted_snapshots
 from bucketlog.maintenance.snapshots_due import (
     OVERDUE,
     is_base_due,
@@ -18,7 +19,6 @@ from bucketlog.maintenance.snapshots_due import (
 from bucketlog.maintenance.waiting import must_download
 from bucketlog.protocol.expiry import ranges_of, rules_in
 from bucketlog.protocol.head import Head
-from bucketlog.tuning import Tuning
 
 
 class Chore(enum.StrEnum):
@@ -29,8 +29,7 @@ class Chore(enum.StrEnum):
 
 def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue: bool = False) -> list[Chore]:
     """Merging falls to whoever sealed the newest segment, so others leave it for longer."""
-    clock, tuning = checkout.clock, checkout.env.tuning
-    now = clock.time()
+    now, tuning = checkout.clock.time(), checkout.env.tuning
     is_crowded = head.header().is_crowded(now, tuning)
     spared_segments = sum(len(run) - 1 for run in plan_merges(head.index, tuning, is_crowded))
     merge_factor = 1 if is_sealer else OVERDUE if only_overdue else 2
@@ -39,7 +38,7 @@ def due_chores(checkout: Checkout, head: Head, *, is_sealer: bool, only_overdue:
     is_due = {
         Chore.MERGE: spared_segments >= tuning.merge_segments * merge_factor,
         Chore.SNAPSHOT: needs_layer or is_base_due(head, now, tuning, only_overdue),
-        Chore.COLLECT: _is_collection_due(head, clock, tuning, OVERDUE if only_overdue else 1) or owes_a_pass(checkout),
+        Chore.COLLECT: _is_collection_due(checkout, head, OVERDUE if only_overdue else 1) or owes_a_pass(checkout),
     }
     return [chore for chore in Chore if is_due[chore]]
 
@@ -53,7 +52,8 @@ def is_overdue(checkout: Checkout, *, has_time: bool = False) -> bool:
     head = checkout.health.head
     if not (head and head.position.round == checkout.health.swapped_round):
         return False
-    return bool(chores_for(checkout, head, True) or prefixes_to_sweep(checkout, True, has_time=has_time))
+    due = chores_for(checkout, head, True) or prefixes_to_sweep(checkout, True, has_time=has_time)
+    return bool(due or keeps_to_note_for(checkout, head))
 
 
 def prefixes_to_sweep(checkout: Checkout, only_overdue: bool, *, has_time: bool) -> list[str]:
@@ -81,9 +81,9 @@ def owes_a_pass(checkout: Checkout) -> bool:
     return False
 
 
-def _is_collection_due(head: Head, clock: Timekeeper, tuning: Tuning, factor: int) -> bool:
-    index, now = head.index, clock.time()
+def _is_collection_due(checkout: Checkout, head: Head, factor: int) -> bool:
+    index, now, tuning = head.index, checkout.clock.time(), checkout.env.tuning
     last = index.collected or index.snapshots[0].position
     has_grown = head.position.log_bytes - last.log_bytes >= tuning.collect_least_bytes
     is_time = has_grown and abs(now - last.time) >= tuning.collect_every_s * factor
-    return is_time or len(unwanted_snapshots(index, time_to_age_by(head, clock), index.history_s, tuning)) >= factor
+    return is_time or len(unwanted_snapshots(index, Ages(checkout, head), index.history_s, tuning)) >= factor

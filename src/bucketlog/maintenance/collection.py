@@ -24,14 +24,16 @@ from bucketlog.leases.sweeper import delete_dead_heartbeats
 from bucketlog.local.folder import asides_of, kept_copies
 from bucketlog.local.imports import KEPT_FOR_A_RERUN_S, sweep_workspaces
 from bucketlog.maintenance import census, leftovers
+from bucketlog.maintenance.ages.noting import note_ages_if_due
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.maintenance.attachments import unused_test
-from bucketlog.maintenance.expiry.due import timed_rules
 from bucketlog.maintenance.expiry.expired import wait_out_rounding
 from bucketlog.maintenance.expiry.sweep import Sweep, count_expired
 from bucketlog.maintenance.floor import state_floor
+from bucketlog.maintenance.lateness import is_late
 from bucketlog.maintenance.merging import upload_merged
 from bucketlog.maintenance.mirror import erase_mirrors, retire_mirrors, sweep_mirror
-from bucketlog.maintenance.retention import agreed_time, plan_floor, time_to_age_by
+from bucketlog.maintenance.retention import is_before_history, plan_floor
 from bucketlog.maintenance.snapshots import is_outdated, lacks_base, take_snapshot
 from bucketlog.maintenance.snapshots_due import is_base_old
 from bucketlog.maintenance.spared import erased_among_spared
@@ -39,7 +41,7 @@ from bucketlog.maintenance.unfinished import Remains, name_folders, unfinished_r
 from bucketlog.places.departures import none_since
 from bucketlog.protocol import names
 from bucketlog.protocol.dates import DateTable
-from bucketlog.protocol.expiry import rules_in
+from bucketlog.protocol.expiry import rules_in, timed_rules
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, Index, RaiseFloor, SnapshotRef
 from bucketlog.protocol.mirroring import Mirroring
@@ -71,6 +73,7 @@ async def collect(
     history_s: float | None = None,
     remember: bool = False,
     is_asked_for: bool = False,
+    by_dates: bool = False,
     fences: Sequence[Fence] = (),
 ) -> Collection:
     """Raises `Unfinished` if it fails once it has changed how much history there is, or will be, or may have.
@@ -88,14 +91,17 @@ async def collect(
     needs_base = is_time_for_base and await lacks_base(checkout, before)
     done: list[str] = []  # what it has changed that users can see
     aged_by = now if needs_base and not is_erasure else math.inf  # its own base is for next time, however long it takes
-    planned_from = partial(_Collector, checkout, history_s, aged_by, remember, is_erasure, fences, done)
+    ages_at = partial(Ages, checkout, by_dates=by_dates or history_s is not None, until=aged_by)
+    planned_from = partial(_Collector, checkout, history_s, ages_at, remember, is_erasure, fences, done)
     if is_asked_for and timed_rules(await checkout.read_as_is(rules_in)):
         await wait_out_rounding(checkout)
     if dry_run:
-        plan = replace(await planned_from(before).rehearse(), expired=await count_expired(checkout))
+        plan = replace(await planned_from(before).rehearse(), expired=await count_expired(checkout, by_dates))
         return replace(plan, oldest_commit=before.position.commit) if needs_base and is_erasure else plan
     with naming_writes():
         try:
+            if is_asked_for and history_s is None:
+                await note_ages_if_due(checkout, before, fences)
             if needs_base:
                 await take_snapshot(checkout, as_base=True, fences=fences)
                 before = await checkout.head()
@@ -103,7 +109,11 @@ async def collect(
                 before = await checkout.head()
             if is_erasure:
                 await _require_no_outdated(checkout, known)
-            return replace(collection, expired=await _expire(checkout, fences, done)) if is_asked_for else collection
+            return (
+                replace(collection, expired=await _expire(checkout, fences, done, by_dates))
+                if is_asked_for
+                else collection
+            )
         except Error as error:
             is_in_doubt = isinstance(error, OutcomeUnknown)  # whose id would settle only one step
             if not (done or is_in_doubt) or isinstance(error, Unfinished):
@@ -116,16 +126,18 @@ async def collect(
             raise Unfinished(f"The collection {before_it}{ending}{cause}. Run it again to finish.") from error
 
 
-async def _expire(checkout: Checkout, fences: Sequence[Fence], done: list[str]) -> int:
+async def _expire(checkout: Checkout, fences: Sequence[Fence], done: list[str], by_dates: bool) -> int:
     """After the collection, which may have been asked to drop a damaged segment that this would read."""
     rules = timed_rules(await checkout.read_as_is(rules_in))
-    sweeps = [Sweep(checkout, prefix, fences, takes_turns=False) for prefix, _ in rules]
+    sweeps = [Sweep(checkout, prefix, fences, takes_turns=False, by_dates=by_dates) for prefix, _ in rules]
     try:
         for sweep in sweeps:
             await sweep.run()
     finally:
         if deleted := sum(sweep.deleted for sweep in sweeps):
             done.append(f"deleted {deleted:,} of the expired records")
+    if not by_dates and await is_late(checkout, checkout.health.head or await checkout.head()):
+        logger.warning("More is old by the dates, but no machine has counted its age. `gc --by-dates` deletes that.")
     return deleted
 
 
@@ -146,7 +158,7 @@ class _Collector:
         self,
         checkout: Checkout,
         history_s: float | None,
-        aged_by: float,
+        ages_at: Callable[[Head], Ages],
         remember: bool,
         is_erasure: bool,
         fences: Sequence[Fence],
@@ -156,7 +168,7 @@ class _Collector:
         self._checkout = checkout
         self._client = checkout.client
         self._before = before
-        self._aged_by = aged_by
+        self._ages_at = ages_at
         self._fences = fences
         self._is_erasure = is_erasure
         self._history_s = before.index.history_s if history_s is None else history_s
@@ -253,7 +265,7 @@ class _Collector:
             lambda view: (erasures.erased_through(view), second_passes.base_of_erasure(view)), None
         )
         forks = [it.fork for it in head.index.lineages if it.cause == "recover" and it.fork and it.fork.round > erased]
-        if forks and (spared_below := first_collected_round(client, head, self._history_s)):
+        if forks and (spared_below := self._spared_below(head)):
             late = await erased_among_spared(client, checkout.store_id, base, chain, erased, spared_below)
             await client.delete([entry.key for entry in late])
         if checkout.erase_pruned_output:
@@ -271,7 +283,8 @@ class _Collector:
     async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
         news = [f"drop the history before commit {self._oldest.commit}"] * (is_asked_for and self._drops_history)
-        if not (news or self._is_erasure) and ends_sparing(self._client, self._before, self._history_s):
+        by_the_setting = first_collected_round(self._checkout, self._before)
+        if not (news or self._is_erasure) and self._spared_below(self._before) < by_the_setting:
             news.append("delete what a recovery left behind")
         news += [f"keep {span} of history from now on, in place of {old_span}"] * self._changes_setting
         notes = [setting.noting(max(self._history_s, self._before.index.history_s))] * self._changes_setting
@@ -319,9 +332,10 @@ class _Collector:
         await self._checkout.commit(replace(request, lineage=self._before.position.lineage), self._fences)
 
     def _plan(self, head: Head) -> RaiseFloor:
-        age_by = agreed_time if self._history_s < self._before.index.history_s else time_to_age_by
-        now = min(age_by(head, self._client.clock), self._aged_by)
-        return plan_floor(head, now, self._history_s, self._checkout.env.tuning)
+        return plan_floor(head, self._ages_at(head), self._history_s, self._checkout.env.tuning)
+
+    def _spared_below(self, head: Head) -> int:
+        return _spared_below(head, self._ages_at(head), self._history_s)
 
     def _as_planned(self, head: Head) -> Head:
         index = self._floor.apply(head.index, head.position) or head.index
@@ -331,7 +345,7 @@ class _Collector:
 
     async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
         async def find(head: Head) -> tuple[Head, list[Listed]]:
-            is_garbage = await garbage_test(self._client, head := edited(head), self._history_s)
+            is_garbage = await garbage_test(self._client, head := edited(head), self._spared_below(head))
             return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
@@ -355,21 +369,24 @@ def _reaches_past_history(index: Index, history_round: int) -> bool:
     return bool(index.segments) and index.first_round <= history_round
 
 
-def first_collected_round(client: BucketClient, head: Head, history_s: float) -> int:
+def _spared_below(head: Head, ages: Ages, history_s: float) -> int:
     """What a recovery left behind may hold saved writes that it lacks. People get the length of the history to look."""
     recoveries = {lineage.commit for lineage in head.index.lineages if lineage.cause == "recover"}
-    begins_at = time_to_age_by(head, client.clock) - history_s if history_s else math.inf
-    recent = [ref for ref in head.index.snapshots if ref.reset_commit in recoveries and ref.time > begins_at]
-    return recent[-1].position.round if recent else 0
+    made = [ref for ref in head.index.snapshots if ref.reset_commit in recoveries]
+    return max((ref.position.round for ref in made if not is_before_history(ref, ages, history_s)), default=0)
 
 
-def ends_sparing(client: BucketClient, head: Head, history_s: float) -> bool:
-    """Whether to keep only so much history gives up what the store's setting still spares for a recovery."""
-    by_the_setting = first_collected_round(client, head, head.index.history_s)
-    return history_s < head.index.history_s and first_collected_round(client, head, history_s) < by_the_setting
+def first_collected_round(checkout: Checkout, head: Head) -> int:
+    """By the store's own setting."""
+    return _spared_below(head, Ages(checkout, head), head.index.history_s)
 
 
-async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Callable[[str], bool]:
+def ends_sparing(checkout: Checkout, head: Head, history_s: float) -> bool:
+    """Whether to keep so much history, by the dates, gives up what the store still spares for a recovery."""
+    return _spared_below(head, Ages(checkout, head, by_dates=True), history_s) < first_collected_round(checkout, head)
+
+
+async def garbage_test(client: BucketClient, head: Head, spared_below: int) -> Callable[[str], bool]:
     """Raises unless every manifest was read."""
     index = head.index
     needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
@@ -380,7 +397,6 @@ async def garbage_test(client: BucketClient, head: Head, history_s: float) -> Ca
 
     await run_each(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)
-    spared_below = first_collected_round(client, head, history_s)
 
     def is_garbage(key: str) -> bool:
         if (round := names.round_of(key)) is None or not spared_below <= round < index.floor:

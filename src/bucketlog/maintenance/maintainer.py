@@ -15,6 +15,7 @@ from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseHeld, Unavailable, Unfinished
 from bucketlog.leases import grants
+from bucketlog.maintenance.ages.noting import keep_noting_ages, note_ages_if_due
 from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer, owes_a_pass, prefixes_to_sweep
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
@@ -24,7 +25,7 @@ from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_aft
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
-from bucketlog.tasks import SHORTAGES, stop
+from bucketlog.tasks import SHORTAGES, run_all, stop
 from bucketlog.tuning import Tuning
 
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
@@ -52,6 +53,9 @@ class Maintainer:
         self._expirer = Expirer(checkout)
 
     async def run(self) -> None:
+        await run_all([self._do_chores(), keep_noting_ages(self._checkout, lambda: self._head)])
+
+    async def _do_chores(self) -> None:
         retry = Retry(self._env)
         try:
             while True:
@@ -233,4 +237,6 @@ async def keep_up_once(
     chores = await keep_up(checkout, only_overdue=only_overdue, eager=not only_overdue, fences=fences, leaves=leaves)
     prefixes = prefixes_to_sweep(checkout, only_overdue, has_time=not only_overdue)
     swept = [await sweep_if_due(checkout, prefix, fences, has_time=not only_overdue) for prefix in prefixes]
+    if head := checkout.health.head:
+        await note_ages_if_due(checkout, head, fences)
     return [*map(str, chores), *["expire"] * any(swept)]

@@ -8,14 +8,15 @@ from functools import partial
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
+from bucketlog.maintenance.ages.noting import note_ages_if_due
 from bucketlog.maintenance.chores import Chore, chores_for, is_overdue, prefixes_to_sweep
-from bucketlog.maintenance.expiry.due import CLAIM_S, timed_rules
+from bucketlog.maintenance.expiry.due import CLAIM_S
 from bucketlog.maintenance.expiry.expirer import sweep_if_due
 from bucketlog.maintenance.maintainer import keep_up, keep_up_once
 from bucketlog.maintenance.snapshots_due import calls_for_base
 from bucketlog.maintenance.under_way import wait_for_upkeep
 from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s
-from bucketlog.protocol.expiry import rules_in
+from bucketlog.protocol.expiry import rules_in, timed_rules
 from bucketlog.protocol.head import Head
 
 _DATES_ERROR_S = 2.0
@@ -106,3 +107,5 @@ async def _do_overdue(checkout: Checkout, wait_s: float) -> None:
     if Chore.SNAPSHOT in await do_chores():
         await do_chores()  # a base comes after a layer
     await _sweep(checkout, only_overdue=True)
+    if head := checkout.health.head:
+        await note_ages_if_due(checkout, head)

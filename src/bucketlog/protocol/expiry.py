@@ -20,6 +20,10 @@ def rules_in(state: State) -> Rules:
     return json.decode(entry[0], type=Rules) if (entry := state.get(RULES_KEY)) else {}
 
 
+def timed_rules(rules: Rules) -> list[tuple[str, float]]:
+    return [(prefix, keep_s) for prefix, keep_s in rules.items() if keep_s is not None]
+
+
 def keep_of(rules: Rules, prefix: str) -> float | None:
     """The rule with the longest prefix decides."""
     return None if (covering := _longest_over(rules, prefix)) is None else rules[covering]

@@ -194,11 +194,9 @@ class Head(Struct, frozen=True):
         at = frame.position(self.position.store_id)
         return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), mirror=self.mirror)
 
-    def delay_s(self, stored_at: float, seen_by: float) -> float:
+    def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
-        stored_by: float = int(stored_at) + 1 + self.index.date_lag_s
-        if stored_by + 1 < self.position.time:  # more than rounding explains, so the bucket's clock has gone back
-            stored_by = seen_by
+        stored_by = int(stored_at) + 1
         is_in_time = not self.frames or stored_by <= self.frames[-1].made_by < math.inf
         return 0.0 if is_in_time else max(0.0, stored_by - self.position.time)
 

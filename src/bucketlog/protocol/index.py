@@ -94,8 +94,8 @@ class Index(Struct, frozen=True, array_like=True):
     home: Home | None = None  # only a store of the first release has none, until it is upgraded
     waits_for_spares: bool = True  # only in format 3 may it be false
     layered_round: int = 0  # of the last layered snapshot, which a base that was begun before it may have replaced
-    date_lag_s: int = 0  # by which the bucket's date was behind that of the machine that built the last round
-    unused_2: int = 0  # format 3 had a date here
+    unused_1: int = 0  # format 3 had dates in these two
+    unused_2: int = 0
     opened_round: int = 0  # of the last move or upgrade
     features: Features = Features()
     earlier: list[EarlierHistory] = []  # only in a backup; oldest first

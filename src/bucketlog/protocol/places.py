@@ -64,6 +64,10 @@ def is_same_endpoint(one: str, other: str) -> bool:
     return one == other or _partition(one) == _partition(other) is not None
 
 
+def is_amazon(endpoint: str) -> bool:
+    return _partition(endpoint) is not None
+
+
 def show_endpoint(endpoint: str) -> str:
     return endpoint or AMAZON
 

@@ -69,8 +69,7 @@ class HeadRequests:
     def stored_at(self, etag: str) -> float:
         dates = [at for each, at in self._stored if at and each == etag]
         _, latest = self._client.clock.widest_bounds()
-        date = min(dates, default=latest)
-        return max(date, min(date + self._client.clock.fall_s(), latest))  # a clock that was behind may have dated it
+        return min(dates, default=latest)
 
     def is_behind(self, known: Known) -> bool:
         """Whether the log is busy and this process is late for it, as on a full link."""

@@ -30,6 +30,7 @@ class Collection(Struct, frozen=True):
     oldest_commit: int  # that can still be read or rewound to
     dry_run: bool
     expired: int = 0  # records that were past their `keep`
+    pruned: int = 0  # ended jobs that were past their `keep_days`, which it deletes only if it goes by the dates
 
 
 class Verification(Struct, frozen=True):

@@ -146,14 +146,12 @@ class RoundBuilder:
         credible_time = self._client.clock.credible(head.position.time)  # a wrong one would stick in every later round
         after = replace(head.position, time=credible_time)
         _, made_by = self._client.clock.widest_bounds()
-        time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at(), made_by)
+        time, delay_s = self._client.clock.fine_time(), head.delay_s(self._replica.head_stored_at())
         frame = draft.frame(after, time, made_by, delay_s)
         is_read_ahead = self._ahead and not (agenda.large or agenda.forejudged)
         self._built = (head.position.chain, frame.chain, judge.written) if is_read_ahead else None
         payloads = {key: payloads[key] for key in frame.attachment_keys()}
         index = replace(index, attached_bytes=index.attached_bytes + sum(map(len, payloads.values())))
-        clock = self._client.clock
-        index = replace(index, date_lag_s=clock.date_lag_s())
         is_kept = index.collected == head.index.collected  # or the names in access logs would outlive an erasure
         name_key = (is_kept and head.combining.name_key) or self._client.env.secret_bytes(16)
         combining = replace(combining, name_key=name_key if combining.combiner or combining.crowd else b"")

@@ -87,11 +87,17 @@ class Downlink:
 
 class VirtualBucket:
     def __init__(
-        self, seed: int = 0, *, profile: str | None = None, latency_s: float = 0.01, url: str = "s3://virtual/store"
+        self,
+        seed: int = 0,
+        *,
+        profile: str | None = None,
+        latency_s: float = 0.01,
+        url: str = "s3://virtual/store",
+        endpoint: str = "virtual",
     ) -> None:
-        """A request takes 0.5 to 1.5 times `latency_s`, unless the profile is "s3"."""
+        """A request takes 0.5 to 1.5 times `latency_s`, unless the profile is "s3". An empty endpoint is Amazon's."""
         self.url = url
-        self.endpoint = "virtual"
+        self.endpoint = endpoint
         self.places = {(self.endpoint, url): self}  # by endpoint and URL, with every other that `place` has made
         self.profile = profile
         self.latency_s = latency_s

@@ -98,8 +98,7 @@ STRICT_THEMES: dict[str, tuple[str, ...]] = {
 }
 RELOCATE = "back up and move"
 _SCHEDULE_STRETCH = 20  # slots are minutes apart
-_MACHINE_DATE_FAULTS = "clock jump", "wrong machine date", "freeze", "oust a holder", "stall a holder"
-_BUCKET_DATE_FAULTS = "wrong date", "bucket clock jump"
+BOTH_DATES = "both dates wrong"
 KEEP_S = 10  # the shortest that a rule of expiry may have
 
 
@@ -142,6 +141,7 @@ class Plan:
         theme = rng.choice([*THEMES, *STRICT_THEMES, *[None] * len(THEMES)])
         leaning, fearing = THEMES.get(theme or "", ((), ()))
         everyday = [name for name in activities if name not in (KEEP_SCHEDULE, SUBMIT_FOR_LATER)]
+        usual_faults = [name for name in faults if name != BOTH_DATES]
         plan = cls(
             theme,
             Tuning(**{name: Random(f"{name} {seed}").choice(values) for name, values in _TUNINGS.items()}),
@@ -150,7 +150,7 @@ class Plan:
             rng.choice((60, 100, 160)),
             rng.choice((0.004, 0.05, 0.2, None)),
             _some(everyday, seed, 0.25 if theme else 0.5) | dict.fromkeys(leaning or ["put"], 8 if theme else 3),
-            _some(faults, seed, rng.choice((0.1, 0.3, 0.6))) | dict.fromkeys(fearing, 5),
+            _some(usual_faults, seed, rng.choice((0.1, 0.3, 0.6))) | dict.fromkeys(fearing, 5),
             rng.choice((1.0, 2.0, 5.0)),
             rng.random() < 0.12,
             rng.choice((5, 1000, 1000)),
@@ -210,10 +210,8 @@ class Plan:
             has_throwaways=rng.random() < 0.5 and KEEP_SCHEDULE not in self.activities,
             fault_phase_s=max(self.fault_phase_s, 2 * KEEP_S),
         )
-        if plan.expiring and self.faults.keys() & _MACHINE_DATE_FAULTS:  # with both wrong, expiry is early: sieve-01
-            plan = replace(
-                plan, faults={name: it for name, it in self.faults.items() if name not in _BUCKET_DATE_FAULTS}
-            )
+        if plan.expiring and self.theme not in STRICT_THEMES and Random(f"both dates {seed}").random() < 0.5:
+            plan = replace(plan, faults=self.faults | {BOTH_DATES: 3.0})
         if self.theme in STRICT_THEMES:
             return plan
         upheaval, weight = rng.choice(("loss", "loss", "moves", "moves", "")), sum(self.activities.values()) / 12

@@ -843,7 +843,7 @@ async def a_backup_leaves_out_attachments(copy_attachments, copier, head, frames
 
 
 @plant(backup, "garbage_test", breaks=["live object deleted"], needs=MOVING)
-async def a_backup_is_pruned_by_age_alone(garbage_test, client, head, history_s):
+async def a_backup_is_pruned_by_age_alone(garbage_test, client, head, spared_below):
     return lambda key: not names.named_from(key, head.index.floor)
 
 

@@ -142,6 +142,8 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         yield "mirror", f"{mirror.url}, {state}"
     if status.second_pass_at is not None:
         yield "erasure", f"a second pass is due from {text.moment(status.second_pass_at)}"
+    if status.is_expiry_late:
+        yield "expiry", "LATE: no machine has stayed up to count the ages; see `bucketlog gc --by-dates --dry-run`"
     yield from age_rows(status)
     if held := status.on_demand:
         yield "records", f"on demand; it keeps {', '.join(map(repr, held.keep)) or 'no prefix'}"

@@ -28,6 +28,7 @@ async def snapshot(session: Session) -> None:
     DRY_RUN,
     Option("--keep-history TIME", "keep this much history, such as 7d, instead of the store's setting", type=span),
     Option("--remember", "make --keep-history the store's setting"),
+    Option("--by-dates", "also delete what is old by the dates, though no machine has counted its age"),
     YES,
 )
 async def collect(session: Session) -> None:
@@ -37,19 +38,35 @@ async def collect(session: Session) -> None:
     async with session.open() as db:
         if args.keep_history is not None and not (args.yes or args.dry_run):
             await _ask_before_dropping(session, db)
-        result = await db.gc(dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember)
+        if args.by_dates and not (args.yes or args.dry_run):
+            await _ask_before_trusting_dates(session, db)
+        result = await db.gc(
+            dry_run=args.dry_run, keep_history=args.keep_history, remember=args.remember, by_dates=args.by_dates
+        )
         verb = "Would delete" if args.dry_run else "Deleted"
         (session.console.result if args.dry_run else session.console.done)(
             result,
             f"{verb} {text.counted(result.objects, 'object')} "
             f"({text.size(result.bytes)}), leaving history from commit {result.oldest_commit}.",
             *[f"{verb} {text.counted(result.expired, 'expired record')}."] * bool(result.expired),
+            *[f"{verb} {text.counted(result.pruned, 'ended job')}."] * bool(result.pruned),
         )
         if not args.dry_run and (due_at := await checkout_of(db).read_as_is(last_due_at)) is not None:
             session.console.note(
                 "An upload that is still on its way may put an erased value back. "
                 f"Upkeep looks again from {text.moment(due_at)}, as does a `gc` after that."
             )
+
+
+async def _ask_before_trusting_dates(session: Session, db: AsyncDatabase) -> None:
+    plan = await db.gc(dry_run=True, keep_history=session.args.keep_history, by_dates=True)
+    date, _ = checkout_of(db).clock.widest_bounds()
+    session.require_consent(
+        "Go by that date",
+        f"If it is now {text.moment(date)}, this deletes {text.counted(plan.expired, 'expired record')}, "
+        f"{text.counted(plan.pruned, 'ended job')} and any history before commit {plan.oldest_commit}. "
+        "If that date is wrong, or was when they were written, they go early.",
+    )
 
 
 async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
@@ -65,7 +82,7 @@ async def _ask_before_dropping(session: Session, db: AsyncDatabase) -> None:
         later = f"that is over {span} old" if args.keep_history else "that there is"
         losses.append(f"This drops the history of {checkout.url} before commit {plan.oldest_commit}, for good.")
         losses.append(f"It also drops any more {later} by the time it runs.")
-    if ends_sparing(checkout.client, head, args.keep_history):
+    if ends_sparing(checkout, head, args.keep_history):
         losses.append("This deletes what a recovery left behind, which may hold saved writes that it left out.")
     if losses:
         losses.append(f"It deletes {text.counted(plan.objects, 'object')} ({text.size(plan.bytes)}).")

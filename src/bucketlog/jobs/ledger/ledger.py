@@ -50,6 +50,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     is_written_off: bool = False
     delayed_at: float | None = None  # what `due_at` was counted from, unless that is `submitted_at`
     was_retried: bool = False  # by a person, after it had ended
+    keep_days: float = DEFAULT_KEEP_DAYS  # that `keep_until` was worked out from
 
     @property
     def lane(self) -> keys.Lane:
@@ -111,7 +112,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
     def ended(self, state: JobState, now: float, keep_days: float = DEFAULT_KEEP_DAYS) -> "JobRecord":
         due_at = None if self.attempts else self.due_at  # a retry still waits for the delay that it was submitted with
-        return replace(self, state=state, due_at=due_at, keep_until=round(now + keep_days * DAY_S, 3))
+        keep_until = round(now + keep_days * DAY_S, 3)
+        return replace(self, state=state, due_at=due_at, keep_until=keep_until, keep_days=float(keep_days))
 
 
 class JobClaim(Struct, frozen=True, array_like=True, gc=False):

@@ -12,15 +12,12 @@ from typing import Any, Final
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout
-from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Error
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit, ties_of
+from bucketlog.jobs.ledger import keys, ledger, pruning
+from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit
 from bucketlog.jobs.ledger.ledger import Capabilities
-from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.matching import ClaimTiming
@@ -30,14 +27,12 @@ from bucketlog.jobs.runner.scheduler import Scheduler
 from bucketlog.leases.grants import is_recovering
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance import leftovers
-from bucketlog.maintenance.retention import time_to_age_by
 from bucketlog.maintenance.waiting import must_download
-from bucketlog.protocol.proposals import Expectation, Request
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
 _LEDGER: Final = [(keys.JOB, prefix_end(keys.JOB))]
-_DRAIN_KEPT_S: Final = DEFAULT_KEEP_DAYS * ledger.DAY_S
 _CLOCK_LAG_S: Final = 2.0  # by which a slot's time may have passed before the bucket's dates prove it
 
 
@@ -50,16 +45,6 @@ class JobChore(Struct, frozen=True):
 
     def suits(self, capabilities: Capabilities) -> bool:
         return all(key.removeprefix(keys.MARK).decode() in capabilities.jobs for key in self.marks)
-
-
-class _Expiry(Struct, gc=False):
-    submitted_at: float
-    keep_until: float = math.inf
-
-    def has_come(self, now: float) -> bool:
-        """If it seems to have expired before it was submitted, one of the two clocks was wrong: take the later."""
-        is_credible = self.keep_until >= self.submitted_at - MARGIN_S
-        return now >= (self.keep_until if is_credible else self.submitted_at + DEFAULT_KEEP_DAYS * ledger.DAY_S)
 
 
 class Chores:
@@ -165,38 +150,12 @@ class Chores:
     async def prune(self) -> None:
         """The mark goes first, so that nobody else starts on the same long scan."""
         checkout, (now, _) = self._checkout, self._checkout.clock.proven_bounds()
-        aged_at = min(now, time_to_age_by(await checkout.head(), checkout.clock))
         _, version = self._board.marks.get(keys.PRUNED, (b"", 0))
         mark = ledger.writes_of({keys.PRUNED: ledger.encode(int(now))})
         marking = Request(mark, expect=[(keys.PRUNED, version)], message="prune the job ledger")
         swept = await checkout.read(lambda view: leftovers.sweeping(view, [keys.IDLE, *leftovers.LINES], now), None)
         await checkout.commit(ledger.joined(marking, swept))
         unused = self._board.unused_capabilities()
-        expired = await read_off_the_loop(checkout, lambda view: _expired(view, aged_at), None) + unused
-        for start in range(0, len(expired), _BATCH_JOBS):
-            batch = expired[start : start + _BATCH_JOBS]
-            deletions = ledger.writes_of({key: None for key, _ in batch})
-            await checkout.commit(Request(deletions, expect=batch, message="prune the job ledger"))
+        expired, lineage = await pruning.prunable(checkout)
+        await pruning.prune(checkout, expired + unused, lineage)
         await output.delete_shared_of_pruned(checkout)
-
-
-def _is_entangled(view: LocalView, id: str) -> bool:
-    """What is left of it would be taken for part of the next job with its id."""
-    return bool(view.get(keys.running_key(id)) or view.get(keys.unmet_key(id)) or any(ties_of(view, id)))
-
-
-def _expired(view: LocalView, now: float) -> list[Expectation]:
-    rows = view.scan(keys.JOB, prefix_end(keys.JOB))
-    old = [(key, version) for key, value, version in rows if ledger.decode(value, _Expiry).has_come(now)]
-    ids = (key.removeprefix(keys.JOB).decode() for key, _ in old)
-    in_line = {keys.waiting_id(key) for key, _, _ in view.scan(keys.LINES, prefix_end(keys.LINES))}
-    jobs: list[Expectation] = [
-        job for job, id in zip(old, ids, strict=True) if not (id in in_line or _is_entangled(view, id))
-    ]
-    counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
-    unused = [(key, version) for key, count, version in counts if count == b"0"]
-    return (
-        jobs
-        + unused
-        + [(key, version) for key, at, version in drains if now - ledger.decode(at, float) > _DRAIN_KEPT_S]
-    )

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from bucketlog.protocol.expiry import Rules, due_at, rules_in
+from bucketlog.protocol.expiry import due_at, rules_in, timed_rules
 from bucketlog.protocol.records import State
 
 CLAIM_S: Final = 30.0  # for which a sweep that is under way keeps others off
@@ -16,10 +16,6 @@ def interval_s(keep_s: float) -> float:
 def longest_wait_s(keep_s: float) -> float:
     """The time for which a process may leave a sweep to others."""
     return keep_s / 50
-
-
-def timed_rules(rules: Rules) -> list[tuple[str, float]]:
-    return [(prefix, keep_s) for prefix, keep_s in rules.items() if keep_s is not None]
 
 
 def seconds_until_due(state: State, prefix: str, keep_s: float, now: float) -> float:

@@ -1,7 +1,7 @@
 """Finds the records under one prefix that are past its `keep`.
 
-A record's version is the commit that wrote it. Its age counts from the later of two clocks then, the bucket's and a
-machine's, to the earlier of two now. So no record looks old unless both clocks were wrong at one moment.
+A record's version is the commit that wrote it. By the dates, its age runs from the later of two then, the bucket's and
+a machine's, to the earlier of two now.
 """
 
 import asyncio
@@ -11,12 +11,11 @@ from collections.abc import Iterator
 from functools import partial
 from typing import Final, Self
 
-from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.checkout import Checkout
 from bucketlog.history.dates import commit_surely_made_by
 from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
-from bucketlog.maintenance.retention import latest_believable
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.protocol.expiry import Rules, ranges_of, restored_since
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Expectation
@@ -34,39 +33,19 @@ async def wait_out_rounding(checkout: Checkout) -> None:
     await asyncio.sleep(checkout.clock.fine_time() - checkout.clock.time())
 
 
-def _date_before_leaps(checkout: Checkout, within_s: float) -> float:
-    """What this machine's would be, but for leaps that this checkout has seen in so many seconds or the last hour."""
-    now, status = checkout.env.now(), checkout.local.status()
-    recent = [leap.before for leap in (status.leaps if status else ()) if leap.seen_at > now - min(within_s, PROOF_S)]
-    return min((before.wall + now - before.uptime for before in recent), default=math.inf)
-
-
 class Expired:
     """Those with versions up to `horizon`, less any that a rewind has put back since."""
 
-    def __init__(self, checkout: Checkout, rules: Rules, prefix: str, horizon: int, is_held_back: bool = False) -> None:
-        self.is_held_back = is_held_back  # by the dates, later versions have expired too
+    def __init__(self, checkout: Checkout, rules: Rules, prefix: str, horizon: int) -> None:
         self._checkout, self._prefix, self._horizon = checkout, prefix, horizon
         self._ranges = ranges_of(rules, prefix) if horizon else []
 
     @classmethod
-    async def by(cls, checkout: Checkout, head: Head, rules: Rules, prefix: str, keep_s: float) -> Self:
-        now, _ = checkout.clock.widest_bounds()
-        return cls(checkout, rules, prefix, await commit_surely_made_by(checkout, head, now - keep_s))
-
-    @classmethod
-    async def surely(cls, checkout: Checkout, head: Head, rules: Rules, prefix: str, keep_s: float) -> Self:
-        """Those that may be deleted: without any that are old only if a silence in the log was no leap of the dates."""
-        dated = await cls.by(checkout, head, rules, prefix, keep_s)
-        (now, _), believable = checkout.clock.widest_bounds(), latest_believable(head, checkout.clock)
-        made_by = partial(commit_surely_made_by, checkout, head)
-        if now <= believable or dated._horizon > await made_by(now - PROOF_S):  # made since the silence
-            believable = now
-        believable = min(believable, now - checkout.clock.leap_s(within_s=keep_s), _date_before_leaps(checkout, keep_s))
-        if believable == now:
-            return dated
-        horizon = await made_by(believable - keep_s)
-        return cls(checkout, rules, prefix, horizon, is_held_back=horizon < dated._horizon)
+    async def by(cls, checkout: Checkout, head: Head, rules: Rules, prefix: str, keep_s: float, by_dates: bool) -> Self:
+        ages = Ages(checkout, head, by_dates=by_dates)
+        counted = ages.counted_through(keep_s)
+        dated = await commit_surely_made_by(checkout, head, ages.date - keep_s) if counted else 0
+        return cls(checkout, rules, prefix, int(min(dated, counted)))
 
     async def count(self) -> int:
         found, start = await self.batch_from(b"")

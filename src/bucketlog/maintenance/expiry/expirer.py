@@ -7,7 +7,8 @@ from typing import Final
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error
-from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due, timed_rules
+from bucketlog.maintenance.ages.awaited import has_records
+from bucketlog.maintenance.expiry.due import due_prefixes, interval_s, longest_wait_s, seconds_until_due
 from bucketlog.maintenance.under_way import upkeep_under_way
 from bucketlog.maintenance.waiting import (
     far_wait_s,
@@ -17,7 +18,7 @@ from bucketlog.maintenance.waiting import (
     rest_after,
     staggered_s,
 )
-from bucketlog.protocol.expiry import due_at, ranges_of, rules_in
+from bucketlog.protocol.expiry import due_at, ranges_of, rules_in, timed_rules
 from bucketlog.tasks import SHORTAGES, Children
 
 _LOOK_S: Final = 5.0  # for changes to the rules: half of the shortest `keep`
@@ -29,15 +30,11 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
 
     ranges = await checkout.read_as_is(lambda view: ranges_of(rules_in(view), prefix))
 
-    async def has_records() -> bool:  # off the loop, since it may have to pass millions of deletions
-        view = checkout.local.view()
-        return await checkout.env.offload(lambda: any(any(view.batches(*keys)) for keys in ranges))
-
     may_be_costly = must_download(checkout, ranges)
     if may_be_costly and not has_time and await proves_costly(checkout, ranges):
         return False
     # One that had to download a prefix to find it empty moves the due time too, or the next would do the same.
-    if not (may_be_costly or await checkout.repairing(has_records)):
+    if not (may_be_costly or await has_records(checkout, prefix)):
         return False
     await checkout.sync()
     if prefix not in await checkout.read_as_is(lambda view: due_prefixes(view, checkout.clock.time())):

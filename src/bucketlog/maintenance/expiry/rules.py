@@ -9,9 +9,8 @@ from msgspec import json
 
 from bucketlog.config_file import read_tables
 from bucketlog.errors import InvalidInput
-from bucketlog.maintenance.expiry.due import timed_rules
 from bucketlog.protocol.documents import encode_text
-from bucketlog.protocol.expiry import DUE, RULES_KEY, Rules, keep_of, rules_in
+from bucketlog.protocol.expiry import DUE, RULES_KEY, Rules, keep_of, rules_in, timed_rules
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import State, Writes, version_of
 from bucketlog.snapshots.reports import SECONDS_IN, spell_span

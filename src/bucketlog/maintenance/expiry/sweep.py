@@ -9,15 +9,13 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 
-from bucketlog.bucket.client import logger
-from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.expiry.due import CLAIM_S, interval_s, timed_rules
+from bucketlog.maintenance.expiry.due import CLAIM_S, interval_s
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.maintenance.snapshots import take_snapshot
-from bucketlog.protocol.expiry import DUE, RULES_KEY, rules_in
+from bucketlog.protocol.expiry import DUE, RULES_KEY, rules_in, timed_rules
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes, version_of
 from bucketlog.snapshots.reports import spell_span
@@ -25,11 +23,11 @@ from bucketlog.snapshots.reports import spell_span
 _TAILS_BETWEEN_COMPACTIONS = 4
 
 
-async def count_expired(checkout: Checkout) -> int:
+async def count_expired(checkout: Checkout, by_dates: bool = False) -> int:
     """What sweeps of every prefix would delete."""
     count, rules = 0, await checkout.read_as_is(rules_in)
     for prefix, keep_s in timed_rules(rules):
-        count += await (await Expired.surely(checkout, await checkout.head(), rules, prefix, keep_s)).count()
+        count += await (await Expired.by(checkout, await checkout.head(), rules, prefix, keep_s, by_dates)).count()
     return count
 
 
@@ -40,8 +38,10 @@ class _TakenOver(Exception):
 class Sweep:
     """One that `takes_turns` is upkeep's. It keeps the due time, and gives way to any other that does."""
 
-    def __init__(self, checkout: Checkout, prefix: str, fences: Sequence[Fence], *, takes_turns: bool) -> None:
-        self.deleted = 0
+    def __init__(
+        self, checkout: Checkout, prefix: str, fences: Sequence[Fence], *, takes_turns: bool, by_dates: bool = False
+    ) -> None:
+        self.deleted, self._by_dates = 0, by_dates
         self._checkout, self._prefix, self._fences, self._takes_turns = checkout, prefix, fences, takes_turns
         self._due: Expectation = DUE + prefix.encode(), 0
         self._claim_at = checkout.env.now() + 1  # most end sooner, and are spared that commit
@@ -61,7 +61,8 @@ class Sweep:
         rules, (_, version) = await checkout.read(lambda view: (rules_in(view), _terms(view)), None)
         if (keep_s := rules.get(self._prefix)) is None:
             return True
-        expired, lineage = await Expired.surely(checkout, head, rules, self._prefix, keep_s), head.position.lineage
+        expired = await Expired.by(checkout, head, rules, self._prefix, keep_s, self._by_dates)
+        lineage = head.position.lineage
         message = f"expire records under {self._prefix[:200]!r}, which are kept for {spell_span(keep_s)}"
         start: bytes | None = b""
         self._last_commit, most = head.position.commit, math.inf
@@ -80,13 +81,7 @@ class Sweep:
                 if await checkout.read(_terms, 0) != (lineage, version):
                     return False
                 most = max(1.0, len(found) / 4)  # or steady writes to old records could refuse every batch
-        if expired.is_held_back:
-            if not self._takes_turns:
-                cause = "The log was long silent, or the date has leapt"
-                logger.warning("%s, so more under %r may expire in an hour.", cause, self._prefix)
-            await self._note_due(began_at + min(interval_s(keep_s), PROOF_S + CLAIM_S))  # that commit ends the silence
-        else:
-            await self._put_off(began_at + interval_s(keep_s))
+        await self._put_off(began_at + interval_s(keep_s))
         return True
 
     async def _commit(self, request: Request, is_last: bool) -> None:
@@ -109,10 +104,8 @@ class Sweep:
             await checkout.env.offload(checkout.local.compact)
 
     async def _put_off(self, time: float) -> None:
-        if self._takes_turns:
-            await self._note_due(time)
-
-    async def _note_due(self, time: float) -> None:
+        if not self._takes_turns:
+            return
         key, _ = self._due
         request = Request(Writes([key], [b"%.1f" % time]), [self._due], message="note when expiry is next due")
         try:

@@ -52,10 +52,9 @@ def wrong_machine_date(phase: FaultPhase) -> None:
 
 def clock_jump(phase: FaultPhase) -> None:
     machine = phase.member().machine
-    # If the bucket too were a month ahead, nothing could show that the month had not passed.
-    most_s = 86400 if "wrong date" in phase.plan.faults else 30 * 86400
-    machine.clock.wall_error_s = phase.rng.choice((-86400, -3600, -20, 20, 3600, most_s))
-    machine.clock.jump(seconds := phase.rng.choice((0, 0, 10, 1000)))
+    machine.clock.wall_error_s = phase.rng.choice((-86400, -3600, -20, 20, 3600, 30 * 86400))
+    # A boot clock that gains time which has not passed may expire records early, if both dates are wrong too.
+    machine.clock.jump(seconds := phase.rng.choice((0, 0, 10, 1000)) * (not phase.plan.expiring))
     phase.stage.note_trouble_on(machine)
     if seconds:
         phase.stage.events += [Leapt(at=true_time(), checkout=each.name) for each in machine.neighbours]

@@ -229,3 +229,12 @@ def stalled_writes(phase: FaultPhase) -> None:
     """Reads go on, so writers give up and ask for their outcome before the first of the writes lands."""
     hold = phase.bucket.inject("hold", "PUT", names.HEAD)
     phase.for_a_while(repr(hold), lambda: phase.bucket.heal(hold), phase.rng.uniform(3, 8))
+
+
+def both_dates_wrong(phase: FaultPhase) -> None:
+    """Every machine's and the bucket's, as if one time server set them all. They stay so until the next such step."""
+    phase.bucket.clock_error_s = error_s = phase.rng.choice((-30 * 86400, -3600, -20, 0, 0, 20, 3600, 30 * 86400))
+    for machine in phase.stage.world.machines.values():
+        machine.clock.wall_error_s = error_s
+        phase.stage.note_trouble_on(machine)
+    phase.stage.note(f"all dates are out by {error_s} s")

@@ -1,0 +1,1 @@
+"""How old commits surely are. All that is deleted for its age is judged here."""
