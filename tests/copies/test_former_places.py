@@ -387,3 +387,19 @@ async def test_a_recovery_elsewhere_closes_a_home_that_is_rolled_back_to_before_
     b = await start_at(world, "b", NEW, follow=False)
     await b.db.put("k", 1)
     assert open_places(world) == [THIRD] and b.db._checkout.url == THIRD
+
+
+@pytest.mark.parametrize("target", [THIRD, BACKUP])
+@virtual
+async def test_a_former_place_that_only_the_salvaged_commits_name_is_not_passed_over(world, target):
+    a, stale = await idle(world, "a", "stale")
+    await a.db.move(NEW)
+    writer, earlier = await start_at(world, "writer", NEW, follow=False), dict(world.bucket.place(NEW).objects)
+    for url in HOME, THIRD:  # so that no forwarding address leads through the second place
+        await a.db.move(url)
+    world.bucket.place(NEW).objects = earlier
+    await fill(writer.db, 10)
+    world.bucket.place(THIRD).delete("head")
+    with pytest.raises(NotLive, match=f"had left {NEW}"):
+        await recover_to(stale, target)
+    assert open_places(world) == [NEW]

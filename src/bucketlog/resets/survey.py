@@ -158,6 +158,7 @@ class RecoverySurvey:
         if backup and backup.found.head and backup.address not in [place.address for place in sources]:
             await self._judge_head(backup, backup.found.head, sources)
         if not force:
+            self._require_former_places_read()
             self._require_still_listed()
         self._require_not_left([target] if force else sources)
         await self._client.move_to(to.bucket)

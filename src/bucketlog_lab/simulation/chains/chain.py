@@ -66,6 +66,8 @@ class _Chain:
         founder = team.world.machine("founder").new_node()
         await founder.run(founder.init())
         team.start_writing(founder.machine)
+        for kind in rng.choice(((), ("internal", "lost_reply", "missing"))):
+            team.world.bucket.inject(kind, "PUT" if kind == "lost_reply" else None, probability=0.01)
         chores = self._snapshot, self._erase, self._back_up, self._move, self._rehearse
         for _ in range(rng.randint(2, 4)):
             for _ in range(2):
@@ -82,6 +84,8 @@ class _Chain:
                 team.reached["chain ended by a store that takes no write"] += 1
                 return
             await self._strike()
+            while self._operator.held_swaps:
+                team.world.bucket.heal(self._operator.held_swaps.pop())
             await asyncio.sleep(rng.choice((0, 1, 10)))
             if not await self._operator.repair():
                 team.reached["chain ended by refusals"] += 1

@@ -13,6 +13,7 @@ from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog.protocol.places import forward_in
 from bucketlog.protocol.records import SYSTEM
 from bucketlog_lab.simulation.chains.team import Team, url_of
+from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import Machine
 
 _TRIES = 8
@@ -29,6 +30,7 @@ class Operator:
         self._team, self._bucket = team, team.world.bucket
         self._rng = Random(f"operator {team.world.seed}")
         self.former: list[str] = []  # places that the store has closed, and would look at again
+        self.held_swaps: list[Fault] = []
         self.backup_of: dict[str, str] = {}  # by the home at which it was made
 
     def new_prefix(self) -> str:
@@ -79,14 +81,16 @@ class Operator:
         machine = machine.clone(f"{machine.name}-{len(team.world.machines)}")
         held = await self._keys_in(machine) & team.saved
         kept_away = {team.home, *team.reopened} - {to} if force else set()
-        for url in kept_away:  # as `--force` demands
-            self._bucket.place(url).may_write = lambda _, key: key != names.HEAD
+        self._keep_writers_away(kept_away)  # as `--force` demands
         await asyncio.sleep(_SETTLED_S if kept_away else 0)
         if force and isinstance(await self.run(machine, to=to, dry_run=True), Conflict):
             force = False  # a writer has brought `head` back, so this would be a rehearsal
+            self._let_writers_in(kept_away)
         options: dict[str, Any] = {"to": to, "force": force, "discard": discard}
         if rng.random() < 0.3:
             await self.run(machine, killed_after_s=rng.uniform(0, 4), **options)
+        elif not (force or discard) and rng.random() < 0.2:
+            await self._die_with_a_swap_under_way(machine, to)
         runs = [self.run(machine, **options)]
         if (
             not (force or discard)
@@ -102,13 +106,29 @@ class Operator:
             team.give_up(set(team.strays))
             team.home, self.former, team.reopened = to, [], set()
         else:
-            for url in kept_away:
-                self._bucket.place(url).may_write = None
+            self._let_writers_in(kept_away)
             self.follow_addresses()
         await asyncio.sleep(_SETTLED_S)
         if error is None:
             team.start_writing(machine)
         return await self.audit(held if error is None else set(), is_recovered=error is None, may_discard=discard)
+
+    def _keep_writers_away(self, urls: set[str]) -> None:
+        for url in urls:
+            self._bucket.place(url).may_write = lambda _, key: key != names.HEAD
+
+    def _let_writers_in(self, urls: set[str]) -> None:
+        for url in urls:
+            self._bucket.place(url).may_write = None
+
+    async def _die_with_a_swap_under_way(self, machine: Machine, to: str | None) -> None:
+        """It lands after the next disaster."""
+        machine = machine.clone(f"doomed{len(self._team.world.machines)}")
+        swap = self._bucket.inject(
+            "hold", "PUT", names.HEAD, client=machine.name, skip=self._rng.randint(0, 2), count=1
+        )
+        await self.run(machine, killed_after_s=6, to=to)
+        self.held_swaps.append(swap)
 
     async def run(
         self, machine: Machine, after_s: float = 0, killed_after_s: float | None = None, **options: Any
@@ -153,8 +173,12 @@ class Operator:
         if is_recovered and (live := [url for url in sorted(team.reopened) if self.is_open(url)]):
             raise Lost(f"{live[0]} still takes writes, beside {team.home}")
         team.owed |= keys & team.saved
-        team.reopened = set(filter(self.is_open, team.reopened))
-        return not team.reopened
+        self._keep_writers_away(set(filter(self.is_open, team.reopened)))  # no recovery was needed, so none closed it
+        await asyncio.sleep(_SETTLED_S if team.reopened else 0)
+        self.former = [url for url in self.former if not self.is_open(url)]
+        team.give_up(set(team.strays))
+        team.reopened = set()
+        return True
 
     async def _keys_in(self, machine: Machine) -> set[str]:
         with suppress(Conflict, Diverged, NotLive):
