@@ -117,3 +117,24 @@ async def test_no_write_passes_an_earlier_call(world, company, faults, seed):
             assert n not in order or not isinstance(end, Conflict)
         else:
             assert n in order
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+@pytest.mark.parametrize("company", ["alone"])
+@virtual
+async def test_a_jobs_writes_keep_their_order_through_an_outage_that_outlasts_its_lease(world, company, seed):
+    async def job(_):
+        loop = asyncio.get_running_loop()
+        loop.call_later(random.uniform(0, 1), world.bucket.inject, random.choice(["outage", "hang", "lost_reply"]))
+        loop.call_later(90, world.bucket.heal)
+        adds = []
+        for _ in range(CALLS):
+            value = random.randbytes(random.choice([1, 1, 1, 50_000])).hex()
+            adds.append(asyncio.create_task(db.commit(add={"n": 1}, put={"k": value})))
+            await asyncio.sleep(random.choice([0, 0.05]))
+        totals.append([saved.totals["n"] for saved in await asyncio.gather(*adds)])
+
+    laptop, random, totals = await world.start("laptop"), Random(seed), []
+    await laptop.run((db := laptop.db).jobs.submit("job"))
+    await laptop.run(db.work({"job": job}, until_idle=True))
+    assert totals == [list(range(1, CALLS + 1))]
