@@ -741,7 +741,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [loss-79](loss-79-head-from-before-a-collection.md) | a `head` from before a collection takes a write | fixed |
 | [loss-80](loss-80-head-deleted-under-a-move.md) | `move` loses a write if `head` is deleted under its closing swap | fixed |
 | [loss-81](loss-81-backup-of-another-history.md) | `recover --to` goes over a backup of another history | fixed |
-| [loss-82](loss-82-later-joiner-starts-a-second-store.md) | after a rollback to before a move, a later joiner starts a second store | partly fixed |
+| [loss-82](loss-82-later-joiner-starts-a-second-store.md) | after a rollback to before a move, a later joiner starts a second store | a stated limit |
 | [loss-83](loss-83-silent-former-place.md) | a former place that does not answer is taken for closed | fixed |
 | [loss-84](loss-84-zeroed-address-of-a-recovery.md) | `recover` at a zeroed address that a recovery left starts a second store | fixed |
 | [loss-85](loss-85-rule-applied-during-a-rewind.md) | a rule that is applied during a rewind expires what the rewind puts back | fixed |

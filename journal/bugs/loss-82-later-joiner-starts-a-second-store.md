@@ -1,6 +1,6 @@
 # loss-82: after a rollback to before a move, a later joiner starts a second store
 
-State: partly fixed
+State: a stated limit
 
 Found by: a tester, a model.
 
@@ -41,5 +41,5 @@ releases name the old place only in that commit and in those checkouts, and it m
 
 Since [format 4](../format-4.md): No store takes a write until `upgrade` has looked for such moves, and so no collection of this
 release comes first. Collections therefore keep nothing. `upgrade` itself keeps a move under `older-moves/` if its place does not answer.
-What is left has no fix, and [Copies](../../docs/copies.md) states it: the recovery of a store that was never upgraded, whose history
+What is left has no fix, and [`upgrade`](../../docs/commands.md#upgrade) states it: the recovery of a store that was never upgraded, whose history
 may be lost with it, and a move that an older release has dropped from the history.
