@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import math
 from collections.abc import Callable
 from contextlib import contextmanager, nullcontext, suppress
 from contextvars import ContextVar
@@ -47,6 +48,7 @@ from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.view import Tables
 from bucketlog.maintenance import collection
+from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.places import whereabouts
 from bucketlog.protocol import names
 from bucketlog.protocol.answers import Answer
@@ -79,7 +81,7 @@ from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import BucketClient, client
-from bucketlog_lab.simulation.plan import RELOCATE, STRICT_THEMES
+from bucketlog_lab.simulation.plan import BOTH_DATES, RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate
 
 
@@ -110,6 +112,14 @@ def plant(owner, function, *, breaks, needs=(), given=nullcontext, **settings):
         PLANTS[bug.__name__] = Plant(owner, function, bug, set(breaks), set(needs), settings, given)
 
     return register
+
+
+# Ages
+
+
+@plant(Ages, "counted_through", breaks=["expired too soon"], needs=["put", BOTH_DATES], expiring=("key/",))
+def two_dates_are_believed_at_any_server(counted_through, ages, keep_s):
+    return math.inf
 
 
 # Leases
