@@ -63,7 +63,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Large stores](large-stores.md) | What format 3 costs at 3 GB and beside SlateDB, and how many connections a join uses | |
 | [Resets](rewind-and-recovery.md) | Import, rewind and recovery as one operation | A combiner can starve a reset, so one that loses a race now asks for a turn. Most are now [layers](layers-in-a-checkout.md#rewinds-and-imports). |
 | [One live store](one-live-store.md) | Homes, backups and moves | A list of [endpoints](endpoints.md) has replaced the anchor's date. |
-| [Origins](origins.md) | What a lineage states for a later recovery, and why recovery is no pure plan | |
+| [Origins](origins.md) | What a lineage states for a later recovery, and why recovery is no pure plan | Records are [no longer compared](rules-of-recovery.md). |
 | [Endpoints](endpoints.md) | How a clone is told from another name for the server | |
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
@@ -145,3 +145,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Converting values](converting-values.md) | When an import, an export or a typed read refuses a value | |
 | [Format 4](format-4.md) | What the upgrade mends, and how a store lists its features | |
 | [Finished jobs](finished-jobs.md) | How a job whose end is unsaved waits for its runner | |
+| [The rules of recovery](rules-of-recovery.md) | What a recovery takes for proof, and when it counts | |

@@ -8,7 +8,10 @@ from copies.test_left_out import forked, head_lost_after_a_rewound_rival, idle, 
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Conflict, Diverged, aio
+from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
+from bucketlog.resets import left_out
+from bucketlog.resets.ancestry import Ancestry
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -210,3 +213,21 @@ async def test_footprints_clear_the_remains_of_a_rollback_that_took_no_write(wor
     world.bucket.delete("head")
     await recover_to(a, None)
     assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_checkout_that_lacks_the_frame_of_its_own_recovery_knows_that_snapshot(world, monkeypatch):
+    [a] = await idle(world, "a")
+    await a.db.put("k", 1)
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    world.bucket.delete("head")
+    for key in world.bucket.keys(names.LINEAGES):
+        if "/segments/" in key or names.LINEAGE_NOTE.fullmatch(key):
+            world.bucket.delete(key)
+    with monkeypatch.context() as as_the_first_release_left_it:
+        as_the_first_release_left_it.setattr(LocalCopy, "recent_frames", lambda _: [])
+        as_the_first_release_left_it.setattr(left_out, "has_come_from", lambda *_: False)
+        as_the_first_release_left_it.setattr(Ancestry, "add_forks", lambda *_: None)
+        await recover_to(a, None)
+    assert set(await joined_records(world)) == {"k"}

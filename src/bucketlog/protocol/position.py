@@ -4,7 +4,7 @@ from hashlib import sha256
 
 from msgspec import Struct
 
-# A recovery skips at least this many rounds and commits, so that numbers which were lost are never given again.
+# A recovery skips at least this many rounds, so that numbers which were lost are never given again.
 RECOVERY_GAP = 1_000_000_000
 
 

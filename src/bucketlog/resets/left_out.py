@@ -1,16 +1,17 @@
 """The commits that a recovery has come across and does not keep. It goes on without them only when it is told to."""
 
-from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
 
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Corrupt, Diverged, Unavailable
+from bucketlog.errors import Diverged
+from bucketlog.leases.grants import RECOVERY
 from bucketlog.local.state_db import has_come_from
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.records import version_of
 from bucketlog.resets.noted_lineages import last_noted_in
 from bucketlog.resets.salvage import Remains, Salvage
 
@@ -33,16 +34,6 @@ class LeftOut:
         self._salvage = salvage
         self._ancestry = salvage.ancestry
         self._branches: list[_Branch] = []
-        self._proofs: dict[Position, bool] = {}
-
-    async def compare(self, earlier: Head, reached: Head) -> None:
-        """With a `head` that the local copy has just reached, while the client is at that place."""
-        with suppress(Corrupt, Unavailable):
-            try:
-                if await self._checkout.is_proven_prefix(earlier.position, reached):
-                    self._proofs[earlier.position] = True
-            except Diverged:
-                self._proofs[earlier.position] = False
 
     def oldest_in_doubt(self, held: Position) -> int | None:
         """The round back to which the copy's past must be traced, to judge the remains."""
@@ -64,8 +55,9 @@ class LeftOut:
             self._branches.append(_Branch(url, tip, shared, is_older_recovery, is_unproven=is_ours is None))
 
     def _remains(self, held: Position) -> list[Remains]:
-        salvage, ancestry = self._salvage, self._ancestry
-        noted = {each.id: each.cause for each in last_noted_in(self._checkout.local.view())}
+        salvage, ancestry, view = self._salvage, self._ancestry, self._checkout.local.view()
+        noted = {each.id: each.cause for each in last_noted_in(view)}
+        start = held.lineage, version_of(view, RECOVERY) - 1  # the first release kept no frame to show it
         own = [id for id in [*ancestry.lineages, *noted] if id in salvage.first_rounds and noted.get(id) != "rewind"]
         opened = [id for id in own if not salvage.origins.source_of_unopened(id)]
         openings = [(salvage.first_rounds[id], salvage.opened_at[id]) for id in opened]
@@ -73,6 +65,8 @@ class LeftOut:
         def needs_proof(each: Remains) -> bool:
             """Not if it lay in the bucket when one of the copy's own recoveries opened there, which has judged it."""
             if each.is_snapshot and (each.tip.digest == held.digest or ancestry.has_contents_of(each.tip)):
+                return False
+            if (each.tip.lineage, each.tip.commit) == start:
                 return False
             return not any(each.tip.round + RECOVERY_GAP <= round and each.stored_at <= at for round, at in openings)
 
@@ -104,8 +98,8 @@ class LeftOut:
     async def note_head(self, url: str, head: Head, held: Position) -> None:
         is_ours = self._is_ours(head, held)
         if is_ours is None and await self._has_footprints_from(head.position):
-            self._proofs[head.position] = True
-        elif is_ours is None and not self._ancestry.has_skipped(head.position):
+            return
+        if is_ours is None and not self._ancestry.has_skipped(head.position):
             self._branches.append(_Branch(url, head.position, 0, is_unproven=True))
         elif not is_ours:
             self._add(url, head, held)
@@ -120,10 +114,7 @@ class LeftOut:
         at = head.position
         if not at.commit or _state(at) == _state(held) or self._shared(head)[1] == at.commit:
             return True
-        if self._ancestry.is_later(at, held):
-            return False
-        known = self._has_passed(at, held)
-        return self._proofs.get(at) if known is None else known
+        return self._has_passed(at, held)
 
     def _shared(self, head: Head) -> tuple[int, int]:
         """The last round that is known to be the local copy's too, and its commit."""

@@ -76,12 +76,6 @@ class Salvage:
         self.stated_rounds: dict[tuple[str, str], int] = {}  # likewise: the anchor's, from before the last run
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
-    async def reach(self, head: Head) -> bool:
-        """False if the local copy is ahead of it or on another branch, or if something that it needs is lost."""
-        async with self._unless_lost(head.index.snapshots[-1].key, head.position.round):
-            return await self._leap_to(head)
-        return False
-
     async def run(self, heads: list[bytes], *, is_sound: bool) -> None:
         held, self._spans, self._bridges = self._checkout.position, [], []
         address = self._client.bucket.url, self._client.bucket.endpoint

@@ -317,17 +317,11 @@ class RecoverySurvey:
         return bool(has(round - 1, last.previous)) and has(round, head.position.chain) is False
 
     async def _take(self, places: list[Place]) -> None:
-        """Take whatever they hold past the local copy. A whole `head` proves its log, so the newest goes first."""
+        """Take whatever they hold past the local copy."""
         checkout, salvage, env = self._checkout, self.salvage, self._checkout.env
         self._surveyed = places
         settled_at = env.now() + LATE_SPARE_WAIT_S  # every `head` has been read
         heads = {place: head for place in places if (head := place.found.last_head)}
-        for place, head in sorted(heads.items(), key=lambda item: -item[1].position.round):
-            await self._go_to(place)
-            if not place.is_live and await salvage.reach(head):  # a live one may end in a rival
-                for other in heads.values():
-                    if other.position.round < head.position.round:
-                        await self.left_out.compare(other, head)
         replaced, unread_versions = await self._replaced_heads(places)
         may_lead_on = True
         while may_lead_on:  # one place's rounds may continue another's
