@@ -118,6 +118,26 @@ async def test_a_recovery_that_was_overtaken_takes_back_the_head_that_it_kept(wo
 
 
 @virtual
+async def test_a_recovery_that_was_overtaken_takes_back_the_spare_that_it_stored(world):
+    [a] = await idle(world, "a")
+    await a.db.put("first", 1)
+    earlier = dict(world.bucket.objects)
+    await a.db.put("token", SECRET)
+    [b] = await idle(world, "b")
+    await asyncio.sleep(5)
+    world.bucket.objects = earlier
+    sparing = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/segments/" in key)
+    slow = asyncio.ensure_future(recover_to(b, None, timeout=300))
+    await sparing.reached()
+    await recover_to(a, None)
+    await erase((await start_at(world, "c", HOME)).db)
+    world.bucket.heal()
+    with pytest.raises(Conflict):
+        await slow
+    assert not holding(world.bucket)
+
+
+@virtual
 async def test_an_erasure_empties_a_forwarding_address_that_still_holds_the_last_head(world, caplog):
     [mover] = await idle(world, "mover")
     await mover.db.put("token", SECRET)

@@ -45,7 +45,7 @@ class HeadSwap:
         notice = stop_notice(found.round, "outlived the other objects")
         await client.swap(names.HEAD, notice, found.replaces)
         if (found := await examine(client)).body != notice:
-            raise Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
+            raise changed_meanwhile(client)
         return found
 
     @asynccontextmanager
@@ -60,7 +60,8 @@ class HeadSwap:
                 # After a forwarding address, this one may have landed, and been moved since.
                 if not found.forward and (not self._unanswered or self._has_lost_race(own, surveyed, found)):
                     if found.head and found.head.index.history_round >= self._survey.held.round:
-                        await self._client.delete(self._kept_here)  # they may have come after an erasure
+                        # They may have come after an erasure.
+                        await self._client.delete([*self._kept_here, *self._late.spares])
                     await self._client.delete([uploaded.key, *(part.key for part in uploaded.manifest.parts)])
                     await self._client.delete([names.origin(own)])
             raise
@@ -114,16 +115,15 @@ class HeadSwap:
                 if found.body == notice:
                     before = found
                 elif found.store_id is None and found.replaces != before.replaces and self._survey.was_old_format:
-                    changed = f"Someone else has just changed {client.bucket.url}"
                     if before.replaces == CREATE:  # so only the notice was sent
-                        raise Conflict(f"{changed}, so nothing was recovered.")
-                    raise Unavailable(changed)
+                        raise changed_meanwhile(client)
+                    raise Unavailable(f"Someone else has just changed {client.bucket.url}")
                 if is_hurried := bool(goes_on and is_same_state(first, found)):
                     self.account_for(client, before, found)
                 elif found.head and not self._survey.original_of(found.home):
                     await self._survey.require_unhealthy(found.head)
                 elif not is_same_state(first, found):
-                    raise Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
+                    raise changed_meanwhile(client)
                 if not deadline.left_s():
                     raise client.unavailable("replace head")
                 if found.replaces != before.replaces and not is_hurried:
@@ -139,6 +139,10 @@ class HeadSwap:
         if found.head:
             self._survey.left_out.note_new_head(client.bucket.url, found.head, surveyed.head, self._survey.held)
             self._survey.require_nothing_lost()
+
+
+def changed_meanwhile(client: BucketClient) -> Conflict:
+    return Conflict(f"Someone else has just changed {client.bucket.url}, so nothing was recovered.")
 
 
 async def _ask_for_a_turn(client: BucketClient, at: Position) -> None:

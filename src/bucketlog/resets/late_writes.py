@@ -26,6 +26,7 @@ from bucketlog.stored_log.end_marks import has_round_after
 class LateWrites:
     def __init__(self, checkout: Checkout, survey: RecoverySurvey) -> None:
         self._checkout, self._survey = checkout, survey
+        self.spares: list[str] = []  # that it may have stored
 
     async def require_none_after(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
@@ -89,6 +90,7 @@ class LateWrites:
         with self._unless_waived(client, names.ANCHOR):
             await raise_anchor(client, held.store_id, Reached(held.round, home.id if home else 0))
         if spare := self._last_spare():
+            self.spares += [] if address else [spare[0]]
             with self._unless_waived(client, key := spare[0]):
                 if await client.swap(key, address or encode_segment(key, held.store_id, [spare[1]])[1], CREATE):
                     taken.append(key)

@@ -30,7 +30,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.resets.encryption import settle_encryption
 from bucketlog.resets.head_status import HeadStatus, examine, is_same_address, occupied
-from bucketlog.resets.head_swap import HeadSwap, unknown_if_unavailable
+from bucketlog.resets.head_swap import HeadSwap, changed_meanwhile, unknown_if_unavailable
 from bucketlog.resets.late_writes import LateWrites
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.origins import Opening, state_opening, state_origin
@@ -39,7 +39,7 @@ from bucketlog.resets.recovered_outputs import JobOutputs, RecoveredOutputs, out
 from bucketlog.resets.replacement import Replacement
 from bucketlog.resets.scratch_checkout import scratch_checkout
 from bucketlog.resets.second_names import note_own_alias, require_another_server
-from bucketlog.resets.succession import mark_ends
+from bucketlog.resets.succession import is_same_state, mark_ends
 from bucketlog.resets.survey import RecoveryOvertaken, RecoverySurvey
 from bucketlog.resets.waivers import Waivers
 from bucketlog.snapshots.folding import parts_of
@@ -219,7 +219,9 @@ class _Recovery:
         """True if the name of the end mark is free."""
         client = self._client
         if found.head and self._late.may_have_rivals(client):  # so that a refusal leaves its writers as they were
-            self._swap.account_for(client, found, await examine(client))
+            if not is_same_state(found, now := await examine(client)):
+                raise changed_meanwhile(client)
+            self._swap.account_for(client, found, now)
         await self._late.shut_out_rivals(client)
         return await self._late.require_none_after(client, found, plan.fork)
 
