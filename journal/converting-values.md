@@ -18,6 +18,7 @@ msgspec has no hook for a `float` field, so a type's code sees a rounded number.
 
 Comparing everything would refuse a type with a field such as `default_factory=uuid4`. So the stored bytes are decoded a third time, and what differs
 between two decodings of the same bytes is not counted.
+Even so, a struct with one long number took 54 and 64 µs to read, against 97 and 102 before (two alternating runs, on a busy machine).
 
 The cost is that a type which computes from a long `float`, as in `total = price * count`, is now refused, where 0.4.0 gave a product of the rounded number.
 Allowing results that are nearly equal would need a threshold, and a difference of two long numbers passes none ([voe-02](bugs/voe-02-recomputed-number-is-refused.md)).

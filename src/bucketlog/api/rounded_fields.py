@@ -13,7 +13,7 @@ from msgspec import Raw, inspect
 from bucketlog.protocol.numbers import ExactFloat, decode_stored, fits_a_float
 
 _BELOW_MICROSECONDS: Final = re.compile(r"\.\d{6}0*[1-9]")
-_MAYBE_LONG: Final = re.compile(rb'\d(?:[\d.]{15}|[eE]-\d{3}|\.\d{7,}[-+"A-Za-z])')
+MAYBE_LONG: Final = re.compile(rb'\d(?:[\d.]{15}|[eE]-\d{3}|\.\d{7,}[-+"A-Za-z])')
 _TIMES: Final = {inspect.DateTimeType: "datetime", inspect.TimeType: "time", inspect.TimeDeltaType: "timedelta"}
 _UNTYPED: Final = inspect.AnyType()
 
@@ -32,7 +32,7 @@ class RoundedFields:
 
     def __init__(self, stored: bytes, type: Any) -> None:
         self.numbers: list[ExactFloat] = []  # those that `float` fields would round
-        self._document = self._opened(Raw(stored), _layout_of(type)) if _MAYBE_LONG.search(stored) else Raw(stored)
+        self._document = self._opened(Raw(stored.strip()), _layout_of(type))
 
     def replaced(self, floats: dict[ExactFloat, float]) -> bytes:
         """The value with a float in place of each of `numbers`."""
@@ -40,7 +40,7 @@ class RoundedFields:
 
     def _opened(self, raw: Raw, layout: inspect.Type) -> object:
         """Decoded only as far as it takes to reach those numbers."""
-        if layout is _UNTYPED or not _MAYBE_LONG.search(text := bytes(raw)):
+        if layout is _UNTYPED or not MAYBE_LONG.search(text := bytes(raw)):
             return raw
         choices = _choices(layout)
         if text.startswith(b"{"):

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from bucketlog.api.rounded_fields import RoundedFields, would_round
+from bucketlog.api.rounded_fields import MAYBE_LONG, RoundedFields, would_round
 from bucketlog.protocol.numbers import ExactFloat
 
 _Parts = list[tuple[Any, Any]]  # each with its key, place or name
@@ -19,7 +19,7 @@ _Parts = list[tuple[Any, Any]]  # each with its key, place or name
 def unrounded(stored: bytes, decoder: msgspec.json.Decoder[Any]) -> Any:
     """With an `ExactFloat` for each number that a `float` field would round."""
     typed = decoder.decode(stored)
-    if not (rounded := RoundedFields(stored, decoder.type)).numbers:
+    if not (MAYBE_LONG.search(stored) and (rounded := RoundedFields(stored, decoder.type)).numbers):
         return typed
     stand_ins = dict(_stand_ins(rounded.numbers, taken=set(_floats_in(typed))))
     twin = decoder.decode(rounded.replaced(stand_ins))
