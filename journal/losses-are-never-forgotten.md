@@ -36,7 +36,7 @@ that work is saved under the later block's lease, just as if that block had drai
 
 **An unanswered release counted as a loss.** In the trial, 2 s of 503s refused a program's writes for good. So did a signal whose handler raised during a release.
 Such a block now stays undecided, and the log settles it: the lease was held unless the log shows a break. Nothing else ends a grant ahead of its deadline, and the block ended before that.
-A task of the holder asks, and so does any write that is waiting, in any process. A break that came after the block's end cannot be told from an earlier one, and counts as a loss.
+A task of the holder asks, and so does any write that is waiting, in any process, even after the holder has exited. A break that came after the block's end cannot be told from an earlier one, and counts as a loss.
 A job is still settled only by its own last commit, since otherwise it runs again.
 
 **A loss was numbered when its block ended.** A cancelled job's thread may run on for hours. Until then every later job's bare threads were refused, and afterwards too, since the loss was newer than they were.
@@ -44,7 +44,7 @@ It is now numbered as soon as the lease has ended for good. The first version of
 An existing test caught it. Such a label now says that it is lost.
 
 **Lost leases stayed in memory** for as long as nobody closed their grants: 200 of 200 in a simulation of breaks with no watcher. The newest 50 heartbeats are now kept, and 53 leases remained.
-The losses themselves are one entry for each store.
+The losses themselves are one entry for each store. A real process that lost 1,000, 2,000 and 3,000 leases had 53, 54 and 55 MB resident, the same 48,900 objects, and a file of under 7 kB.
 
 ## The cost of a write with no lease
 

@@ -88,13 +88,14 @@ def test_the_blocks_program_goes_on(store, url, tmp_path):
     assert program.returncode == 0
 
 
-@pytest.mark.parametrize(("meanwhile", "outcome"), [("pass", "saved"), ("db.break_lease('x')", "refused")])
-def test_the_orphan_of_a_holder_that_exited_without_an_answer_asks_the_log(outcomes, meanwhile, outcome):  # noqa: F811
+@pytest.mark.parametrize("start", ["posix.system", "os.system"])
+@pytest.mark.parametrize("meanwhile", ["pass", "db.break_lease('x')", "raise ValueError"])
+def test_the_orphan_of_a_holder_that_exited_without_an_answer_asks_the_log(outcomes, start, meanwhile):  # noqa: F811
     main = f"""
     if sys.argv[1:]:
         with db.lease("x", ttl=6) as lease:
-            posix.system("exec 3<&0; " + shlex.join([*PUT[:2], "serve"]) + " <&3 &")
-            lease._lease.finish = lambda: os._exit(0)
+            {start}("exec 3<&0; " + shlex.join([*PUT[:2], "serve"]) + " <&3 &")
+            lease._lease.finish = lease._lease.abandon = lambda: os._exit(0)
             {meanwhile}
     holder = subprocess.Popen([*PUT[:2], "hold"], stdin=subprocess.PIPE)
     holder.wait()
@@ -102,4 +103,5 @@ def test_the_orphan_of_a_holder_that_exited_without_an_answer_asks_the_log(outco
         pass
     holder.communicate(b"go")
     """
-    assert outcomes(main) == [outcome]
+    is_let_go = meanwhile == "pass" or (meanwhile, start) == ("raise ValueError", "posix.system")  # as no block's own
+    assert outcomes(main) == ["saved" if is_let_go else "refused"]

@@ -196,7 +196,7 @@ class Block:
         is_suspended = isinstance(self.fence, _Suspendable) and self.fence.is_suspended
         hold = Hold.RELEASING if not self.is_open else Hold.SUSPENDED if is_suspended else Hold.HELD
         generation = self.fence.generation if self.fence else 0
-        listed = Listed(self._number, self.store_id, self.name, generation, hold, self.release)
+        listed = Listed(self._number, self.store_id, self.name, generation, hold, self.release, self._ending_if_held)
         if listed != self._listed:
             self._publish(listed)
             self._listed = listed

@@ -40,6 +40,7 @@ from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holders_above import (
     HOLDERS_VARIABLE,
     HoldersFence,
+    ParentsFence,
     Refusal,
     holders_fences,
     own_descent,
@@ -349,7 +350,7 @@ def inherited_fences(checkout: Checkout, parents: list[ParentLease] | None = Non
     """On another store, a block of Python fences only the programs that are certainly its own."""
     is_opted_out = (store_id := checkout.store_id.hex()) in opted_out_stores()
     return [
-        InheritedFence(parent, checkout.store_id, checkout.env)
+        ParentsFence(checkout, parent)
         for parent in (parent_leases(checkout) if parents is None else parents)
         if not parent.is_block or parent.store_id == store_id or (parent.is_certain and not is_opted_out)
     ]

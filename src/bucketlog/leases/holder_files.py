@@ -21,6 +21,7 @@ from msgspec import Struct
 from bucketlog.environment import boot_name
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.ancestry import owner_of
+from bucketlog.leases.endings import BlockEnding
 from bucketlog.leases.holder_limit import limit_for, others_limits
 from bucketlog.leases.notes import is_abandoned, remove_note
 from bucketlog.leases.releases import Release
@@ -48,6 +49,7 @@ class Listed(Struct, frozen=True, tag=True):
     generation: int
     hold: Hold
     release: Release | None = None
+    ending_if_held: BlockEnding = BlockEnding.NONE
 
 
 class Unlisted(Struct, frozen=True, tag=True):

@@ -21,6 +21,7 @@ import msgspec
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.leases.ancestry import ancestors_of, own_id, pid_of
+from bucketlog.leases.endings import write_ending
 from bucketlog.leases.grants import describe, lease_key
 from bucketlog.leases.holder_files import (
     Above,
@@ -36,7 +37,7 @@ from bucketlog.leases.holder_files import (
 )
 from bucketlog.leases.holder_limit import limit_for, limit_of, set_limit
 from bucketlog.leases.notes import is_abandoned
-from bucketlog.leases.parents import ParentLease
+from bucketlog.leases.parents import InheritedFence, ParentLease
 from bucketlog.leases.releases import ReleaseWait
 from bucketlog.protocol.records import version_of
 
@@ -218,6 +219,28 @@ class HoldersFence:
             view = self._checkout.local.view()
             return view.position.commit >= self.generation != version_of(view, self.key)
         return False
+
+
+class ParentsFence(InheritedFence):
+    """If the parent has left its block's ending undecided, this settles that from the log."""
+
+    def __init__(self, checkout: Checkout, parent: ParentLease) -> None:
+        super().__init__(parent, checkout.store_id, checkout.env)
+        self._checkout = checkout
+
+    async def goes_on_after(self, generation: int) -> bool:
+        if await super().goes_on_after(generation):
+            return True
+        parent = self.parent
+        if not (self._is_undecided and self._is_ours and parent.ending_at is not None):
+            return False
+        for listing in filter(None, map(read_listing, holders_above())):
+            for it in listing.leases.values():
+                if (it.store_id, it.name, it.generation) == (parent.store_id, parent.name, parent.generation):
+                    if await ReleaseWait(self._checkout, self.key, generation).was_held(it.release):
+                        write_ending(Path(parent.deadline_file), parent.ending_at, it.ending_if_held)
+                    self._read_ending()
+        return self._is_let_go
 
 
 def _loss_after(heard: int, listing: Listing, store_id: str) -> LatestLoss | None:
