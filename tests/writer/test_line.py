@@ -15,6 +15,7 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.proposals import Post, Request
 from bucketlog.protocol.records import Writes
+from bucketlog.writer.pending import PendingWrites
 from bucketlog.writer.right_of_way import Claimed
 from bucketlog.writer.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import true_time, virtual
@@ -86,6 +87,28 @@ async def test_the_order_outlasts_a_write_that_is_cancelled_as_it_waits(world):
     await asyncio.sleep(0.01)
     assert second.cancel()
     assert (await first).commit < (await third).commit
+
+
+@virtual
+async def test_the_order_outlasts_a_write_that_is_cancelled_just_as_a_round_is_made(world, monkeypatch):
+    """Its task has not yet heard, and it has no id that the next could name."""
+    db, ready = (await world.start("laptop", follow=False)).db, PendingWrites.ready
+    await db.put("k", 0)
+    await asyncio.sleep(10)
+    world.bucket.inject("latency", "GET", seconds=1)
+    handle = db.write()
+    refused = asyncio.create_task(handle.put("other", 1))
+    first, second, third = (asyncio.create_task(db.put("k", value)) for value in (1, 2, 3))
+    await asyncio.sleep(0.5)
+    await handle.settle()  # so that the first is held while that call ends
+
+    def cancel_and_ready(self, at):
+        second.cancel()
+        return ready(self, at)
+
+    monkeypatch.setattr(PendingWrites, "ready", cancel_and_ready)
+    assert (await first).commit < (await third).commit
+    assert second.cancelled() and isinstance(refused.exception(), Unavailable)
 
 
 @virtual

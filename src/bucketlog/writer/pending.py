@@ -103,11 +103,14 @@ class Write(WriteState, WaitingWrite):
         return decision.lineage == self._lineage and decision.verdict in JUDGED
 
     def look_ahead(self, place: InLine) -> None:
-        """Sets `follows` and `is_held`. Those ahead of it must have looked first."""
+        """Sets `follows` and `is_held`. Those ahead of it must have looked first.
+
+        One whose task is cancelled no longer looks or draws an id, though it has its stage until that task runs.
+        """
         earlier = ahead.write if (ahead := place.ahead) else None
         if ahead is None or self.request is None or (earlier and earlier.is_last):
             self.follows, self.is_held = None, False
-        elif earlier and earlier.stage <= Stage.IN_DOUBT:
+        elif earlier and earlier.stage <= Stage.IN_DOUBT and not earlier.result.done():
             self.follows, self.is_held = (
                 earlier,
                 bool(earlier.is_held or earlier.refusal or earlier.large or self.large),
