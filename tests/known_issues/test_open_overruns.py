@@ -38,5 +38,5 @@ async def test_a_wait_keeps_to_its_limit_at_a_silent_bucket(world):
 
 @open_bug("ci-13")
 def test_sixteen_far_writers_of_large_commits_always_keep_the_promised_time():
-    is_in_time = all(sixteen_far_writers("same/{n}", True, seed)[0] < PROMISED_S for seed in range(200))
+    is_in_time = all(sixteen_far_writers("same/{n}", seed)[0] < PROMISED_S for seed in range(200))
     expect(is_in_time, "a commit was late")

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from on_demand.on_demand_stores import TUNING, is_fetch, on_demand, rows, scanned, varied_store
+from writer.test_line import in_own_line
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
@@ -48,14 +49,14 @@ async def test_a_precondition_on_a_record_that_is_not_held_is_judged_by_that_rec
 
 
 @virtual
-async def test_a_write_that_cannot_be_judged_holds_up_no_other():
+async def test_a_write_that_cannot_be_judged_holds_up_no_other_line():
     with World(tuning=TUNING) as world:
         await (await varied_store(world)).db.close()
         runner = await on_demand(world, keep=["flags/"], timeout=10)
         world.bucket.inject("internal", "GET", when=is_fetch)
         stuck = runner.spawn(runner.db.put("k/0010", 1))
         await asyncio.sleep(0.5)
-        await runner.run(runner.db.put("flags/0001", 1))
+        await runner.run(in_own_line(runner.db, runner.db.put("flags/0001", 1)))
         assert not stuck.done()
         with pytest.raises(Unavailable):
             await stuck

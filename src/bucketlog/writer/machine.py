@@ -133,6 +133,8 @@ class Machine:
         """A bulky post's verdict must come down the link that it went up, so it is given that time again."""
         for write in writes:
             write.sent_at = now + upload_s if ending is RequestResult.DONE and write.sends else -math.inf
+            if write.uploaded_at == math.inf:
+                write.uploaded_at = now if ending is RequestResult.DONE else -math.inf
         if ending is not RequestResult.DONE:
             self._note_failure(now)
             if (

@@ -30,7 +30,6 @@ from bucketlog.writer.vocabulary import RequestResult
 if TYPE_CHECKING:
     from bucketlog.protocol.sealed_names import Seal
 
-_BULKY_BYTES = 32 << 10
 _MOST_SEALED_BYTES = 690  # in base 64, with the rest of the name, within S3's 1,024 bytes
 _TURN_LIFETIME_S = 3.0
 _LONGEST_CARRY_S = 2.0  # later, a neighbour may have sent its write itself, and had the value erased
@@ -86,7 +85,7 @@ class OutgoingPost:
             key = seal_with(name_key).name(key, payload)
         self.is_name_refused = False
         self._puts = [(key, body := post.encode(at), CREATE)]
-        self.is_bulky = len(body) > _BULKY_BYTES
+        self.is_bulky = len(body) > timing.BULKY_BYTES
         if timing.is_calm(crowd):
             ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))

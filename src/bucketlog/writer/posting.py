@@ -63,7 +63,10 @@ class Posting:
         if self._unanswered[0] != facts.known.round:
             self._unanswered, self._unanswered_posts = (facts.known.round, min(now, self._waited_from(facts))), 0
         self._unanswered_posts, self._carried = self._unanswered_posts + 1, 0
+        is_bulky = sum(write.size for write in due) > timing.BULKY_BYTES
         for write in due:
+            if is_bulky and write.first_sent_at == math.inf:
+                write.uploaded_at = math.inf
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
             write.left_in_round, write.may_be_at_mirror = None, info.hears_mirror
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
@@ -124,7 +127,9 @@ class Posting:
             self._term = info.combiner, now
         # Each gets a full term: otherwise a crowd that was kept waiting deposes every successor before it can read.
         since = facts.known.confirmed_at - _IGNORED_PATIENCES * patience_s - 10 * timing.turnaround_s(info.crowd)
-        is_ignored = self._term[1] < since and any(write.first_sent_at < since for write in facts.writes)
+        is_ignored = self._term[1] < since and any(
+            not write.follows and max(write.first_sent_at, write.uploaded_at) < since for write in facts.writes
+        )
         return is_ignored or facts.known.confirmed_at - self._waited_from(facts) > patience_s
 
     def note_upload(self, size: int, seconds: float) -> None:
@@ -165,9 +170,11 @@ class Posting:
         known, (round, since) = facts.known, self._unanswered
         if not timing.is_calm(known.combining.crowd):
             return known.advanced_at
+        # Of a line, it can decide nothing until it has the first.
+        uploads = [write.uploaded_at for write in facts.writes if write.sends and not write.follows]
         if round == known.round:
-            return since
-        return known.advanced_at if any(write.sends for write in facts.writes) else math.inf
+            return max(since, min(uploads, default=since))
+        return max(known.advanced_at, min(uploads, default=math.inf))
 
     def _patience_s(self, facts: Facts) -> float:
         known = facts.known

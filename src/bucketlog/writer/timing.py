@@ -17,6 +17,7 @@ FAR_S: Final = 0.1  # from the bucket
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is sent again
 FRESH_FOR_POST_S: Final = 2.5  # a header that is older does not say where a listing would find a post
 LINGER_S: Final = 2.0  # how long a combiner serves several writers after it is closed
+BULKY_BYTES: Final = 32 << 10  # a larger post may take much longer than a round trip
 GATHERING_S: Final = 0.015  # for how long a carrier takes in its neighbours' posts
 MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
 

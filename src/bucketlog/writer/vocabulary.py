@@ -16,6 +16,7 @@ class WaitingWrite:
     sent_at = -math.inf  # when its last post was stored; infinite while one is on its way
     may_be_at_mirror = False  # that post
     first_sent_at = math.inf
+    uploaded_at = -math.inf  # when its first post was stored, if that is bulky; infinite until then
     sends = 0
     size = 0  # of what it adds to a post
     follows: "WaitingWrite | None" = None  # the one ahead of it in its line
@@ -40,7 +41,7 @@ class WaitingWrite:
 
     def forget_posts(self) -> None:
         """They no longer say what is wanted, so the next is due at once."""
-        self.sent_at, self.sends, self.left_in_round = -math.inf, 0, None
+        self.sent_at, self.uploaded_at, self.sends, self.left_in_round = -math.inf, -math.inf, 0, None
 
 
 class Heard(NamedTuple):

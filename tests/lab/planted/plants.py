@@ -238,15 +238,15 @@ def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, clock_state, since, now
     return now - since
 
 
-@plant(Committer, "_commit_in_line", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
-async def a_jobs_writes_stick_after_an_outage(commit, committer, request, fences, timeout_s, claim):
+@plant(Committer, "commit", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
+async def a_jobs_writes_stick_after_an_outage(commit, committer, request, claim):
     env = committer._env
-    if fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
-        left_s = env.patience(timeout_s)
+    if claim.commit.fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
+        left_s = env.patience(claim.timeout_s)
         while left_s():
             await asyncio.sleep(left_s())
         raise Unavailable("It was never sent.")
-    return await commit(committer, request, fences, timeout_s, claim)
+    return await commit(committer, request, claim)
 
 
 WATCHING = {
