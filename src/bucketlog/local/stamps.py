@@ -1,7 +1,7 @@
 """A checkout's file of when it had seen each commit, by the clock since boot. Losing any of it only delays expiry."""
 
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -16,7 +16,7 @@ from bucketlog.protocol.position import Position
 Began = tuple[str, float] | None  # as a copy's state has it
 
 _STAMP: Final = struct.Struct("<dQ8s")
-_CHECKED: Final = struct.Struct(f"<{_STAMP.size}sQ")
+_CHECKED: Final = struct.Struct(_STAMP.format + "Q")
 _MOST_BYTES: Final = 64 << 10
 _ERROR_SHARE: Final = 1 / 50  # of a commit's age, by which thinning may make it seem younger
 
@@ -67,11 +67,17 @@ class Stamps:
         """With those that can be `inferred` from them, which it stores if it `keeps` them."""
         self.add()
         began, at = self._identity()
-        stamps = inferred(self._load(seed := self._seed(began), at)) if at else []
+        stamps = inferred(list(self._load(seed := self._seed(began), at))) if at else []
         if keeps and at:
             with suppress(OSError):
                 self._store(stamps, seed)
         return stamps
+
+    def since_seen_s(self, commit: int) -> float:
+        """A hint, in any lineage, that is cheap enough for every command's exit."""
+        began, at = self._identity()
+        first = next(self._load(self._seed(began), at, commit), None) if at else None
+        return self._env.now() - first.uptime if first else 0.0
 
     def counted_s(self) -> float:
         """For how long this copy has been there in this boot."""
@@ -81,18 +87,19 @@ class Stamps:
     def _seed(self, began: Began) -> int:
         return xxh3_64_intdigest(repr((self._env.boot_id(), began)).encode())
 
-    def _load(self, seed: int, at: Position) -> list[Stamp]:
-        data = b""
+    def _load(self, seed: int, at: Position, least_commit: int = 0) -> Iterator[Stamp]:
+        data, now = b"", self._env.now()
         with suppress(OSError):
             data = self._path.read_bytes()
-        rows, now = _CHECKED.iter_unpack(data[: len(data) - len(data) % _CHECKED.size]), self._env.now()
-        stamps = (Stamp(*_STAMP.unpack(row)) for row, checksum in rows if xxh3_64_intdigest(row, seed) == checksum)
-        return [stamp for stamp in stamps if stamp.uptime <= now and stamp.commit <= at.commit]
+        for uptime, commit, lineage, checksum in _CHECKED.iter_unpack(data[: len(data) - len(data) % _CHECKED.size]):
+            is_wanted = least_commit <= commit <= at.commit and uptime <= now
+            if is_wanted and xxh3_64_intdigest(_STAMP.pack(uptime, commit, lineage), seed) == checksum:
+                yield Stamp(uptime, commit, lineage)
 
-    def _store(self, stamps: list[Stamp], seed: int) -> None:
+    def _store(self, stamps: Iterable[Stamp], seed: int) -> None:
         data = b"".join(_encode(stamp, seed) for stamp in thinned(stamps, self._env.now()))
         replace_file(self._path, data, str(self._env.process_id()))
 
 
 def _encode(stamp: Stamp, seed: int) -> bytes:
-    return _CHECKED.pack(row := _STAMP.pack(*stamp), xxh3_64_intdigest(row, seed))
+    return _CHECKED.pack(*stamp, xxh3_64_intdigest(_STAMP.pack(*stamp), seed))

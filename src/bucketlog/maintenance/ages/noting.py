@@ -39,7 +39,8 @@ def keeps_to_note_for(checkout: Checkout, head: Head) -> list[tuple[str | None, 
         if not is_idle:  # the next sweep may fall to a new checkout, which has only the record
             least_s = min([least_s, *(keep_s * _SHARE_OF_KEEP for _, keep_s in keeps)])
         least_s = max(least_s, _LEAST_IDLE_GAIN_S if is_idle else _LEAST_GAIN_S)
-        if keeps and ages.counted_through(least_s * SURE_SHARE) >= max(version, 1):
+        may_be_due = keeps and checkout.stamps.since_seen_s(version) >= least_s
+        if may_be_due and ages.counted_through(least_s * SURE_SHARE) >= max(version, 1):
             return keeps
     return []
 
