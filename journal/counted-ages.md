@@ -63,3 +63,54 @@ What it does not cover:
 - After a move to Amazon, the dates that the former server gave to old commits are believed.
 - At Amazon, history and ended jobs are dated by its clock alone once a process has seen it hold steady.
 - `gc --keep-history`, `gc --by-dates` and `keep_days = 0` wait for no count, since a person has asked for them.
+
+## When the count is committed
+
+A count that is only on one disk is lost at a reboot, and each commit of it costs every checkout a download.
+
+| Option | An idle store | Why not |
+|---|---|---|
+| Only with a sweep's or a pruning's own commit | No further commit | With a `keep` of 30 days, sweeps are 29 hours apart, so a machine that is switched off at night often hands on nothing. History has no sweep. |
+| Every hour | 336 commits in 14 days | Too many |
+| When the gain is a share of the youngest age | Few | The share soon exceeds a day, and then machines that reboot daily never reach it. |
+| When the gain is a quarter of what this machine has counted (chosen) | At most 25 in a month on one machine, and then none | |
+
+The gain must be 10 minutes, or an hour if the store has had no other commit. Nothing is committed unless a rule has
+records, a later base exists, or a runner has pruned, nor once the record has reached every keep. The first three options
+were only reasoned about.
+
+A quarter alone was wrong for a busy store. Any checkout may win a sweep, and a new one has only the record, which a
+machine that had been up for 100 days would raise every 25. So there a twenty-fifth of the shortest keep is enough too.
+
+## What it costs
+
+On one core of a busy machine, with a file of 51 kB that covered 30 days:
+
+| Step | When | Time |
+|---|---|---|
+| A stamp | Half a second after the copy moves, in a task of its own, and as a process closes | 9 to 12 µs |
+| Thinning the file | After about 1,400 stamps | 3 to 6 ms |
+| Asking whether to commit the count | As the last writer exits, if anything waits to grow old | 0.3 ms; 1.4 ms before it skipped the thinning |
+| Reading all stamps | Once the dates say that something is old | 1.4 to 3 ms |
+
+The record then had 863 pairs, in 12 kB. No write or poll does any of this, and at Amazon none of it happens.
+The 4%, and thinning's 2%, raise the bound on lateness from a tenth of the `keep` to an eighth.
+
+## How it was checked
+
+- The simulation has a fault that sets every date wrong together, and no longer leaves any out beside expiry. All 57 of
+  the first 200 mixed seeds that draw it passed. With the count taken out, 13 of 14 aimed seeds expired a record early.
+- Seven parts of the argument were broken in turn, and a test of `test_counted_ages.py` failed for each: the count itself,
+  the boot's id, the copy's beginning, the lineage, the checksum, the 4%, and counting from the record's version.
+- The simulation's jump of a boot clock, by time that has not passed, is left out of seeds with expiry. It breaks step 2.
+
+## Wrong guesses
+
+- **An ended job's keep was to be worked out from its dates,** as `keep_until` less the attempt's end. But an attempt never
+  ends before it starts, so two dates that fell back during it would have shortened the keep. The job now stores its
+  `keep_days`. One that an older release ended is counted for the default 7 days, and goes by the dates beyond that.
+- **`status` first compared only the log's dates with the count.** It then called a store late that had nothing left to
+  delete. It now looks for a record or a job that is held back.
+- **A round was to be doubted still if the bucket dated it before its own time.** Without `date_lag_s`, that kept the last
+  write of a quiet store from ever expiring. The count covers that case, so the test is gone. The bucket's `Last-Modified`
+  still records a round that was stored late.
