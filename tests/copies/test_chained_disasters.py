@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 from places import BACKUP, HOME, NEW, THIRD, open_places, start_at
-from upkeep_helpers import ON_REQUEST, bulk_import, kept_records, records
+from upkeep_helpers import ON_REQUEST, bulk_import, fill, kept_records, records, recover
 
 from bucketlog import Conflict, Diverged, Error, JoinRefused, aio
 from bucketlog.protocol import names
@@ -139,3 +139,19 @@ async def test_a_recovery_keeps_what_survived_unless_it_is_told_to_discard_it(se
         assert open_places(world) == [target]
         kept = set(await records((await story.join(target)).db))
         assert survived - story.undone <= kept
+
+
+@virtual
+async def test_a_head_that_is_put_back_from_a_lost_history_hides_no_write_of_the_one_that_replaced_it():
+    with World(tuning=ON_REQUEST) as world:
+        ahead, behind = [await world.start(name, follow=False) for name in ("ahead", "behind")]
+        earlier = dict(world.bucket.objects)
+        await fill(ahead.db, 20)
+        head = world.bucket.read(names.HEAD)
+        await fill(ahead.db, 5)
+        await asyncio.sleep(5)
+        world.bucket.objects = earlier
+        await behind.db.put("saved since", 1)
+        world.bucket.write(names.HEAD, head)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover(ahead)

@@ -76,7 +76,7 @@ class Salvage:
         self.stated_rounds: dict[tuple[str, str], int] = {}  # likewise: the anchor's, from before the last run
         self.highest_round = self.highest_commit = 0  # of which the bucket shows any trace
 
-    async def run(self, heads: list[bytes], *, is_sound: bool) -> None:
+    async def run(self, heads: list[bytes], *, is_copy: bool) -> None:
         held, self._spans, self._bridges = self._checkout.position, [], []
         address = self._client.bucket.url, self._client.bucket.endpoint
         self.stated_rounds[address] = await self.stated_round(self._client)
@@ -91,12 +91,12 @@ class Salvage:
         last = max((round for key, round in named.items() if is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:
-            """After a rollback, newer rounds have lower numbers. A sound `head` would show that."""
+            """After a rollback, newer rounds have lower numbers. Only a copy's `head` is sure to show those."""
             if unsaved_notice(named[key], key) in heads:
                 return False
             is_newer = named[key] == last or self._listed[key].modified + _DATE_ROUNDING_S >= held.time
             may_be_rival = named[key] == held.round and ("/heads/" in key or is_segment(key))
-            return named[key] > held.round or (is_newer and not is_sound) or may_be_rival
+            return named[key] > held.round or (is_newer and not is_copy) or may_be_rival
 
         notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
         await run_each([*filter(may_have_news, named), *notes], self._note_object)

@@ -329,7 +329,7 @@ class RecoverySurvey:
             for place in places:
                 await self._go_to(place)
                 bodies = [place.found.body, replaced.get(place, b"")]
-                await salvage.run(bodies, is_sound=bool(place.found.head))
+                await salvage.run(bodies, is_copy=bool(place.found.head and place.copy_of))
             may_lead_on = len(places) > 1 and checkout.position != before
             if not is_settled:
                 await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`

@@ -119,7 +119,7 @@ class _Chain:
     async def _strike(self) -> None:
         team, rng, place = self._team, self._rng, self._place
         pasts, former = self._pasts.get(team.home), [url for url in self._operator.former if url in self._pasts]
-        kinds = ["head lost", "head damaged", "emptied", "head and older segments lost"]
+        kinds = ["head lost", "head damaged", "emptied", "head damaged, and older segments deleted"]
         kinds += ["head put back", "rolled back", "rolled back", "rolled back, and then head lost"] if pasts else []
         kind = rng.choice(kinds + ["former place reopened, and head lost"] * 2 * bool(former))
         if "segments" in kind:
@@ -134,7 +134,7 @@ class _Chain:
         objects, owed = rng.choice(pasts) if pasts else ({}, set())
         if kind == "head put back":
             place.objects[names.HEAD] = objects[names.HEAD]
-        elif kind == "head damaged":
+        elif "damaged" in kind:
             place.write(names.HEAD, place.objects[names.HEAD].body[:-1])
         elif kind == "emptied" or "rolled back" in kind:
             place.objects, team.owed = ({}, set()) if kind == "emptied" else (dict(objects), owed & team.saved)

@@ -30,6 +30,7 @@ class Operator:
         self._team, self._bucket = team, team.world.bucket
         self._rng = Random(f"operator {team.world.seed}")
         self.former: list[str] = []  # places that the store has closed, and would look at again
+        self._own: set[str] = set()  # the processes that have run `recover`
         self.held_swaps: list[Fault] = []
         self.backup_of: dict[str, str] = {}  # by the home at which it was made
 
@@ -44,7 +45,7 @@ class Operator:
             ways = [None, None, team.home] if url_of(machine) == team.home else [team.home]
             to = rng.choice([*ways, self.new_prefix()])
             discard = tries >= _TRIES_BEFORE_DISCARDING
-            force = bool(to) and (rng.random() < 0.25 or (discard and bool(team.reopened)))
+            force = bool(to) and rng.random() < (0.7 if discard else 0.25)
             if await self._recover(machine, to, force, discard):
                 return True
             self.follow_addresses()
@@ -115,7 +116,7 @@ class Operator:
 
     def _keep_writers_away(self, urls: set[str]) -> None:
         for url in urls:
-            self._bucket.place(url).may_write = lambda _, key: key != names.HEAD
+            self._bucket.place(url).may_write = lambda client, key: key != names.HEAD or client in self._own
 
     def _let_writers_in(self, urls: set[str]) -> None:
         for url in urls:
@@ -137,6 +138,7 @@ class Operator:
         await asyncio.sleep(after_s)
         team, node = self._team, self._team.process_on(machine)
         team.note(f"{node.name}, of {url_of(machine)}, runs recover with {options}")
+        self._own.add(node.name)
         work = node.spawn(aio.recover(machine.path, environment=node.env, bucket=node.bucket, timeout=10, **options))
         await asyncio.wait([work], timeout=killed_after_s)
         if not work.done():
