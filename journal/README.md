@@ -140,6 +140,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Testing the fixes of 0.4.0](testing-0.4.0.md) | What the fixes cost, and what their testing left open | |
 | [Throw-away runners](throw-away-runners.md) | What a brief runner finishes before it exits | |
 | [Waiting for spares by default](waiting-by-default.md) | Why every store waits for spares | |
+| [Chains of disasters](chains-of-disasters.md) | How recoveries are tested one after another, and what that found | |
 | [Used places](used-places.md) | Why a recovery needs an empty prefix | |
 | [Unattended commands](unattended-commands.md) | What `backup` and `apply` no longer destroy | |
 | [Converting values](converting-values.md) | When an import, an export or a typed read refuses a value | |

@@ -141,17 +141,26 @@ async def test_a_recovery_keeps_what_survived_unless_it_is_told_to_discard_it(se
         assert survived - story.undone <= kept
 
 
+@pytest.mark.parametrize("was_recovered", [False, True])
 @virtual
-async def test_a_head_that_is_put_back_from_a_lost_history_hides_no_write_of_the_one_that_replaced_it():
+async def test_a_head_that_is_put_back_from_a_lost_history_hides_no_write_of_the_one_that_replaced_it(was_recovered):
     with World(tuning=ON_REQUEST) as world:
+        world.bucket.is_like_minio = True
         ahead, behind = [await world.start(name, follow=False) for name in ("ahead", "behind")]
         earlier = dict(world.bucket.objects)
+        if was_recovered:
+            world.bucket.delete(names.HEAD)
+            await recover(ahead)
         await fill(ahead.db, 20)
         head = world.bucket.read(names.HEAD)
         await fill(ahead.db, 5)
         await asyncio.sleep(5)
         world.bucket.objects = earlier
         await behind.db.put("saved since", 1)
+        await asyncio.sleep(5)
         world.bucket.write(names.HEAD, head)
+        await asyncio.sleep(5)
+        with suppress(Error):  # it stores the spare of that head's last round
+            await world.start("joiner", timeout=3)
         with pytest.raises(Diverged, match="--discard"):
             await recover(ahead)

@@ -60,7 +60,7 @@ class LeftOut:
         start = held.lineage, version_of(view, RECOVERY) - 1  # the first release kept no frame to show it
         own = [id for id in [*ancestry.lineages, *noted] if id in salvage.first_rounds and noted.get(id) != "rewind"]
         opened = [id for id in own if not salvage.origins.source_of_unopened(id)]
-        openings = [(salvage.first_rounds[id], salvage.opened_at[id]) for id in opened]
+        openings = [(salvage.first_rounds[id], salvage.opened_at[id]) for id in opened if id in salvage.opened_at]
 
         def needs_proof(each: Remains) -> bool:
             """Not if it lay in the bucket when one of the copy's own recoveries opened there, which has judged it."""

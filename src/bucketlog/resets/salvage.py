@@ -68,7 +68,7 @@ class Salvage:
         self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
-        self.opened_at: dict[bytes, float] = {}  # the date of each lineage's `opened`, or else of its oldest object
+        self.opened_at: dict[bytes, float] = {}  # the date of each lineage's `opened`, or else of its oldest snapshot
         self.remains: dict[Remains, None] = {}
         self.unproven: set[Position] = set()  # snapshots that it might have gone on from, but for lack of proof
         self.set_aside: Position | None = None  # the copy that it gave up for one of those
@@ -86,8 +86,9 @@ class Salvage:
         for key, round in named.items():
             lineage = names.lineage_of(key)
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
-            stored_at = self._listed.get(names.opened(lineage), self._listed[key]).modified
-            self.opened_at[lineage] = min(stored_at, self.opened_at.get(lineage, stored_at))
+            # Not by a segment: whoever reads a `head` that was put back stores its spare again.
+            if entry := self._listed.get(names.opened(lineage), self._listed[key] if "/snapshots/" in key else None):
+                self.opened_at[lineage] = min(entry.modified, self.opened_at.get(lineage, entry.modified))
         last = max((round for key, round in named.items() if is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:

@@ -47,7 +47,7 @@ def simulate_chain(seed: int, *, verbose: bool = False) -> Result:
         finally:
             logger.removeFilter(divert)
     trace = [f"{time:9.4f} {text}" for time, text in team.notes]
-    fingerprint = sha256(repr(trace).encode()).hexdigest()[:16]
+    fingerprint = sha256(repr(bucket.requests).encode()).hexdigest()[:16]
     return Result(seed, violations, Counter(), team.reached, fingerprint, trace if verbose else [])
 
 

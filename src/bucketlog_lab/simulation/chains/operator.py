@@ -57,7 +57,7 @@ class Operator:
         if team.home in self.backup_of and rng.random() < 0.2:
             with suppress(Error):
                 return await team.join(self.backup_of[team.home])
-        return rng.choice([each for each in team.machines if self._leads_home(url_of(each))] or team.machines)
+        return rng.choice([each for each in team.machines if self._leads_home(url_of(each))])
 
     def _leads_home(self, url: str) -> bool:
         return self._end_of_addresses(url) == self._team.home
@@ -175,6 +175,7 @@ class Operator:
         if is_recovered and (live := [url for url in sorted(team.reopened) if self.is_open(url)]):
             raise Lost(f"{live[0]} still takes writes, beside {team.home}")
         team.owed |= keys & team.saved
+        team.machines.append(node.machine)
         self._keep_writers_away(set(filter(self.is_open, team.reopened)))  # no recovery was needed, so none closed it
         await asyncio.sleep(_SETTLED_S if team.reopened else 0)
         self.former = [url for url in self.former if not self.is_open(url)]
