@@ -1094,3 +1094,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |
 | [aspen-01](aspen-01-write-passes-a-cancelled-one.md) | a write behind one that is just being cancelled passes its line | fixed |
+| [aspen-02](aspen-02-submissions-that-write-nothing-take-a-round-each.md) | gathered submissions took a round each if some wrote nothing | fixed |

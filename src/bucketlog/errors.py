@@ -31,6 +31,7 @@ class Conflict(Error):
 
     exit_code = 4
     ends_call = False  # a rewind or a recovery has overtaken it, so no new plan would help
+    is_at_users_key = False  # by the log's verdict, since `key` shows bucketlog's own in the same way
 
     def __init__(self, message: str, key: str | None = None, keys: list[str] | None = None) -> None:
         super().__init__(message)

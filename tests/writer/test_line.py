@@ -306,6 +306,25 @@ async def test_submissions_whose_ids_are_taken_meanwhile_share_rounds(world, is_
         assert [end.created for end in ends] == [not has_rival] + [False] * 99
 
 
+HALF_IN_VAIN = {
+    "repeated": lambda db, n: db.jobs.submit("job", f"new{n // 2}"),
+    "held already": lambda db, n: db.jobs.submit("job", f"j{n}"),
+    "refused": lambda db, n: db.commit(put={f"k{n // 2}": n}, expect={f"k{n // 2}": 0}, submit=[{"name": "job"}]),
+}
+
+
+@pytest.mark.parametrize("calls", HALF_IN_VAIN)
+@virtual
+async def test_submissions_share_rounds_though_every_other_writes_nothing(world, calls):
+    db = (laptop := await beside_two_writers(world)).db
+    await laptop.run(db.commit(submit=[{"name": "job", "id": f"j{n}"} for n in range(1, 100, 2)]))
+    world.bucket.inject("latency", "PUT", client="laptop", seconds=0.2)
+    began_at, tasks = true_time(), [laptop.spawn(HALF_IN_VAIN[calls](db, n)) for n in range(100)]
+    ends = await asyncio.gather(*tasks, return_exceptions=True)
+    assert true_time() - began_at < 3
+    assert [not isinstance(end, Conflict) and getattr(end, "created", True) for end in ends] == [True, False] * 50
+
+
 async def in_own_line(db, call):
     with db.line():
         return await call

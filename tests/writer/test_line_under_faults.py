@@ -57,6 +57,7 @@ def call_of(db, n, random, returned):
         lambda: db.commit(delete_prefix=["many/"], put={key: n}, message=message): 1,
         lambda: db.delete_prefix(random.choice(["own/", "many/"]), message=message): 1,
         lambda: db.commit(put={key: n}, submit=[{"name": "job", "id": f"j{n // 20}"}], message=message): 3,
+        lambda: db.commit(put={key: n}, expect={key: 0}, submit=[{"name": "job", "id": "j0"}], message=message): 2,
         lambda: db.transact(function, message=message): 2,
     }
     [call] = random.choices(list(kinds), list(kinds.values()))

@@ -36,7 +36,7 @@ class AsyncJobLedger:
     def __init__(self, database: AsyncWrites) -> None:
         self._database = database
 
-    @ordered_as(Holds.UNTIL_COMMIT)
+    @ordered_as(Holds.UNTIL_VERDICT)
     async def submit(
         self,
         name: str,
@@ -63,6 +63,7 @@ class AsyncJobLedger:
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
         jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
         [id] = jobs
+        place = checkout.hold_line(Holds.UNTIL_COMMIT, stands_at=keys.job_key(id))
         await checkout.settle_abandoned_writes()
         request = await submissions.dated_addition(checkout, jobs, self._database._max_staleness or 0)
         route = None
@@ -74,7 +75,7 @@ class AsyncJobLedger:
             return replace(request, message=f"submit job {id}") if request.writes.keys else None
 
         # An earlier call may be deleting it.
-        while not request.writes.keys and await checkout.plan_in_line(plan, None) is not None:
+        while place.is_behind_edit and not request.writes.keys and await checkout.plan_in_line(plan, None) is not None:
             request = await submissions.dated_addition(checkout, jobs, None)
         if request.writes.keys and (
             saved := await checkout.update(plan, ambient_fences(checkout), max_staleness_s=None)

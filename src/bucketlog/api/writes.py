@@ -131,7 +131,7 @@ class AsyncWrites:
             return await self._save(request)
         from bucketlog.jobs.ledger.submit import prepare, save_with
 
-        self._checkout.hold_line(Holds.UNTIL_COMMIT)
+        self._checkout.hold_line(Holds.UNTIL_COMMIT, stands_at=b"")
         return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
 
     @ordered_as(Holds.NOT)

@@ -312,9 +312,13 @@ class Checkout:
         if place.ahead:
             await self._sequencer.reach_front(place, self.timeout_s)
 
-    def hold_line(self, holds: Holds) -> Place:
-        """For a call that finds that it is more than one plain commit."""
-        (place := self._place()).holds = holds
+    def hold_line(self, holds: Holds, stands_at: bytes | None = None) -> Place:
+        """For a call that finds that it is more than one plain commit.
+
+        With `stands_at`, which may be empty, it writes nothing after a conflict at that key or at a user's.
+        """
+        place = self._place()
+        place.holds, place.stands_at = holds, stands_at
         return place
 
     def keep_to_one_lineage(self, age_s: float = 0.0) -> None:

@@ -16,7 +16,16 @@ from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.numbers import add_numbers, compare_numbers
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import Expectation, Proposal, RangeCheck, Request, Turn, is_met, window_of
+from bucketlog.protocol.proposals import (
+    Expectation,
+    Proposal,
+    RangeCheck,
+    Request,
+    Turn,
+    is_met,
+    refusal_stands,
+    window_of,
+)
 from bucketlog.protocol.records import (
     END,
     MAX_VALUE_BYTES,
@@ -260,7 +269,10 @@ class Judge:
                     waiting.add(proposal.writer)
                     continue
                 draft.decide(id, Verdict.TOO_COSTLY, Note())
-            taken[id] = draft.verdicts[-1]
+            taken[id] = verdict = draft.verdicts[-1]
+            if verdict is not Verdict.COMMITTED and (request := proposal.request) and request.lineage == draft.lineage:
+                stands = refusal_stands(proposal.stands_at, verdict, draft.notes[-1].key)
+                taken[id] = Verdict.COMMITTED if stands else verdict  # which is as good, to one that follows it
         self.put_off = [proposal for proposal in self.put_off if proposal.id not in taken]
         draft.digest = digest_bytes(self._digest)
         return draft, index

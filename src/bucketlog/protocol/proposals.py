@@ -20,7 +20,7 @@ from bucketlog.protocol.encoding import (
 from bucketlog.protocol.frames import ID_BYTES, Verdict
 from bucketlog.protocol.index import Edit
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import Entry, Writes
+from bucketlog.protocol.records import SYSTEM, Entry, Writes
 from bucketlog.protocol.tables import POINTER
 
 Expectation = tuple[bytes, int | bytes]  # a key, with its version (0 for absent) or what its value starts with
@@ -138,7 +138,8 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
     endpoints: tuple[str, ...] = ()  # of the post that it came in
     knows: tuple[str, ...] = ()  # likewise
-    needs_commit: bool = False  # of the id that it follows, whose writer may try again after any refusal
+    needs_commit: bool = False  # of the id that it follows, whose writer may try again after a refusal
+    stands_at: bytes | None = None  # if given, its own writer will not after one at this key, or at a user's
 
     def may_follow(self, verdict: int | None) -> bool:
         """Whether it may be decided once the id that it follows has that verdict."""
@@ -172,6 +173,13 @@ class Post(Struct, array_like=True, gc=False):
 
     def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)
+
+
+def refusal_stands(stands_at: bytes | None, verdict: Verdict, key: bytes | None) -> bool:
+    """For a write whose call may plan again, in the lineage that it was sent in."""
+    if stands_at is None or verdict not in JUDGED or not key:
+        return False
+    return key == stands_at or not key.startswith(SYSTEM)
 
 
 def decode_post(store_id: bytes, data: bytes) -> Post:

@@ -231,7 +231,8 @@ class Committer:
                 else:
                     packed = None
                 claim.attach(write := self._write(request, packed, fences))
-                write.may_be_replanned |= bool(patched.guessed)
+                if patched.guessed:
+                    write.may_be_replanned, write.stands_at = True, None
                 write.has_prefixes = bool(request.prefixes)  # a packed request has them only in its findings
                 try:
                     decision = await self._decide(write, timeout_s, claim.place.line)

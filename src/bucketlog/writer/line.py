@@ -36,6 +36,7 @@ class Holds(enum.IntEnum):
 class Line:
     def __init__(self) -> None:
         self.last: Place | None = None
+        self.edits = 0  # in it
         self.moves = 0  # grows as long as the calls at its front get on
 
     def places(self) -> list["Place"]:
@@ -54,6 +55,8 @@ class Place:
     behind: "Place | None" = None
     write: Write | None = None  # its latest
     is_in_line = False
+    stands_at: bytes | None = None  # for its writes
+    _is_edit = is_behind_edit = False  # a call that joined as more than a commit or a submission, and may change a job
     runs_callers_code = False  # whose calls are new ones, and no steps of it
     number = 0  # once it is open: it and all ahead have begun their commits, so the next may begin too
     on_passing: Callable[[Write], None] | None = None  # of a call ahead, which its write may be held for
@@ -75,6 +78,8 @@ class Place:
         self.ahead = ahead
         if holds is not Holds.NOT:
             self.is_in_line, self.behind = True, behind
+            self._is_edit, self.is_behind_edit = holds is not Holds.UNTIL_VERDICT, line.edits > 0
+            line.edits += self._is_edit
             self._link(ahead, self)
             self._link(self, behind)
 
@@ -127,7 +132,7 @@ class Place:
     def attach(self, write: Write) -> None:
         if self.is_linked:
             write.place, write.number, self.write = self, self.number, write
-            write.may_be_replanned = self.holds is Holds.UNTIL_COMMIT
+            write.may_be_replanned, write.stands_at = self.holds is Holds.UNTIL_COMMIT, self.stands_at
 
     def note_commit(self, rewound: tuple[bytes, bytes] | None) -> None:
         """`rewound` has the lineages before and after it, if it began one."""
@@ -153,9 +158,10 @@ class Place:
         """It keeps `ahead`, for those who watch it."""
         write, behind = self.write, self.behind
         self.write = self.behind = self.task = None  # tasks that its call started keep it in their contexts
-        if not self.is_in_line:
+        if not (self.line and self.is_in_line):
             return
         self.is_in_line = False
+        self.line.edits -= self._is_edit
         self._link(self.ahead, behind)
         for watcher in self._watchers:
             _wake(watcher)

@@ -18,7 +18,7 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Frame, Verdict, inline_writes
 from bucketlog.protocol.judge import Judge
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import JUDGED, Proposal, Request, tagged_id, window_of
+from bucketlog.protocol.proposals import JUDGED, Proposal, Request, refusal_stands, tagged_id, window_of
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
@@ -54,7 +54,8 @@ class Write(WriteState, WaitingWrite):
 
     place: InLine | None = None
     follows: "Write | None" = None
-    may_be_replanned = True  # after a conflict
+    may_be_replanned = True  # after a conflict,
+    stands_at: bytes | None = None  # but for those that `refusal_stands` excepts
     is_held = False  # it has no write ahead that it could name
     is_last = False  # it has a verdict after which its call writes nothing
     _link: "tuple[Write, Proposal] | None" = None  # the write that its last proposal named, and that proposal
@@ -98,9 +99,11 @@ class Write(WriteState, WaitingWrite):
 
     def is_last_with(self, decision: Decision) -> bool:
         """After a lost lease or an ended lineage, its call may go on under the next."""
-        if self.may_be_replanned or decision.verdict is Verdict.COMMITTED:
+        if decision.verdict is Verdict.COMMITTED or decision.lineage != self._lineage:
             return decision.verdict is Verdict.COMMITTED
-        return decision.lineage == self._lineage and decision.verdict in JUDGED
+        if self.may_be_replanned:
+            return refusal_stands(self.stands_at, decision.verdict, decision.key)
+        return decision.verdict in JUDGED
 
     def look_ahead(self, place: InLine) -> None:
         """Sets `follows` and `is_held`. Those ahead of it must have looked first.
@@ -129,7 +132,7 @@ class Write(WriteState, WaitingWrite):
 
     def link(self, proposal: Proposal) -> None:
         """If the two have the same lineage and fences, a refusal of the earlier for either refuses this one too."""
-        self._link = None
+        self._link, proposal.stands_at = None, self.stands_at
         if (earlier := self.follows) and (theirs := earlier.request) and (own := self.request):
             is_alike = theirs.lineage == own.lineage and (not theirs.fences or theirs.fences == own.fences)
             proposal.follows = earlier.id
@@ -287,7 +290,8 @@ class PendingWrites:
 
     def _withdraw_if_outdated(self, write: Write, request: Request, at: Position) -> None:
         """Its call plans again now. If each of a line waited for its own conflict, they would take a round each."""
-        plan = Request(expect=[each for each in request.expect if each[0].startswith(SYSTEM)], lineage=at.lineage)
+        planned = [each for each in request.expect if each[0].startswith(SYSTEM) and each[0] != write.stands_at]
+        plan = Request(expect=planned, lineage=at.lineage)
         with suppress(NotFetched):
             if refused := self._refusal_at(at, write.id, plan):
                 write.withdraw(refusal(refused, plan))

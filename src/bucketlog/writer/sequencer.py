@@ -127,6 +127,7 @@ class Sequencer:
     async def _take_over(self, commit: OpenCommit, line: Line, timeout_s: float) -> None:
         holds = Holds.UNTIL_VERDICT if commit.place.holds is Holds.UNTIL_VERDICT else Holds.UNTIL_COMMIT
         place = Place(commit.place.lineage, line if commit.place.is_in_line else None, holds)
+        place.stands_at = commit.place.stands_at
         try:
             outcome = await self._conclude(commit, place, timeout_s)
         except BaseException as error:

@@ -6,7 +6,7 @@ from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, NotLive, 
 from bucketlog.protocol.features import cannot_write
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import MAX_VALUE_BYTES, show_key
+from bucketlog.protocol.records import MAX_VALUE_BYTES, SYSTEM, show_key
 
 
 def with_effects(decision: Decision, request: Request, written: dict[bytes, bytes | None]) -> Decision:
@@ -17,6 +17,12 @@ def with_effects(decision: Decision, request: Request, written: dict[bytes, byte
 
 
 def refusal(decision: Decision, request: Request) -> Error:
+    if isinstance(error := _error_for(decision, request), Conflict) and decision.key:
+        error.is_at_users_key = not decision.key.startswith(SYSTEM)
+    return error
+
+
+def _error_for(decision: Decision, request: Request) -> Error:
     key = None if decision.key is None else show_key(decision.key)
     match decision.verdict:
         case Verdict.CONFLICT if decision.key and (faults := _faults(decision.key, request)):

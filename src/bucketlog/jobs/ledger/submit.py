@@ -187,6 +187,8 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
         try:
             return await save(ledger.joined(request, addition))
         except Conflict as conflict:
+            if conflict.is_at_users_key:  # later writes of its line may have landed
+                raise
             tried, addition = addition, await _read_addition(checkout, jobs)
             if conflict.ends_call or (addition.expect == tried.expect and not is_contention(conflict, request)):
                 raise
