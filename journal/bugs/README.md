@@ -1095,3 +1095,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |
 | [aspen-01](aspen-01-write-passes-a-cancelled-one.md) | a write behind one that is just being cancelled passes its line | fixed |
 | [aspen-02](aspen-02-submissions-that-write-nothing-take-a-round-each.md) | gathered submissions took a round each if some wrote nothing | fixed |
+| [loss-97](loss-97-backup-follows-a-mistaken-erasure.md) | an unattended `backup` deletes the last copy of records that were just erased | fixed |
+| [job-68](job-68-old-branch-removes-a-schedule.md) | `apply --yes` in an old branch removes a schedule and a limit | fixed |
+| [leak-24](leak-24-backup-keeps-an-old-kms-key.md) | a backup keeps its objects under the store's old KMS key | fixed |
+| [used-01](used-01-garbled-listing-drops-output.md) | a copy silently lacks output whose name one listing garbled | fixed |
+| [used-02](used-02-finished-move-back-keeps-erased.md) | a recovery that finishes a move back keeps a value that was erased as the move ran | fixed |
+| [chain-01](chain-01-former-place-named-by-salvage.md) | a recovery elsewhere passes over a reopened place that only salvaged commits name | fixed |
+| [chain-02](chain-02-head-of-a-lost-history-hides-writes.md) | a `head` that is put back from a lost history hides later saved writes from `recover` | fixed |
