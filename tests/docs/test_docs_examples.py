@@ -162,9 +162,10 @@ def test_the_first_example_of_serve(db):
 
 
 def test_the_page_on_expiry(db):
-    (_, rules), (_, transcript) = blocks_of("docs/expiry.md")
+    (_, rules), (_, transcript), (_, by_dates) = blocks_of("docs/expiry.md")
     Path("bucketlog.toml").write_text(rules)
     run_console(transcript)
+    assert "Deleted" in run_shell(by_dates)
 
 
 def test_the_recipe_for_being_on_call(db, url):
