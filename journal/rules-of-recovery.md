@@ -18,7 +18,7 @@ dated later. Now the log, the trail or the checkout's footprints must lead from 
 |---|---|
 | What does a checkout that is only old do? | `--set-aside` starts from the bucket's later snapshot, and keeps the copy in `.bucketlog/kept/`. A plan shows that as an effect. |
 | Why not start from an empty copy? | A copy never goes back, and a recovery that then failed would leave a checkout that shows an empty store. So with no later snapshot, the option does nothing. |
-| What of the commits that an earlier recovery discarded? | They are judged, if that recovery is among the copy's own, opened at this place, and did so after their objects were stored. Our first version forgot "opened", and six tests lost a write behind a killed recovery. |
+| What of the commits that an earlier recovery discarded? | It lists them in its `opened`, and only those are passed over. We first passed over whatever was stored before that recovery's objects. Six tests then lost a write behind a killed recovery, and once that was mended, a chain of disasters lost ten: a reader had stored a spare in the recovery's lineage after a rollback. |
 | May a gap be crossed at a live place? | Yes, now that it takes proof. That closed [cedar-01](bugs/cedar-01-needless-discard-after-a-missed-recovery.md). Going to a live `head` was tried too, and lost saved writes in a test and in the simulation, since it may end in a rival round. |
 | Is going to a copy's `head` still needed? | No test failed without it, since its segments, snapshots and index give the same proofs. It is deleted. |
 

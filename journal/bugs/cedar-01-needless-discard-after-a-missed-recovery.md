@@ -16,7 +16,7 @@ The tester `larch`, a model, then tried going only as far as `head`. That mended
 a rival history's restored spares were passed over, where a refusal had protected them. Going to `head` first left them unread.
 
 Fix: A gap is now crossed only on proof, so the survey may cross one at any place. It does not go to a live `head`, which may end in a rival.
-Spares that were stored after a recovery had opened are not counted as judged by it. See [the rules of recovery](../rules-of-recovery.md).
+A rival's spares are passed over only if an earlier recovery lists them as discarded. See [the rules of recovery](../rules-of-recovery.md).
 
 Tests: `test_a_checkout_that_is_only_far_behind_a_head_that_was_put_back_keeps_every_write` and
 `test_a_rivals_spares_that_were_restored_after_a_recovery_are_not_passed_over`, in `tests/copies/test_gaps.py`.

@@ -1,9 +1,10 @@
 """A recovery crosses a gap in the log only on proof, and clears what the bucket holds only on proof."""
 
 import asyncio
+import math
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
+from copies.places import HOME, NEW, copy_by_hand, recover_to, start_at
 from copies.test_left_out import forked, head_lost_after_a_rewound_rival, idle, lose_footprints
 from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
@@ -231,3 +232,35 @@ async def test_a_checkout_that_lacks_the_frame_of_its_own_recovery_knows_that_sn
         as_the_first_release_left_it.setattr(Ancestry, "add_forks", lambda *_: None)
         await recover_to(a, None)
     assert set(await joined_records(world)) == {"k"}
+
+
+@virtual
+async def test_writes_since_a_rollback_past_a_recovery_are_seen_though_its_head_and_spare_come_back(world):
+    [a] = await idle(world, "a")
+    await a.db.put("shared", 1)
+    earlier = dict(world.bucket.objects)
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    await a.db.put("ours", 1)
+    later, world.bucket.objects = world.bucket.objects, earlier
+    await asyncio.sleep(5)
+    await (await world.start("since", follow=False)).db.put("since", 1)
+    await asyncio.sleep(5)
+    for key in later.keys() - earlier.keys():
+        if (names.round_of(key) or math.inf) > 10**9:
+            world.bucket.write(key, later[key].body)
+    world.bucket.delete("head")
+    with pytest.raises(Diverged, match="--discard"):
+        await recover_to(a, None)
+
+
+@virtual
+async def test_what_a_recovery_discarded_is_not_asked_about_again(world):
+    a, _ = await forked(world, 3, 5)
+    await recover_to(a, None, discard=True)
+    expected = await records(a.db)
+    await asyncio.sleep(5)
+    copy_by_hand(world.bucket, world.bucket)  # so that every object is new enough to be read
+    world.bucket.delete("head")
+    await recover_to(a, None)
+    assert await joined_records(world) == expected

@@ -78,7 +78,7 @@ class Ancestry:
                 marks = theirs.marks[: (last + 1 - theirs.first_round) * MARK_BYTES]
                 if not ours.has(last, marks[-MARK_BYTES:]):
                     return False
-                if self.has(theirs.first_round, marks) is None:
+                if theirs.first_round < ours.first_round and self.has(ours.first_round - 1, b"") is None:
                     self._stretches.append(Stretch(theirs.first_round, marks))
                     break
         return True

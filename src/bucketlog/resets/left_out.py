@@ -12,7 +12,7 @@ from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.records import version_of
-from bucketlog.resets.noted_lineages import last_noted_in
+from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.salvage import Remains, Salvage
 
 _CLOCK_LAG_S = 1.0
@@ -34,6 +34,7 @@ class LeftOut:
         self._salvage = salvage
         self._ancestry = salvage.ancestry
         self._branches: list[_Branch] = []
+        self.traces: set[tuple[int, bytes]] = set()  # their rounds and chains, so that no later recovery asks again
 
     def oldest_in_doubt(self, held: Position) -> int | None:
         """The round back to which the copy's past must be traced, to judge the remains."""
@@ -44,11 +45,12 @@ class LeftOut:
         """The rounds that hold a commit, and the snapshots, which no sound `head` need refer to."""
         for remains in self._remains(held):
             url, tip, at = remains.url, remains.tip, self._held_by(remains)
-            branches = [each for each in self._branches if each.url == url and not each.is_unproven]
-            if any(each.shared_round < tip.round <= each.tip.round for each in branches):
-                continue
             is_ours = self._has_passed(at, held)
             if is_ours or (is_ours is None and await self._has_footprints_from(at)):
+                continue
+            self.traces.add((tip.round, tip.chain))
+            branches = [each for each in self._branches if each.url == url and not each.is_unproven]
+            if any(each.shared_round < tip.round <= each.tip.round for each in branches):
                 continue
             is_older_recovery = tip.round >= held.round + RECOVERY_GAP and not self._ancestry.is_later(tip, held)
             shared = held.round if tip.round > held.round and not self._ancestry.is_contradicted else 0
@@ -56,19 +58,15 @@ class LeftOut:
 
     def _remains(self, held: Position) -> list[Remains]:
         salvage, ancestry, view = self._salvage, self._ancestry, self._checkout.local.view()
-        noted = {each.id: each.cause for each in last_noted_in(view)}
-        start = held.lineage, version_of(view, RECOVERY) - 1  # the first release kept no frame to show it
-        own = [id for id in [*ancestry.lineages, *noted] if id in salvage.first_rounds and noted.get(id) != "rewind"]
-        opened = [id for id in own if not salvage.origins.source_of_unopened(id)]
-        openings = [(salvage.first_rounds[id], salvage.opened_at[id]) for id in opened if id in salvage.opened_at]
+        # Each of the copy's recoveries begins with one commit. The first release noted that only by its lease record.
+        starts = {held.lineage: version_of(view, RECOVERY)} | {each.id: each.commit for each in noted_in(view)}
+        discarded = salvage.origins.discarded_by([*ancestry.lineages, *starts])
 
         def needs_proof(each: Remains) -> bool:
-            """Not if it lay in the bucket when one of the copy's own recoveries opened there, which has judged it."""
             if each.is_snapshot and (each.tip.digest == held.digest or ancestry.has_contents_of(each.tip)):
                 return False
-            if (each.tip.lineage, each.tip.commit) == start:
-                return False
-            return not any(each.tip.round + RECOVERY_GAP <= round and each.stored_at <= at for round, at in openings)
+            is_start = each.tip.commit in ((start := starts.get(each.tip.lineage, -1)) - 1, start)
+            return not is_start and (each.tip.round, each.tip.chain) not in discarded
 
         return list(filter(needs_proof, salvage.remains))
 

@@ -24,6 +24,7 @@ T = TypeVar("T")
 class Opening(Struct, frozen=True, array_like=True):
     lineages: list[Lineage]  # as the index had them, with its own last
     first: Position | None = None  # after a recovery's own round
+    discarded: list[tuple[int, bytes]] = []  # the round and chain of each trace of commits that it was told to leave
 
 
 async def state_origin(client: BucketClient, lineage: bytes, made_from: Position) -> None:
@@ -65,6 +66,9 @@ class Origins:
 
     def ancestors_of(self, lineages: Iterable[bytes]) -> list[list[Lineage]]:
         return [opening.lineages for id in lineages if (opening := self._openings.get(id))]
+
+    def discarded_by(self, lineages: Iterable[bytes]) -> set[tuple[int, bytes]]:
+        return {each for id in lineages if (opening := self._openings.get(id)) for each in opening.discarded}
 
     def last_opening_from(self, held: Position) -> Opening | None:
         """The last of the recoveries that went on, one from another, from those records. Their commits changed none."""

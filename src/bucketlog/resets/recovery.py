@@ -174,7 +174,8 @@ class _Recovery:
             with unknown_if_unavailable(plan.id, _ERASE_AGAIN * bool(survey.purge)):
                 await self._open(landed, found)
             write.decide(landed.frames[-1].decision_on(plan.id))
-            await state_opening(client, held.store_id, Opening(landed.index.lineages, landed.position))
+            opening = Opening(landed.index.lineages, landed.position, sorted(survey.left_out.traces))
+            await state_opening(client, held.store_id, opening)
             await self._follow(home)
             if purge := survey.due_purge:
                 await purge.run(client, plan.start.round)

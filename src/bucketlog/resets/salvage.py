@@ -48,7 +48,6 @@ class Remains(Struct, frozen=True):
 
     url: str
     tip: Position
-    stored_at: float
     is_snapshot: bool = False
 
 
@@ -68,7 +67,6 @@ class Salvage:
         self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
-        self.opened_at: dict[bytes, float] = {}  # the date of each lineage's `opened`, or else of its oldest snapshot
         self.remains: dict[Remains, None] = {}
         self.unproven: set[Position] = set()  # snapshots that it might have gone on from, but for lack of proof
         self.set_aside: Position | None = None  # the copy that it gave up for one of those
@@ -86,9 +84,6 @@ class Salvage:
         for key, round in named.items():
             lineage = names.lineage_of(key)
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
-            # Not by a segment: whoever reads a `head` that was put back stores its spare again.
-            if entry := self._listed.get(names.opened(lineage), self._listed[key] if "/snapshots/" in key else None):
-                self.opened_at[lineage] = min(entry.modified, self.opened_at.get(lineage, entry.modified))
         last = max((round for key, round in named.items() if is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:
@@ -119,7 +114,7 @@ class Salvage:
 
     def forget_head(self, url: str, head: Head) -> None:
         """As a trace of its last round."""
-        self.remains.pop(Remains(url, head.position, math.inf), None)
+        self.remains.pop(Remains(url, head.position), None)
 
     def has_met(self, bucket: Bucket, key: str) -> bool:
         return key in self._surveyed.get((bucket.url, bucket.endpoint), ())
@@ -197,7 +192,7 @@ class Salvage:
             elif names.LINEAGE_NOTE.fullmatch(key):
                 await self.origins.read(self._client, key)
             elif is_kept_head:
-                await self._note_head(await self._read_kept_head(key), key)
+                await self._note_head(await self._read_kept_head(key))
 
     async def _read_kept_head(self, key: str) -> bytes:
         """It may have been damaged when it was kept, and then only the server can vouch for its bytes."""
@@ -209,15 +204,15 @@ class Salvage:
     async def _note_segment(self, key: str) -> None:
         try:
             if frames := await self._read(key):
-                self._note(frames, key, key)
+                self._note(frames, key)
         except DamagedObject as damaged:
-            await self._note_remains(damaged.body, key)
+            await self._note_remains(damaged.body)
 
     async def _note_snapshot(self, key: str) -> None:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.tables) == manifest.position.digest:  # or it is of an import or a rewind
             self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
-            self._note_tip(manifest.position, key, is_snapshot=True)
+            self.remains[Remains(self._client.bucket.url, manifest.position, is_snapshot=True)] = None
 
     def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
@@ -225,29 +220,24 @@ class Salvage:
                 address = self._client.bucket.url, self._client.bucket.endpoint
                 self.left_by[address] = max(forward, self.left_by.get(address, forward), key=lambda it: it.round)
 
-    async def _note_head(self, data: bytes, key: str = names.HEAD) -> None:
+    async def _note_head(self, data: bytes) -> None:
         self._note_forward(data)
         if index := _intact_index(data, self._checkout.store_id):
             self.indexes.append(index)
-        await self._note_remains(data, key)
+        await self._note_remains(data)
 
-    async def _note_remains(self, data: bytes, key: str) -> None:
+    async def _note_remains(self, data: bytes) -> None:
         for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
-            self._note([frame], key)
+            self._note([frame], "")
 
-    def _note(self, frames: list[Frame], found_in: str, key: str = "") -> None:
-        """`key` is given if they can be read from there again."""
+    def _note(self, frames: list[Frame], key: str) -> None:
         last, kept = frames[-1], [] if key else frames
         self._spans.append(_Span(frames[0].round, last.round, key, kept, stretch_of(frames), last.lineage))
         self._bridges += [self._head_at_reset(frame) for frame in frames if frame.is_reset]
         if newest := next((frame for frame in reversed(frames) if Verdict.COMMITTED in frame.verdicts()), None):
-            self._note_tip(newest.position(self._checkout.store_id), found_in)
+            self.remains[Remains(self._client.bucket.url, newest.position(self._checkout.store_id))] = None
         self.highest_round = max(self.highest_round, last.round)
         self.highest_commit = max(self.highest_commit, last.commit)
-
-    def _note_tip(self, tip: Position, key: str, is_snapshot: bool = False) -> None:
-        stored_at = entry.modified if (entry := self._listed.get(key)) else math.inf
-        self.remains[Remains(self._client.bucket.url, tip, stored_at, is_snapshot)] = None
 
     async def _follow_spans(self) -> None:
         """Of two rival rounds, the one with a spare comes before one that only a `head` holds."""
