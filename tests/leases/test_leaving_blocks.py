@@ -92,7 +92,6 @@ def test_an_interrupted_end_of_a_block_stops_its_renewals_and_its_fence(db, endi
         until(lambda: not [it for it in read_listing(own_id()).leases.values() if it.store_id == store_id])
         until(lambda: not ambient_fences(db._inner._checkout))  # so it is no loss either
     db.put("k", 1)
-    db.close()
     gc.collect()  # while its warnings are filtered
 
 
