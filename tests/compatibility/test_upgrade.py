@@ -609,3 +609,17 @@ async def test_format_3_is_upgraded_at_another_name_for_its_server_only_on_the_u
             await db.upgrade(force=True)
         await db.upgrade(force=True, same_server=True)
         assert await db.put("k", 1)
+
+
+@pytest.mark.parametrize("format", FORMAT_3)
+@virtual
+async def test_the_upgrade_goes_on_though_an_older_collection_has_stored_the_same_spare(format):
+    async with released(format=format) as (world, expected):
+        at, frames = (head := head_of(world)).position, b"".join(frame.data for frame in head.unsealed())
+        assert frames
+        spare = names.spare(at.lineage, at.round, at.chain[8:])
+        world.bucket.write(spare, wrap(Kind.SEGMENT, at.store_id, at.lineage, frames, head.format))
+        db = (await world.start("checkout")).db
+        await db.upgrade(force=True)
+        await assert_whole(db, expected, [f"upgrade to format {FORMAT_VERSION}"])
+        await db.put("later", 1)

@@ -18,9 +18,14 @@ _PROMPT_S = 2.0  # an erasure leaves a round twice this long
 
 
 async def spare_unsealed(client: BucketClient, head: Head) -> None:
-    """One spare of them all. It is named for the chain's second half, since its maker's may hold fewer rounds."""
-    at = head.position
-    await copy_unsealed(client, head, names.spare(at.lineage, at.round, at.chain[8:]))
+    """One spare of them all. It is named for the chain's second half, since its maker's may hold fewer rounds.
+
+    Others derive that name too, and an older release stores the same rounds as other bytes.
+    """
+    at, frames = head.position, head.unsealed()
+    key = names.spare(at.lineage, at.round, at.chain[8:])
+    await client.overwrite(key, encode_segment(key, at.store_id, frames)[1])
+    await take_back_if_erased(client, key, frames)
 
 
 async def copy_unsealed(client: BucketClient, head: Head, key: str) -> SegmentRef | None:
