@@ -76,3 +76,14 @@ The last testers left these, all untried:
 A large deletion by prefix lists a key that a teammate deleted while it uploaded, so a watch gives that key's deletion
 twice. That was reproduced, and is no wrong answer: the log lists any deletion of an absent key, its count of deleted
 records leaves the key out, and its revert does not bring the key back.
+
+The tester `brook`, a model, saw these in recoveries and backups. None lost a write.
+
+- An erasure by 0.2.0 or earlier leaves no note, so the next `backup` keeps that history for the store's setting, and exits 0. `--follow-erasures` deletes it.
+- `backup` and `verify` do not check a backup's earlier history. If its `lineages/earlier/` object is damaged, `backup` exits 1 and advises `verify`, which finds nothing. If that object is missing, `backup` still advises `export --at`, which fails.
+- A backup of a backup lacks the earlier history.
+- A recovery that is run again after it has crossed a gap to a snapshot takes the store for one of an older format, and says that it "goes on in format 4".
+- `recover --to` the target of a move that was killed before it closed the old place asks for an empty prefix. It could say that the store is healthy.
+- A recovery that a rival write overtakes after a rollback says that a second run "keeps that write", though only `--discard` can settle two rivals.
+- `recover --to` refuses the prefix of an older release's unfinished recovery as "a backup or copy", unless that had closed the old place.
+- With `head` missing, `put` and `export` wait out their timeout and advise `doctor`. Only `join` names `recover`.

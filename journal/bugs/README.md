@@ -1102,3 +1102,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [used-02](used-02-finished-move-back-keeps-erased.md) | a recovery that finishes a move back keeps a value that was erased as the move ran | fixed |
 | [chain-01](chain-01-former-place-named-by-salvage.md) | a recovery elsewhere passes over a reopened place that only salvaged commits name | fixed |
 | [chain-02](chain-02-head-of-a-lost-history-hides-writes.md) | a `head` that is put back from a lost history hides later saved writes from `recover` | fixed |
+| [brook-01](brook-01-backup-copied-back.md) | a backup that was copied over the lost store is left open, and a second recovery starts a second store | fixed |
+| [brook-02](brook-02-another-store-at-the-old-place.md) | two recoveries both succeed if another store has taken the old place | fixed |
+| [brook-03](brook-03-upgrade-after-a-collection.md) | a store whose last command was an older release's erasure cannot be upgraded | fixed |
+| [brook-04](brook-04-prompt-omits-set-aside.md) | a recovery's prompt offers to discard commits that `--set-aside` would keep | fixed |

@@ -161,6 +161,13 @@ async def test_a_copy_is_set_aside_only_if_the_plan_showed_that(world):
 
 
 @virtual
+async def test_the_prompt_to_discard_the_buckets_commits_names_the_way_to_keep_them(world):
+    old, _ = await old_checkout_without_proof(world)
+    finding = (await recover_to(old, None, dry_run=True)).finding
+    assert "DISCARDED" in finding and "--set-aside" in finding
+
+
+@virtual
 async def test_a_copy_that_is_proven_is_not_set_aside(world):
     a, old = await idle(world, "a", "old")
     await old.db.put("first", 1)

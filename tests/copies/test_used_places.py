@@ -9,7 +9,7 @@ from copies.test_left_out import die_before_opening, idle
 from maintenance.test_erasure import SECRET
 from upkeep_helpers import kept_records, records
 
-from bucketlog import JoinRefused, Unfinished
+from bucketlog import Conflict, JoinRefused, NotLive, Unfinished
 from bucketlog.protocol.places import backup_head
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -112,3 +112,45 @@ async def test_a_forced_recovery_says_that_it_takes_nothing_from_a_live_original
         await a.db.put("later", 1)
         finding = (await recover_to(behind, NEW, force=True, dry_run=True)).finding
         assert f"{HOME} is live at commit 1, and NO commit is taken" in finding
+
+
+@pytest.mark.parametrize("recoverer", ["a", "reader"])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+@virtual
+async def test_a_backup_that_was_copied_over_the_store_is_closed_as_its_old_place(recoverer, is_interrupted):
+    with World() as world:
+        a, backup = await backed_up(world)
+        (b,), saved = await idle(world, "b"), await records(a.db)
+        node = a if recoverer == "a" else await start_at(world, "reader", BACKUP, follow=False)
+        world.bucket.objects.clear()
+        copy_by_hand(backup, world.bucket)
+        before = contents(backup)
+        if is_interrupted:
+            await die_before_opening(world, node, NEW)
+        await recover_to(node, NEW)
+        with pytest.raises(Conflict, match="healthy"):
+            await recover_to(b, THIRD)
+        assert open_places(world) == [NEW] and contents(backup) == before
+        assert await records(b.db) == saved
+        await b.db.put("later", 1)
+        await b.run(b.db.move(HOME))
+        assert open_places(world) == [HOME]
+
+
+@pytest.mark.parametrize("recoverer", ["a", "reader"])
+@virtual
+async def test_an_old_place_that_another_store_has_taken_cannot_be_closed_and_so_needs_force(recoverer):
+    with World() as world:
+        a, _ = await backed_up(world)
+        node = a if recoverer == "a" else await start_at(world, "reader", BACKUP, follow=False)
+        saved = await records(a.db)
+        world.bucket.objects.clear()
+        stranger = world.machine("stranger").new_node()
+        await stranger.run(stranger.init())
+        before = contents(world.bucket)
+        with pytest.raises(NotLive, match=r"another store.*--force"):
+            await recover_to(node, NEW)
+        assert open_places(world) == [HOME]
+        await recover_to(node, NEW, force=True)
+        assert contents(world.bucket) == before
+        assert await records((await start_at(world, "c", NEW)).db) == saved

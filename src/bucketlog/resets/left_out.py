@@ -158,6 +158,19 @@ class LeftOut:
         others = [each for each in self._branches if not each.is_older_recovery]
         return len(others) < len(self._branches) and all(each.is_unproven for each in others)
 
+    @property
+    def _has_later_snapshot(self) -> bool:
+        return any(at.round > self._checkout.position.round for at in self._salvage.unproven)
+
+    @property
+    def warning(self) -> str:
+        """At a prompt, no refusal gives its advice."""
+        if not self._branches:
+            return ""
+        way_out = " To start from the bucket's later snapshot instead, add --set-aside."
+        has_way_out = self._has_later_snapshot and not self._are_older_recoveries
+        return f" {self}. Those that are not will be DISCARDED.{way_out * has_way_out}"
+
     def __str__(self) -> str:
         if self._are_older_recoveries:
             return (
@@ -176,7 +189,7 @@ class LeftOut:
                     "If that recovery finished, recover in a checkout that followed it. If not, add --discard here: "
                     "running it again there would drop this checkout's later writes."
                 )
-            elif any(at.round > self._checkout.position.round for at in self._salvage.unproven):
+            elif self._has_later_snapshot:
                 advice = (
                     "Recover in a checkout that has them. Or add --set-aside, which starts from the bucket's later "
                     "snapshot and keeps this checkout's records in a folder. --discard would lose the bucket's."

@@ -33,6 +33,7 @@ class Place(Struct, eq=False):
     url: str
     found: HeadStatus
     copy_of: Home | None = None
+    is_over_its_original: bool = False  # a backup was copied back, so the store's checkouts look here
     awaited_after: int = -1  # the newest round of a forwarding address that leads here: even a copy may then open
     leads_on: bool = False  # its own forwarding address leads to a place that has been looked at
     unread: Unavailable | None = None  # why its `head`, which is listed, could not be read
@@ -59,7 +60,7 @@ class Place(Struct, eq=False):
         """A forwarding address that serves is kept: its move may yet finish first, and it holds the last `head`."""
         if forward := self.found.forward:
             return self.awaited_after > forward.round or not self.leads_on
-        return self.awaited_after >= 0 or not self.copy_of
+        return self.awaited_after >= 0 or not self.copy_of or self.is_over_its_original
 
 
 async def look_at(
@@ -166,6 +167,8 @@ class Predecessors:
             place = await look_at(client, server, self._checkout.folder, self._waivers, remembered)
         if (home := place.found.home) and home.is_live_at(url) and any(map(home.lists, self._names_of(server))):
             place.copy_of = None
+        if (home := place.copy_of) and home.url == url:
+            place.is_over_its_original = any(map(home.lists, self._names_of(server)))
         return place
 
     def _names_of(self, server: BucketClient) -> set[str]:
@@ -197,6 +200,8 @@ class Predecessors:
             self._seen[url, endpoint], place.awaited_after = place, after
             self.places.append(place)
             await self._go_on_from(place)
+        elif after < 0:  # or the place that leads here is closed in its stead
+            self.unchecked.append(f"wherever it went from {url} (another store is there now)")
 
     async def _go_on_from(self, place: Place) -> None:
         if place.found.is_damaged_forward(self._checkout.store_id):

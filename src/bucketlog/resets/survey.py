@@ -285,7 +285,7 @@ class RecoverySurvey:
             " ".join(dict.fromkeys(findings))
             + self._on_erasures
             + self.on_outputs
-            + (f" {self.left_out}. Those that are not will be DISCARDED." if abandoned is not None else "")
+            + self.left_out.warning
             + (_SET_ASIDE.format(aside.commit) if aside else "")
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
