@@ -54,6 +54,8 @@ PROGRAMS = {
     "unfenced": ("with lost_block(), db.unfenced(): os.unlink(path()); subprocess.run(PUT)", "saved"),
     "after a release": ("with db.lease('x'): pass\nos.unlink(path()); unlabelled()", "refused"),
     "an orphan from after a release": ("with db.lease('x'): pass\norphan()", "saved"),
+    "at exit, after a release": ("import atexit; atexit.register(unlabelled)\nwith db, db.lease('x'): pass", "saved"),
+    "at exit, after a loss": ("import atexit; atexit.register(unlabelled)\nwith lost_block(): pass", "refused"),
     "older than the lost block": (OLDER_THAN_THE_BLOCK, "refused"),
 }
 

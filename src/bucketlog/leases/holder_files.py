@@ -22,7 +22,7 @@ from bucketlog.environment import boot_name
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.ancestry import owner_of
 from bucketlog.leases.endings import BlockEnding
-from bucketlog.leases.holder_limit import limit_for, others_limits
+from bucketlog.leases.holder_limit import limit_for, others_limits, set_limit
 from bucketlog.leases.notes import is_abandoned, remove_note
 from bucketlog.leases.releases import Release
 from bucketlog.local.disk import Descriptor
@@ -182,6 +182,7 @@ class HolderFile:
         """
         if self._pid != os.getpid() or not self._said.path or self._said.can_refuse or self._is_under_holder:
             return
+        set_limit(None)  # later exit handlers may start programs too
         with suppress(LeaseLost):
             if not _has_marked_descendants(self._holder):
                 remove_note(Path(self._said.path))

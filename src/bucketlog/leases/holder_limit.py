@@ -24,10 +24,12 @@ def limit_for(holder: str) -> int:
     return _LIMITS[zlib.crc32(holder.encode())]
 
 
-def set_limit(holder: str) -> None:
+def set_limit(holder: str | None) -> None:
+    """None takes the mark off."""
     if sys.platform == "linux":
         with suppress(OSError, ValueError):  # the hard limit has been lowered
-            resource.setrlimit(_RLIMIT_LOCKS, (limit_for(holder), resource.getrlimit(_RLIMIT_LOCKS)[1]))
+            hard = resource.getrlimit(_RLIMIT_LOCKS)[1]
+            resource.setrlimit(_RLIMIT_LOCKS, (limit_for(holder) if holder else hard, hard))
 
 
 def limit_of(pid: int) -> int | None:
