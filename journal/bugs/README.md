@@ -650,7 +650,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hang-34](hang-34-slow-mirror-holds-up-polls.md) | a slow mirror stopped a machine's reads and writes | fixed |
 | [hang-35](hang-35-stalled-watch-keeps-upkeep.md) | a process with a blocked loop keeps the lease for upkeep | fixed |
 | [hang-36](hang-36-scan-outlives-database.md) | a scan on demand finds its database closed | fixed |
-| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | partly fixed |
+| [hang-37](hang-37-concurrent-puts-on-a-slow-uplink.md) | concurrent puts do not get through a slow uplink beside other writers | fixed |
 | [hang-38](hang-38-repair-dies-with-its-script.md) | a script that never closed its database met the same damage in every run | fixed |
 | [hang-39](hang-39-follow-never-repairs-its-log.md) | `follow` exits at every start if its local log is damaged | fixed |
 | [hang-40](hang-40-one-way-socket.md) | `serve --stdio` drops its calls if its output is a one-way socket | fixed |

@@ -17,7 +17,7 @@ from bucketlog.jobs.ledger.holds import HoldsEdit, Limit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobRecord
 from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
 from bucketlog.protocol.judge import derive
-from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.proposals import Request, is_met
 from bucketlog.protocol.records import prefix_end
 
 IDS = "abcdefghij"  # few, so that a pruned id soon comes back
@@ -48,7 +48,7 @@ class Records(dict):
         assert len(written) == len(request.writes.keys)
         assert written.keys().isdisjoint(key for key, _ in request.adds)
         derived, failures = derive(request, lambda key: self.get(key, [None])[0], written)
-        if failures or any(self.get(key, (None, 0))[1] != version for key, version in request.expect):
+        if failures or not all(is_met(expected, self.get(key)) for key, expected in request.expect):
             return False
         self.commit += 1
         for key, value in (written | derived).items():

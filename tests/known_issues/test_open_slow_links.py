@@ -5,7 +5,6 @@ import os
 
 from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
-from writer import test_stranded_writers
 
 import bucketlog
 from bucketlog import Unavailable
@@ -38,10 +37,3 @@ def test_a_join_gets_through_a_link_that_its_connections_share(cli, store, url, 
         monkeypatch.setenv(name, value)
     with expect_no(Unavailable, "Could not"):
         bucketlog.join(url, tmp_path / "laptop", timeout=5)
-
-
-@open_bug("hang-37")
-def test_concurrent_puts_cross_a_slow_uplink_once_on_other_seeds():
-    for seed in range(10, 50):
-        with expect_no(AssertionError, "carried_bytes"):
-            test_stranded_writers.test_concurrent_puts_get_through_a_slow_uplink_beside_other_writers(seed)

@@ -36,7 +36,7 @@ async def test_combiners_that_cannot_fetch_a_file_keep_no_full_checkout_from_wri
         assert saved, "a put was still waiting after 8 s"
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(50))
 @virtual
 async def test_concurrent_puts_get_through_a_slow_uplink_beside_other_writers(seed):
     async def put_slowly(key, body, **options):

@@ -250,8 +250,6 @@ class Listener:
     async def _list(self, shard: _Shard, began_at: float, round: int) -> None:
         prefix, token = names.inbox_shard(shard.number), None
         after = shard.next_start(began_at, timing.is_calm(self._crowd))
-        if timing.is_calm(self._crowd) and (missing_since := self.room.missing_since) is not None:
-            after = min(after, names.inbox_round(shard.number, missing_since))  # a slow post's ring may be overwritten
         while True:
             most = _PAGE_KEYS if self._inbox_mode is InboxMode.SERVE else _LIST_ONCE_KEYS
             if isinstance(page := await self._inbox.page(prefix, after, token, most), Unknown):

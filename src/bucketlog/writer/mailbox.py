@@ -77,7 +77,8 @@ class OutgoingPost:
         post.expires = max(client.time(), at.time + now - known.advanced_at)
         post.expires += client.env.tuning.proposal_lifetime_s if posted else _TURN_LIFETIME_S + 4 * client.latency_s
         # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
-        ahead = int(min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) / timing.ROUND_S)
+        upload_s = timing.WINDOW_S * (sum(write.size for write in posted) > timing.BULKY_BYTES)
+        ahead = int((min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) + upload_s) / timing.ROUND_S)
         first_id, shards = post.entries[0].id, timing.shards_for(crowd)
         # The answer to one that is decided may have been lost.
         key = self.key = names.new_post(at.round + ahead, first_id, shards, client.env.random, wants_answer)

@@ -6,7 +6,7 @@ from random import Random
 from typing import Final
 
 from bucketlog.writer import timing
-from bucketlog.writer.timing import ROUND_S
+from bucketlog.writer.timing import ROUND_S, WINDOW_S
 from bucketlog.writer.vocabulary import Action, Facts, Look, Read, Send, Wait, WaitingWrite
 
 _HEAD_START_S: Final = 0.4  # a writer may run this far ahead of a crowd's pace, so a short burst is not held back
@@ -20,7 +20,7 @@ _DEPUTYS_GAP_S: Final = ROUND_S / 2
 _UNCOPIED_S: Final = 2 * ROUND_S  # of silence, after which a combiner may have died before it copied its last round
 _CARRIERS_LOOKS_S: Final = 0.25  # for so long they serve those whose posts it carries, whom any verdict wakes
 _CARRIED_S, _CARRIED_ROUNDS = 0.5, 4  # after both, a post that was left with a carrier is taken for lost
-_LEAST_WINDOW_BYTES, _WINDOW_S = 64 << 10, 3.0
+_LEAST_WINDOW_BYTES: Final = 64 << 10
 _SMALL_BYTES: Final = 2 << 10
 
 
@@ -134,7 +134,7 @@ class Posting:
 
     def note_upload(self, size: int, seconds: float) -> None:
         """A bulky post took that much longer than a round trip."""
-        self._window_bytes = max(_LEAST_WINDOW_BYTES, size * _WINDOW_S / max(seconds, _WINDOW_S / 64))
+        self._window_bytes = max(_LEAST_WINDOW_BYTES, size * WINDOW_S / max(seconds, WINDOW_S / 64))
 
     def _timetable(self, facts: Facts) -> list[tuple[WaitingWrite, float]]:
         """With those posted before the crowd grew or the link slowed, which may have to be withdrawn."""

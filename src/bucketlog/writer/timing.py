@@ -15,6 +15,7 @@ SPARE_S: Final = ROUND_S  # what a second PUT adds to each round
 KEEP_ALIVE_S: Final = 3 * ROUND_S  # a combiner that keeps anyone waiting starts a round at least this often
 FAR_S: Final = 0.1  # from the bucket
 LOOKBACK_S: Final = 2.0  # some listings start this far back; a post that arrives later than that is sent again
+WINDOW_S: Final = 3.0  # a writer posts what its link carries in this time, and then waits for verdicts
 FRESH_FOR_POST_S: Final = 2.5  # a header that is older does not say where a listing would find a post
 LINGER_S: Final = 2.0  # how long a combiner serves several writers after it is closed
 BULKY_BYTES: Final = 32 << 10  # a larger post may take much longer than a round trip

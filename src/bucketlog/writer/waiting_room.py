@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from bucketlog.protocol.judge import RecentRounds
-from bucketlog.protocol.proposals import Post, Proposal, Turn, window_of
+from bucketlog.protocol.proposals import Post, Proposal, Turn
 from bucketlog.writer import timing
 
 _AVERAGED_POSTS = 500
@@ -14,7 +14,6 @@ class WaitingRoom:
     def __init__(self) -> None:
         self._proposals: dict[bytes, tuple[Proposal, float]] = {}  # by id, each with its expiry
         self._blocked = 0  # of them, when it last looked: each follows one that has not come
-        self.missing_since: int | None = None  # the posts that they wait for are named for this round or later
         self._turns: dict[bytes, tuple[Turn, float]] = {}  # by writer, in the order of asking
         self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
         self.last_post_at = -math.inf
@@ -72,7 +71,6 @@ class WaitingRoom:
                 run += blocked.pop(freed[0].id, ())
         self._proposals = kept | {held[0].id: held for run in blocked.values() for held in run}
         self._blocked = len(self._proposals) - len(kept)
-        self.missing_since = window_of(min(blocked)).start - 1 if blocked else None
         self._turns = {writer: held for writer, held in self._turns.items() if is_open(*held)}
 
     def proposals(self) -> list[Proposal]:
