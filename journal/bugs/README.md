@@ -1107,3 +1107,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [brook-03](brook-03-upgrade-after-a-collection.md) | a store whose last command was an older release's erasure cannot be upgraded | fixed |
 | [brook-04](brook-04-prompt-omits-set-aside.md) | a recovery's prompt offers to discard commits that `--set-aside` would keep | fixed |
 | [cairn-01](cairn-01-program-started-at-exit-is-refused.md) | a program that an exit handler starts is refused after a lease that ended well | fixed |
+| [aspen-03](aspen-03-refusals-under-different-leases-take-a-round-each.md) | refused writes under different leases took a round each | fixed |

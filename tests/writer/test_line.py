@@ -122,6 +122,22 @@ async def test_small_writes_of_a_key_share_rounds_though_most_are_refused(world)
 
 
 @virtual
+async def test_refused_writes_under_different_leases_share_rounds(world):
+    async def claim(db, n):
+        async with db.lease(f"l{n}") as lease:
+            await all_held.wait()
+            calls.append(call := asyncio.create_task(lease.put(f"k{len(calls) // 2}", n, if_absent=True)))
+            began_at = true_time()
+            await asyncio.wait([call])
+            return true_time() - began_at
+
+    laptop, all_held, calls = await beside_two_writers(world), asyncio.Barrier(60), []
+    world.bucket.inject("latency", "PUT", client="laptop", seconds=0.2)
+    assert max(await asyncio.gather(*(laptop.spawn(claim(laptop.db, n)) for n in range(60)))) < 3
+    assert [isinstance(call.exception(), Conflict) for call in calls] == [False, True] * 30
+
+
+@virtual
 async def test_in_an_outage_the_timeouts_of_a_line_do_not_add_up(world):
     db = (await world.start("laptop", timeout=10)).db
     world.bucket.inject("unsent", "PUT")

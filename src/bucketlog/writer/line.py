@@ -132,7 +132,8 @@ class Place:
     def attach(self, write: Write) -> None:
         if self.is_linked:
             write.place, write.number, self.write = self, self.number, write
-            write.may_be_replanned, write.stands_at = self.holds is Holds.UNTIL_COMMIT, self.stands_at
+            write.may_be_replanned = self.holds is Holds.UNTIL_COMMIT
+            write.stands_at = self.stands_at if write.may_be_replanned else b""  # for a follower with other fences
 
     def note_commit(self, rewound: tuple[bytes, bytes] | None) -> None:
         """`rewound` has the lineages before and after it, if it began one."""
