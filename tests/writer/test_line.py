@@ -341,6 +341,28 @@ async def test_submissions_share_rounds_though_every_other_writes_nothing(world,
     assert [not isinstance(end, Conflict) and getattr(end, "created", True) for end in ends] == [True, False] * 50
 
 
+@pytest.mark.parametrize("is_followed", [False, True])
+@virtual
+async def test_a_submission_whose_rival_is_deleted_goes_again_only_if_no_write_has_followed_it(world, is_followed):
+    laptop, rival = await beside_two_writers(world), await world.start("rival")
+    held = world.bucket.inject("hold", "PUT", client="laptop")
+    submission = laptop.spawn(laptop.db.jobs.submit("job", "a"))
+    later = [laptop.spawn(laptop.db.put("submitted", True))] if is_followed else []
+    await asyncio.sleep(0.2)
+    await rival.run(rival.db.jobs.submit("job", "a"))
+    deaf = world.bucket.inject("outage", "GET", client="laptop")
+    world.bucket.heal(held)
+    await asyncio.sleep(1)
+    await rival.run(rival.db.jobs.cancel("a"))
+    await rival.run(rival.db.jobs.delete("a"))
+    world.bucket.heal(deaf)
+    [end] = await asyncio.gather(submission, return_exceptions=True)
+    await asyncio.gather(*later)
+    assert isinstance(end, Unavailable) if is_followed else end.created
+    await rival.run(rival.db.sync())
+    assert (await rival.run(rival.db.jobs.show("a")) is None) == is_followed
+
+
 async def in_own_line(db, call):
     with db.line():
         return await call

@@ -68,6 +68,7 @@ class Committer:
     async def commit(self, request: Request, claim: Claim) -> Decision:
         """Its last decision, which may be a refusal."""
         place, fences, large, timeout_s = claim.place, claim.commit.fences, claim.commit.large, claim.timeout_s
+        place.require_turn()
         room, spent_s = None, 0.0
         self._under_way += 1
         try:

@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, NamedTuple, Protocol
 
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, Unavailable
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.pending import Write, numbers
 
@@ -55,6 +55,7 @@ class Place:
     behind: "Place | None" = None
     write: Write | None = None  # its latest
     is_in_line = False
+    _was_followed = False
     stands_at: bytes | None = None  # for its writes
     _is_edit = is_behind_edit = False  # a call that joined as more than a commit or a submission, and may change a job
     runs_callers_code = False  # whose calls are new ones, and no steps of it
@@ -86,6 +87,7 @@ class Place:
     def _link(self, ahead: "Place | None", behind: "Place | None") -> None:
         if ahead:
             ahead.behind = behind
+            ahead._was_followed |= behind is not None
         if behind:
             behind.ahead = ahead
         elif self.line:
@@ -128,6 +130,11 @@ class Place:
         while place and place._may_open and not place._may_open.done():
             _wake(place._may_open)
             place = place.behind
+
+    def require_turn(self) -> None:
+        """Its turn ends with a last verdict, since those behind it may then land."""
+        if self._was_followed and self.write and self.write.is_last:
+            raise Unavailable("Others kept changing the same records, so nothing was written. Try again.")
 
     def attach(self, write: Write) -> None:
         if self.is_linked:
