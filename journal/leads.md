@@ -87,3 +87,11 @@ The tester `brook`, a model, saw these in recoveries and backups. None lost a wr
 - A recovery that a rival write overtakes after a rollback says that a second run "keeps that write", though only `--discard` can settle two rivals.
 - `recover --to` refuses the prefix of an older release's unfinished recovery as "a backup or copy", unless that had closed the old place.
 - With `head` missing, `put` and `export` wait out their timeout and advise `doctor`. Only `join` names `recover`.
+
+The tester `cairn`, a model, saw these on real processes. None is a loss or a wrong answer.
+
+- A runner under `--until-idle` stayed for 36 s, at a TTL of 3 s, to wait out a finished job whose runner was cut off. The manual's list of its waits has no such case.
+- During that wait `leases` shows the job's lease as `abandoned`, and does not say why nobody ends it.
+- In a new checkout, `status` said that no machine had stayed up to count the ages while one that rebooted every two days was counting them, and things did expire.
+- A default such as `flag: bool = 0` now refuses a write even in a program that never reads that type back, and the error says that the value "is not a JSON document".
+- A `KeyboardInterrupt` inside `Descriptor.__init__` makes its `__del__` print an `AttributeError`.
