@@ -86,6 +86,7 @@ The tester `brook`, a model, saw these in recoveries and backups. None lost a wr
 - `recover --to` the target of a move that was killed before it closed the old place asks for an empty prefix. It could say that the store is healthy.
 - A recovery that a rival write overtakes after a rollback says that a second run "keeps that write", though only `--discard` can settle two rivals.
 - `recover --to` refuses the prefix of an older release's unfinished recovery as "a backup or copy", unless that had closed the old place.
+- A `move` that finishes an older release's interrupted one leaves the store in format 4, and does not say so.
 - With `head` missing, `put` and `export` wait out their timeout and advise `doctor`. Only `join` names `recover`.
 
 The tester `cairn`, a model, saw these on real processes. None is a loss or a wrong answer.
