@@ -96,3 +96,9 @@ The tester `cairn`, a model, saw these on real processes. None is a loss or a wr
 - In a new checkout, `status` said that no machine had stayed up to count the ages while one that rebooted every two days was counting them, and things did expire.
 - A default such as `flag: bool = 0` now refuses a write even in a program that never reads that type back, and the error says that the value "is not a JSON document".
 - A `KeyboardInterrupt` inside `Descriptor.__init__` makes its `__del__` print an `AttributeError`.
+
+The tester `aspen`, a model, suspects these in the line of writes.
+
+- If a job is pruned between `jobs.submit`'s last plan and its reading of the job, the call submits it again after it has left its line.
+- `jobs.retry` and `jobs.delete` hold up their line while they wait for a cancelled job to stop, which can use up the timeouts of later writes.
+- A far writer's transaction, which shared its key and its line with many others, was saved after 37 s with a timeout of 8 and no fault. Seen on a loaded machine, and not traced.

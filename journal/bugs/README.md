@@ -1109,3 +1109,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [cairn-01](cairn-01-program-started-at-exit-is-refused.md) | a program that an exit handler starts is refused after a lease that ended well | fixed |
 | [aspen-03](aspen-03-refusals-under-different-leases-take-a-round-each.md) | refused writes under different leases took a round each | fixed |
 | [aspen-04](aspen-04-submission-goes-again-after-its-turn.md) | a submission could land after later writes of its line | fixed |
+| [aspen-05](aspen-05-served-read-between-two-writes.md) | a read between two writes of its key holds up a whole `serve` connection | open |

@@ -1,6 +1,7 @@
 """Open bugs in which a call outlasts its limit, or loses to others every time."""
 
 import pytest
+from cli.test_rpc import Client
 from leases.test_outages import TTL, is_replaced_by_a_lone_watcher
 from open_bugs import expect, expect_no, open_bug
 from writer.test_shared_rounds import PROMISED_S, sixteen_far_writers
@@ -40,3 +41,30 @@ async def test_a_wait_keeps_to_its_limit_at_a_silent_bucket(world):
 def test_sixteen_far_writers_of_large_commits_always_keep_the_promised_time():
     is_in_time = all(sixteen_far_writers("same/{n}", seed)[0] < PROMISED_S for seed in range(200))
     expect(is_in_time, "a commit was late")
+
+
+@open_bug("aspen-05")
+@virtual
+async def test_a_connection_shares_rounds_though_it_reads_each_key_between_two_writes(world):
+    client, began_at = Client(await world.start("server")), true_time()
+    world.bucket.inject("latency", "PUT", seconds=0.1)
+    for key in map(str, range(100)):
+        client.send("put", key=key, value=1)
+        client.send("get", key=key)
+        client.send("put", key=key, value=2)
+    results = [(await client.lines.get())["result"] for _ in range(300)]
+    assert [result["value"] for result in results if "value" in result] == [1] * 100
+    expect((took_s := true_time() - began_at) < 3, f"it took {took_s:.0f} s")
+
+
+@open_bug("aspen-05")
+@virtual
+async def test_an_outage_costs_such_a_connection_only_the_timeouts_of_one_key(world):
+    client, began_at = Client(await world.start("server", timeout=30)), true_time()
+    world.bucket.inject("outage")
+    for key in map(str, range(20)):
+        client.send("put", key=key, value=1)
+        client.send("get", key=key)
+        client.send("put", key=key, value=2)
+    assert all(["error" in await client.lines.get() for _ in range(60)])
+    expect((took_s := true_time() - began_at) < 100, f"it took {took_s:.0f} s")
