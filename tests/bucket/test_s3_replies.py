@@ -8,7 +8,7 @@ import time
 import pytest
 from bucket.scripted_server import KEYS, refusal, reply
 
-from bucketlog.bucket.interface import CREATE, Fetched, Hint, Listed, NotModified, Page, Stored
+from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, Listed, NotModified, Page, Stored
 from bucketlog.environment import Environment
 
 ON_BOTH_LOOPS = True
@@ -240,3 +240,26 @@ async def test_a_listing_that_ends_with_its_connection_is_read_only_if_whole(scr
     for length in len(body), len(body) - 1, body.index(b"</List"), 0:
         bucket, _ = scripted(then_hang_up(reply(body=body[:length], content_length=None)))
         assert isinstance(await bucket.list("", **WAIT), Page) == (length == len(body))
+
+
+async def test_a_setting_that_ends_with_its_connection_is_read_only_if_whole(scripted):
+    rule = "<Rule><ID>tidy</ID><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule>"
+    body = f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
+    bucket, _ = scripted(then_hang_up(reply(body=body, content_length=None)))
+    assert "tidy" in await bucket.lifecycle_threat(**WAIT)
+    for length in len(body) - 1, 0:
+        bucket, _ = scripted(then_hang_up(reply(body=body[:length], content_length=None)))
+        assert (await bucket.lifecycle_threat(**WAIT)).hint is Hint.FAILED
+
+
+async def test_a_refusal_and_a_deletions_result_may_end_with_their_connections(scripted):
+    bucket, _ = scripted(then_hang_up(refusal(404, "NoSuchKey", content_length=None)))
+    assert (await bucket.get("k", **WAIT)).hint is Hint.MISSING
+    bucket, _ = scripted(then_hang_up(reply(body=b"<DeleteResult/>", content_length=None)))
+    assert await bucket.delete(["a", "b"], **WAIT) == Deleted()
+
+
+async def test_an_object_may_not_end_with_its_connection_even_if_it_is_xml(scripted):
+    bucket, _ = scripted(then_hang_up(reply(body=b"<a/>", etag=ETAG, content_length=None)))
+    assert (await bucket.get("k", **WAIT)).hint is Hint.FAILED
+    assert (await bucket.get_version("k", "1", **WAIT)).hint is Hint.FAILED

@@ -32,7 +32,7 @@ _TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 
 _MAX_IDLE_S = 18.0  # S3 closes an idle connection after about 20 s
 _CLOSING_MARGIN_S = 1.0  # a request that crosses a server's close is lost
-_LISTING_REQUEST = re.compile(rb"GET [^ ?]*\?(?:\S*&)?(?:list-type|versions)[=& ]")
+_DOCUMENT_REQUEST = re.compile(rb"(?:GET|POST) [^ ?]*\?(?!versionId=)")
 _PARTING_S = 60.0
 _ERRORS_BEFORE_MOVING = 3
 _DISTANT_S = 0.03  # no reply is quicker than this, so a handshake costs about as much as a request
@@ -59,6 +59,16 @@ class _Received(Struct):
     body: io.BytesIO  # filled up to its position; gives its bytes without a copy once the loop has let go of them
 
 
+def _is_whole_xml(body: bytes) -> bool:
+    from xml.parsers.expat import ExpatError, ParserCreate
+
+    try:
+        ParserCreate().Parse(body, True)
+    except (ExpatError, ValueError, LookupError):
+        return False
+    return True
+
+
 class Connection(asyncio.BufferedProtocol):
     """It is closed whenever a request ends without its whole reply, so no request can get another's."""
 
@@ -80,7 +90,7 @@ class Connection(asyncio.BufferedProtocol):
         self._may_write = True
         self._timeout_s = self._give_up_at = self._unseen_until = self._sent_at = self._received_at = 0.0
         self._moving_since = math.inf
-        self._is_slow = self._closed = self._is_swap = self._is_listing = self._ends_at_hang_up = False
+        self._is_slow = self._closed = self._is_swap = self._wants_document = self._ends_at_hang_up = False
         self.parting: asyncio.TimerHandle | None = None  # it is out of use, but has not hung up
         self.ip = ip
         self.requests = 0
@@ -107,7 +117,7 @@ class Connection(asyncio.BufferedProtocol):
             return Unknown(Hint.UNSENT, "the server closed the connection at once", code="Unreachable")
         answer: asyncio.Future[_Received | Unknown] = self._loop.create_future()
         self._answer, self._is_swap = answer, b"\r\nif-match:" in head
-        self._is_listing, self._ends_at_hang_up = bool(_LISTING_REQUEST.match(head)), False
+        self._wants_document, self._ends_at_hang_up = bool(_DOCUMENT_REQUEST.match(head)), False
         self._sent_at, self._moving_since = self._now(), math.inf
         self._traffic.first_sent_at = self._traffic.first_sent_at or self._sent_at
         self._timeout_s = timeout_s
@@ -222,8 +232,9 @@ class Connection(asyncio.BufferedProtocol):
             self._moved(nbytes)
 
     def eof_received(self) -> None:
-        """Only a listing may end so, since its XML shows whether it is whole."""
-        if self._is_listing and self._ends_at_hang_up and self._parser.get_status_code() == 200:
+        """Only the server's own documents may end so, since their XML shows whether they are whole."""
+        is_document = self._ends_at_hang_up and (self._wants_document or self._parser.get_status_code() >= 300)
+        if is_document and _is_whole_xml(self._body.getvalue()):
             self._finish()
         self._note_hang_up()
         self.close("the connection closed before the whole reply arrived")
