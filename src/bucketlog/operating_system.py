@@ -24,6 +24,7 @@ _PYTHON_NAME = r"(?i)(platform-)?python[\d.]*[dt]*(-dbg|-intel64)?"
 _OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
 _known_pythons: set[str] = set()
+_open_files_before: dict[int, int] = {}  # by the limit that it was raised to
 
 
 def share_memory_among_threads() -> None:
@@ -57,7 +58,14 @@ def allow_open_files() -> None:
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     if 0 <= soft < _OPEN_FILES:
         with suppress(OSError, ValueError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard))
+            resource.setrlimit(resource.RLIMIT_NOFILE, (most := hard if 0 <= hard < _OPEN_FILES else _OPEN_FILES, hard))
+            _open_files_before.setdefault(most, soft)
+
+
+def given_open_files() -> int:
+    """The limit as it would be without `allow_open_files`. A program that uses `select` relies on a low one."""
+    soft, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return _open_files_before.get(soft, soft)
 
 
 @cache

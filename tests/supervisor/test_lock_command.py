@@ -258,3 +258,8 @@ def test_ctrl_c_spares_a_command_that_a_script_put_in_the_background(shell):
         assert "waiting for the command" in shell.read("told")
         (shell.folder / "go").touch()
         assert bash.wait(50) == 7
+
+
+def test_a_command_has_the_limit_on_open_files_that_lock_was_given(shell):
+    limited = ["sh", "-c", 'ulimit -Sn 200; exec "$@"', "sh", BUCKETLOG, "lock", "x", "--", "sh", "-c", "ulimit -Sn"]
+    assert subprocess.check_output(limited, cwd=shell.folder, text=True) == "200\n"

@@ -17,7 +17,7 @@ from weakref import WeakSet
 from bucketlog.environment import UPTIME_CLOCK
 from bucketlog.errors import CannotStart, InvalidInput
 from bucketlog.leases.notes import marker_of
-from bucketlog.operating_system import inherited_files, require_python
+from bucketlog.operating_system import given_open_files, inherited_files, require_python
 from bucketlog.standard_streams import is_open_stream
 from bucketlog.supervisor.strays import mark_of
 from bucketlog.supervisor.watchdog.messages import (
@@ -150,7 +150,7 @@ class SupervisedCommand:
                 watchdog.find_keeper([theirs.fileno(), marker, *files.values()], is_foreground)
             notes = [os.fsencode(deadline_file), os.fsencode(marker_of(deadline_file))]
             paths = os.fsencode(table or ""), os.fsencode(exit_file or "")
-            launch = Launch(words, variables, folder, list(files), mark, notes, *paths)
+            launch = Launch(words, variables, folder, list(files), mark, notes, *paths, given_open_files())
             await asyncio.get_running_loop().sock_sendall(self._socket, encode(Order.LAUNCH, *launch))
         except (OSError, ValueError) as error:
             raise CannotStart(f"Could not start {self._argv[0]!r} under a watchdog: {error}.") from error

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import resource
 import signal
 from contextlib import suppress
 from typing import NoReturn
@@ -58,6 +59,10 @@ def _wait_and_become(launch: Launch, descriptors: list[int], waiting: int, faili
             os.dup2(copy, place)
         if launch.cwd is not None:
             os.chdir(launch.cwd)
+        with suppress(OSError, ValueError):
+            resource.setrlimit(
+                resource.RLIMIT_NOFILE, (launch.open_files, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+            )
         _execute(launch.argv, launch.environ)
     except OSError as error:
         os.write(failing, encode(Report.NOT_STARTED, error.errno, os.fsencode(error.filename or b"")[:4096]))

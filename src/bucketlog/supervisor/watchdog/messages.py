@@ -39,6 +39,7 @@ class Launch(NamedTuple):
     notes: list[bytes]  # files to remove at the end, of which the deadline file is the first
     table: bytes  # a file in which its times are extended, if any
     exit_file: bytes  # where to leave its `Exit`, if anywhere, should it end by itself
+    open_files: int  # its soft limit
 
 
 class Exit(NamedTuple):
