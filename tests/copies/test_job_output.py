@@ -363,3 +363,20 @@ async def test_a_backup_is_sound_though_jobs_are_deleted_during_each_pass():
         db = (await start_at(world, "c", BACKUP)).db
         await db.verify(bucket=True)
         assert "was deleted before the backup" in "".join([part.text async for part in db.jobs.logs(last_deleted)])
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@virtual
+async def test_a_recovery_in_place_counts_the_output_that_a_rollback_lost(is_lost):
+    with World(tuning=ON_REQUEST) as world:
+        a = await world.start("a", follow=False)
+        await run_job(world, "one")
+        before = dict(world.bucket.objects)
+        await run_job(world, "two")
+        await a.db.sync()
+        spared = {key: it for key, it in world.bucket.objects.items() if key.startswith("output/") and not is_lost}
+        world.bucket.objects.clear()
+        world.bucket.objects.update(before | spared)
+        finding = (await recover_to(a, None)).finding
+        assert ("The shared output of 1 of the jobs' attempts was not found" in finding) == is_lost
+        assert "--output-from" not in finding

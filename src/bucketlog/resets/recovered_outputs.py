@@ -43,19 +43,27 @@ class RecoveredOutputs:
         self._places = [*survey.predecessors.places, *([source] if source else [])]
 
     async def finding(self) -> str:
-        if not (self._survey.is_elsewhere and (lacking := set(await self._shared()))):
+        if not (lacking := set(await self._shared())):
             return ""
-        found = set(await list_outputs(self._checkout.client))
-        for place in self._places:
+        is_elsewhere = self._survey.is_elsewhere
+        try:
+            found = set(await list_outputs(self._checkout.client))
+        except Unavailable as error:
+            if is_elsewhere:
+                raise
+            return f" Jobs' shared output was not checked: {error.problem}."  # which must not keep the store down
+        for place in self._places if is_elsewhere else ():
             async with aclosing(place.client()) as old:
                 found.update(await list_outputs(old))
         if lacking := lacking - found:
             late = await self._checkout.env.offload(partial(self._ledger.late, self._checkout.local.view()))
             begun = set(map(dirname, found))
             lacking.difference_update(end for end in late if dirname(end) in begun)
+        remedy = f"copy its {names.OUTPUTS} to this place afterwards"
+        if is_elsewhere:
+            remedy = f"name that with --output-from, or copy its {names.OUTPUTS} to the new place afterwards"
         return bool(lacking) * (
-            f" The shared output of {len(lacking):,} of the jobs' attempts was not found. If a backup has it, name "
-            f"that with --output-from, or copy its {names.OUTPUTS} to the new place afterwards."
+            f" The shared output of {len(lacking):,} of the jobs' attempts was not found. If a backup has it, {remedy}."
         )
 
     async def take(self) -> None:
