@@ -44,6 +44,14 @@ async def test_a_late_answer_is_not_a_slow_transfer(scripted):
         {"x_amz_checksum_crc32c": "4waSgw=="},
         {"x_amz_checksum_sha1": "98O8HYCOBHMq32eZZczDTKeuNEE="},
         {"x_amz_checksum_sha256": "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU="},
+        {
+            "x_amz_checksum_sha512": "2eZ2LdHI6vbWGzxhkvxAjU1tXxF20MKRabwk5xw/J0rS"
+            "f81YEbMT1oH35V7ALXPUmclUVba1u1A6z1dPuo/+hQ=="
+        },
+        {"x_amz_checksum_md5": "JfnnlDI7RTiF9RgfG2JNCw=="},
+        {"x_amz_checksum_xxhash64": "jLhB20DmroM="},
+        {"x_amz_checksum_xxhash3": "ctyxi2ehff8="},
+        {"x_amz_checksum_xxhash128": "MxGUd+3l3NXpcWQnaB1YYA=="},
     ],
 )
 async def test_a_server_vouches_only_for_the_bytes_of_its_checksum(scripted, checksum):

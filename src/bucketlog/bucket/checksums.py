@@ -7,7 +7,7 @@ from base64 import b64encode
 from collections.abc import Callable, Mapping
 from functools import cache, partial
 
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_digest, xxh3_64_hexdigest, xxh3_128_digest, xxh64_digest
 
 _NVME_POLYNOMIAL, _CASTAGNOLI_POLYNOMIAL = 0x9A6C9329AC4BC9B5, 0x82F63B78  # reflected
 _LAST_FIELD = re.compile(rb',"checksum":"[0-9a-f]{16}"}\Z')
@@ -57,4 +57,9 @@ _DIGESTS: dict[bytes, Callable[[bytes], bytes]] = {
     b"x-amz-checksum-sha1": lambda body: hashlib.sha1(body, usedforsecurity=False).digest(),
     b"x-amz-checksum-crc32": lambda body: zlib.crc32(body).to_bytes(4),
     b"x-amz-checksum-sha256": lambda body: hashlib.sha256(body).digest(),
+    b"x-amz-checksum-sha512": lambda body: hashlib.sha512(body).digest(),
+    b"x-amz-checksum-md5": lambda body: hashlib.md5(body, usedforsecurity=False).digest(),
+    b"x-amz-checksum-xxhash64": xxh64_digest,
+    b"x-amz-checksum-xxhash3": xxh3_64_digest,
+    b"x-amz-checksum-xxhash128": xxh3_128_digest,
 }
