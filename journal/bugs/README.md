@@ -762,6 +762,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [other-47](other-47-ctrl-c-ends-serve.md) | Ctrl-C ends the Node client's `serve` | fixed |
 | [other-48](other-48-resume-advice-drops-the-prefix.md) | the advised command to resume a watch drops its prefix and options | fixed |
 | [other-49](other-49-replication-source-behind-a-proxy.md) | a source of replication on Amazon S3 is refused through a proxy | open |
+| [other-53](other-53-small-writes-behind-an-upload-limit.md) | a burst of small puts fails behind a proxy that limits uploads, and `doctor` finds nothing | fixed |
+| [hang-52](hang-52-result-too-large-for-the-server.md) | a job whose result the server refuses as too large never ends | fixed |
+| [rest-01](rest-01-command-inherits-open-files.md) | a command inherits the limit on open files that bucketlog raised for itself | fixed |
+| [rest-02](rest-02-output-lost-in-a-rollback.md) | `recover` in place does not report jobs' output that a rollback lost | fixed |
+| [rest-03](rest-03-storage-class-and-checksums.md) | `doctor` misses a bucket's default storage class, and five of S3's checksums are unknown | fixed |
 | [other-50](other-50-listing-ends-with-its-connection.md) | a listing that ends by closing its connection is not read | fixed |
 | [pier-01](pier-01-escaped-passwords.md) | a password with a doubled quote or a leading brace is shown | fixed |
 | [pier-02](pier-02-served-reads-one-at-a-time.md) | `serve` runs reads of one key, and watches, one at a time | fixed |

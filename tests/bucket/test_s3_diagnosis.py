@@ -1,9 +1,13 @@
+import math
 import socket
 
 import pytest
 from bucket.scripted_server import KEYS, refusal, reply
+from msgspec.structs import replace
 
+from bucketlog.bucket import doctor
 from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.http import Pool
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT, Fault
 
@@ -30,7 +34,7 @@ async def test_a_healthy_store_has_no_problem_and_is_left_as_it_was(store, url):
     store.set_faults([Fault("internal", count=2), Fault("lost_reply", method="PUT", count=1)])
     findings = await diagnose(url, Environment(), 60)
     assert [finding.check for finding in findings if finding.severity is Severity.OK] == [
-        *("endpoint", "clock", "list", "read", "write", "folders", "conditions", "lifecycle", "versioning")
+        *("endpoint", "clock", "list", "read", "write", "folders", "uploads", "conditions", "lifecycle", "versioning")
     ]
     assert store.list(f"{url}/") == [f"{url}/head"]
 
@@ -132,3 +136,31 @@ async def test_a_folder_that_gives_no_answer_is_unknown(store, url):
     store.set_faults([Fault("internal", method="PUT", prefix=f"{url}/output/")])
     findings = await diagnose(url, Environment(), 5)
     assert [finding.severity for finding in findings if finding.check == "folders"] == [Severity.UNKNOWN]
+
+
+def changing_replies(monkeypatch, change):
+    """As a proxy would. `change` takes a request's body and its reply."""
+    real = Pool.request
+
+    async def request(self, head, body, *more):
+        return change(body, await real(self, head, body, *more))
+
+    monkeypatch.setattr(Pool, "request", request)
+
+
+@pytest.mark.parametrize(("status", "body"), [(413, b"<html>"), (400, b"<Error><Code>EntityTooLarge</Code></Error>")])
+async def test_a_limit_on_uploads_is_found(store, url, monkeypatch, status, body):
+    monkeypatch.setattr(doctor, "_QUICK_UPLOAD_S", math.inf)
+    changing_replies(monkeypatch, lambda sent, it: replace(it, status=status, body=body) if len(sent) > 6e5 else it)
+    found = await problems(url)
+    assert list(found) == ["error uploads"]
+    assert f"takes uploads of 512 KiB, but refuses 1,024 KiB (HTTP {status}" in found["error uploads"]
+    assert store.list(f"{url}/") == [f"{url}/head"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected"), [(b"STANDARD", []), (b"STANDARD_IA", ["warning class"]), (b"GLACIER", ["error class"])]
+)
+async def test_a_buckets_default_storage_class(url, monkeypatch, kind, expected):
+    changing_replies(monkeypatch, lambda _, it: replace(it, headers=it.headers | {b"x-amz-storage-class": kind}))
+    assert list(await problems(url)) == expected

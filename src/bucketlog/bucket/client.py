@@ -56,6 +56,10 @@ _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _LONGEST_PAUSE_S = 4.0
 _DELETE_BATCH_KEYS, _DELETES_PER_S = 250, 1000  # each key counts against the 3,500 writes a second that commits need
 _DISTANCE_SAMPLES = 48
+_SIZE_REFUSALS_TO_BELIEVE = 3
+_SIZE_REFUSAL_LASTS_S = 600.0
+_BATCH_SHARE = 1 / 8  # of a refused size. `head` may hold a new round, an unsealed one, and twice that in sealed ones
+_LEAST_BATCH_BYTES = 4 << 10
 
 logger = logging.getLogger("bucketlog")
 
@@ -66,6 +70,10 @@ class Missing(Unavailable):
     def __init__(self, problem: str, key: str = "", *, advice: str = "") -> None:
         super().__init__(problem, advice=advice)
         self.key = key
+
+
+class UploadTooLarge(Unavailable):
+    """The server, or a proxy before it, keeps refusing an object for its size."""
 
 
 class DamagedObject(Corrupt):
@@ -181,6 +189,7 @@ class BucketClient:
         self.failures = self.denials = self.other_failures = 0
         self.last_failure: Unknown | None = None
         self._last_failed = ""  # what that request was to do
+        self._size_refusal = 0, -math.inf  # the last: how many bytes, and when
         self.log_downloads = DownloadWindow(self)
         self.part_downloads = DownloadWindow(self)  # apart, so that the log never waits for a snapshot
 
@@ -226,7 +235,16 @@ class BucketClient:
         self.denials += failure.hint is Hint.DENIED
         self.other_failures += failure.hint is not Hint.DENIED and failure.code != AWAITING_KEYS
         self.last_failure, self._last_failed = failure, what
+        if failure.refused_bytes and _BATCH_SHARE * failure.refused_bytes < self.batch_bytes:
+            self._size_refusal = failure.refused_bytes, self.env.now()
         logger.debug("could not %s: %s", what, failure.detail, extra={"failure": failure})
+
+    @property
+    def batch_bytes(self) -> float:
+        """How much to put in one round or post. It is finite only after an upload was refused for its size."""
+        size, at = self._size_refusal
+        is_recent = self.env.now() < at + _SIZE_REFUSAL_LASTS_S
+        return max(_LEAST_BATCH_BYTES, _BATCH_SHARE * size) if is_recent else math.inf
 
     @property
     def was_denied(self) -> bool:
@@ -253,6 +271,8 @@ class BucketClient:
             advice = "Check the bucket's name and the endpoint"
         elif self.was_denied or code in ("NoCredentials", *BAD_KEY_CODES):
             advice = "Check the AWS credentials and their permissions"
+        elif self.last_failure is not None and self.last_failure.refused_bytes:
+            advice = "Raise the limit on uploads at the server or its proxy"
         else:
             advice = "Try again"
         return Unavailable(f"Could not {what}{self.reason()}", advice=f"{advice}, or run `bucketlog doctor`.")
@@ -430,7 +450,7 @@ class BucketClient:
 
         So the timeout grows to what the slowest link needs, past all patience while the bucket takes small writes.
         """
-        timeout_s, has_grown = 0.0, False
+        timeout_s, has_grown, size_refusals = 0.0, False, 0
         put, what = partial(self.bucket.put, key, body, replaces=replaces), f"upload {self.bucket.url}/{key}"
         is_stalled: asyncio.Task[bool] | None = None  # asked once, beside the tries that follow the first timeout
 
@@ -443,10 +463,16 @@ class BucketClient:
             return await (self._while_answering(sending) if expected_s > REQUEST_TIMEOUT_S else sending)
 
         async def attempt() -> T | Unknown:
-            nonlocal timeout_s, has_grown, is_stalled
+            nonlocal timeout_s, has_grown, is_stalled, size_refusals
             if (reply := await (_unless(is_stalled, send()) if is_stalled else send())) is None:
                 has_grown = False
                 raise self.unavailable(what)
+            size_refusals = size_refusals + 1 if isinstance(reply, Unknown) and reply.refused_bytes else 0
+            if isinstance(reply, Unknown) and size_refusals == _SIZE_REFUSALS_TO_BELIEVE:
+                has_grown = False
+                self.note_failure(what, reply)
+                cause = self.unavailable(f"{what}, whose {len(body):,} bytes are too many for the server")
+                raise UploadTooLarge(cause.problem, advice=cause.advice)
             if has_grown := isinstance(reply, Unknown) and reply.is_timeout and timeout_s < longest_s():
                 if not is_stalled and len(body) >= LARGE_UPLOAD_BYTES:
                     is_stalled = start_lazily(self._answers_only_reads(what, self.patience_s - timeout_s))

@@ -32,6 +32,9 @@ _FIRST_CONTACT_S = 10.0
 _SLOW_STORES = ("storage.googleapis.com", "r2.cloudflarestorage.com")
 _WRITE_WAS_ALLOWED = 412, 501  # an earlier try landed; the probe explains a 501
 _FOLDERS = LINEAGES, INBOX, HEARTBEATS, "census/", OUTPUTS, "runners/"
+_UPLOAD_SIZES = 32 << 10, 256 << 10, 2 << 20, 16 << 20
+_QUICK_UPLOAD_S = 1.0  # after a slower one, the next size would take too long
+_PLAIN_CLASSES = "STANDARD", "EXPRESS_ONEZONE"
 _NO_HEAD = "Check the URL. `bucketlog init` creates a store; `bucketlog recover` repairs one that lost `head`."
 _NO_SUCH_SETTING = "NoSuchLifecycleConfiguration", "ObjectLockConfigurationNotFoundError"
 
@@ -161,6 +164,8 @@ class _Examination:
                 yield Diagnosis("bell", Severity.ERROR, summary, "Exempt inbox/bell and probe/* from that policy.")
             elif isinstance(overwritten, Unknown):
                 yield unanswered("bell", "whether a write may have no condition", overwritten, "s3:PutObject")
+            if finding := await self._storage_class(key):
+                yield finding
         deleted = await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
         if isinstance(written, Unknown) and written.status not in _WRITE_WAS_ALLOWED:
             yield _missing_permission("write", "s3:PutObject", written)
@@ -176,7 +181,58 @@ class _Examination:
         else:
             yield Diagnosis("write", Severity.OK, "The credentials may write and delete under probe/.")
             yield await self._folders(key, is_new)
+            yield await self._uploads(key)
         yield await self._conditions(is_new)
+
+    async def _storage_class(self, key: str) -> Diagnosis | None:
+        """bucketlog names none, so a new object shows the bucket's default. Other checks explain a failed read."""
+        said = await self._ask(Action.PROBE, lambda s: self._bucket.headers_of(key, timeout_s=s), 403)
+        advice = "Make STANDARD the bucket's default storage class, or use another bucket."
+        kind = "" if isinstance(said, Unknown) else said.get(b"x-amz-storage-class", b"").decode("latin-1")
+        if kind in lifecycle.ARCHIVES or (isinstance(said, Unknown) and said.code == "InvalidObjectState"):
+            return Diagnosis("class", Severity.ERROR, "New objects are archived, and cannot be read at once.", advice)
+        if kind and kind not in _PLAIN_CLASSES:
+            summary = (
+                f"New objects get the storage class {kind[:40]!r}, which may bill each version of `head` for weeks."
+            )
+            return Diagnosis("class", Severity.WARNING, summary, advice)
+        return None
+
+    async def _uploads(self, name: str) -> Diagnosis:
+        """Sizes grow while uploads are quick. After a refusal they halve, which finds the limit to a factor of two."""
+        taken = 0
+        for size in _UPLOAD_SIZES:
+            began_at = self._env.now()
+            if (failure := await self._try_upload(name, size)) is not None:
+                break
+            taken = size
+            if self._env.now() - began_at > _QUICK_UPLOAD_S:
+                break
+        if failure is None:
+            return Diagnosis("uploads", Severity.OK, f"The server takes uploads of {taken >> 10:,} KiB.")
+        if not failure.refused_bytes:
+            return unanswered("uploads", f"whether uploads of {size >> 10:,} KiB are taken", failure, "s3:PutObject")
+        while size > 2 * max(taken, 1 << 10):
+            if (again := await self._try_upload(name, size // 2)) is None:
+                taken = size // 2
+            elif again.refused_bytes:
+                size //= 2
+            else:
+                break
+        summary = (
+            f"The server or a proxy takes uploads of {taken >> 10:,} KiB, but refuses {size >> 10:,} KiB "
+            f"({failure.detail}). Larger commits, imports and snapshots will fail."
+        )
+        return Diagnosis("uploads", Severity.ERROR, summary, "Lift the limit, as with nginx's client_max_body_size 0.")
+
+    async def _try_upload(self, name: str, size: int) -> Unknown | None:
+        put = partial(self._bucket.put, key := f"{name}-{size}", bytes(size), replaces=CREATE)
+        deadline = Deadline(self._env, self._deadline.left_s() / 4)  # a proxy that hangs up must not use it all
+        written = await self._client.ask(
+            Action.PROBE, lambda s: put(timeout_s=s), deadline, lambda it: bool(it.refused_bytes) or it.status == 412
+        )
+        await self._ask(Action.DELETE, lambda s: self._bucket.delete([key], timeout_s=s))
+        return written if isinstance(written, Unknown) and written.status != 412 else None
 
     async def _folders(self, key: str, is_new: bool) -> Diagnosis:
         # At a new place, an object under lineages/ would pass for the remains of a store.

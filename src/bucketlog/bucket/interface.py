@@ -38,6 +38,7 @@ class Unknown(Struct, frozen=True):
     status: int = 0
     code: str = ""  # S3's error code
     is_timeout: bool = False
+    refused_bytes: int = 0  # the size of its body, if that was called too large
 
     @property
     def may_be_missing(self) -> bool:

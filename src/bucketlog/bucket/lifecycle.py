@@ -15,7 +15,7 @@ NOT_TOLD: Final = 200, 400, 403, 404, 405, 501
 EXEMPT_THE_STORE: Final = "Change the rule so that it spares the store's current objects, or use another bucket."
 
 _LASTING: Final = HEAD, TRAITS, LINEAGES  # the rest can be lost without losing a record
-_ARCHIVES: Final = {"GLACIER", "DEEP_ARCHIVE"}  # which cannot be read without a restore
+ARCHIVES: Final = {"GLACIER", "DEEP_ARCHIVE"}  # which cannot be read without a restore
 
 
 def threat_in(rules: "Element", prefix: str) -> str:
@@ -24,7 +24,7 @@ def threat_in(rules: "Element", prefix: str) -> str:
         named = f"the lifecycle rule {(rule.findtext('ID') or '')[:100]!r}"
         if rule.findtext("Expiration/Days") or rule.findtext("Expiration/Date"):
             return f"{named} deletes them"
-        if _storage_classes(rule) & _ARCHIVES:
+        if _storage_classes(rule) & ARCHIVES:
             return f"{named} archives them"
     return ""
 

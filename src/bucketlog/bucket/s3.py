@@ -359,6 +359,8 @@ class S3Bucket:
             self._detour = None
             return reply
         answer = read(reply) if reply.status in (200, 204, 206, 304) else self._refusal(reply, *signer, signed.key_path)
+        if isinstance(answer, Unknown) and (answer.status == 413 or answer.code == "EntityTooLarge"):
+            answer = replace(answer, refused_bytes=len(body))
         if not isinstance(answer, Unknown) or answer.hint in (Hint.MISSING, Hint.RACED):
             self._note_accepted()
         if not isinstance(answer, Unknown):

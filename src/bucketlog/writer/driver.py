@@ -271,7 +271,9 @@ class Writer:
         is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
         pacing = MIRRORS_PACING if is_quick else STORES_PACING
         fetches = (old_records := self.rounds.builder.old_records).fetching_since, old_records.fetched_at
-        return Facts(known, writes, heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches)
+        return Facts(
+            known, writes, heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches, client.batch_bytes
+        )
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:

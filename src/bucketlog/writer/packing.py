@@ -10,8 +10,8 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import Error
+from bucketlog.bucket.client import BucketClient, UploadTooLarge
+from bucketlog.errors import Error, InvalidInput
 from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, wrap
@@ -116,10 +116,16 @@ class Packer:
             return data, payload, index_pointer(payload)
 
         data, payload, index = await env.offload(encode)
-        await self._client.create(key, data)
+        await self._upload(key, data)
         if len(data) >= env.tuning.announced_bytes:
             await self._log.replica.objects.share(key, data)
         return Packed(replace(request, writes=Writes(), attachment=key, attachment_index=index), {key: payload})
+
+    async def _upload(self, key: str, data: bytes) -> None:
+        try:
+            await self._client.create(key, data)
+        except UploadTooLarge as error:  # a caller that waits out `Unavailable` would wait for ever
+            raise InvalidInput(f"Nothing was written. {error.problem}", advice=error.advice) from error
 
     async def take_back(self, refused: Packed) -> None:
         """Its objects are made from old records, and may have come after an erasure's last listing."""
@@ -148,5 +154,5 @@ class Packer:
         if len(encoded) < self._env.tuning.attachment_bytes:
             return findings, Forejudged(view.position, turn_ms, encoded) if is_shared else None
         key = names.new_object("attachments", at, self._env.random)  # no round refers to it, so it is collected
-        await self._client.create(key, wrap(Kind.ATTACHMENT, at.store_id, at.lineage, encoded))
+        await self._upload(key, wrap(Kind.ATTACHMENT, at.store_id, at.lineage, encoded))
         return findings, Forejudged(view.position, turn_ms, b"", key)

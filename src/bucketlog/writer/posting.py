@@ -58,7 +58,7 @@ class Posting:
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
         due = [write for write, send_at in self._timetable(facts) if send_at <= now + 1e-6]
-        if not due:
+        if not (due := due[: _count_fitting(due, facts.batch_bytes)]):
             return []
         if self._unanswered[0] != facts.known.round:
             self._unanswered, self._unanswered_posts = (facts.known.round, min(now, self._waited_from(facts))), 0

@@ -75,6 +75,7 @@ class RoundBuilder:
             proposals = sorted(proposals, key=lambda proposal: -waited.get(proposal.writer, 0))
         agenda, self._offered = Agenda(), proposals
         inline_bytes = attached_bytes = 0
+        most_inline_bytes = min(_MOST_INLINE_BYTES, self._client.batch_bytes)
 
         def needs_preparing(request: Request) -> bool:
             """The judge refuses one whose objects may have been collected."""
@@ -121,7 +122,7 @@ class RoundBuilder:
                 continue
             left_out.remove(proposal.id)
             agenda.proposals.append(proposal)
-            if inline_bytes > _MOST_INLINE_BYTES:
+            if inline_bytes > most_inline_bytes:
                 break
         return agenda
 
@@ -161,7 +162,12 @@ class RoundBuilder:
         mirroring = Mirroring.decode(changed[0]) if changed else Mirroring.of(view)
         mirror = mirroring.info(frame.lineage, index.home, polling, self._tuning)
         head = replace(head, pace_ms=polling.pace_ms(self._tuning), mirror=mirror)
-        return head.then(frame, index, combining, self._tuning), payloads
+        tuning = self._tuning
+        if (batch_bytes := self._client.batch_bytes) < tuning.inline_max_bytes:
+            tuning = replace(tuning, inline_max_bytes=int(batch_bytes))
+            if head.origins and head.origins[1] - head.origins[0] > batch_bytes:  # its next move is too far off
+                head = replace(head, origins=None)
+        return head.then(frame, index, combining, tuning), payloads
 
     def read_ahead(self, post: Post) -> None:
         for entry in post.entries[:_MOST_AHEAD]:

@@ -67,7 +67,9 @@ class Rounds:
         tuning, sealer = self._env.tuning, self.builder.sealer
         is_crowded = head.combining.crowd >= tuning.upkeep_crowd
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
-        if may_be_last:
+        if self._client.batch_bytes < tuning.inline_max_bytes:
+            await sealer.catch_up(head, tuning.seal_bytes)
+        elif may_be_last:
             await sealer.wait(_SEAL_WAIT_S)
         if large_write := next((write for write in self._pending.unheld() if write.is_large), None):
             try:

@@ -30,6 +30,15 @@ class Sealer:
         if self._upload and not self._upload.done():
             await asyncio.wait([self._upload], timeout=timeout_s)
 
+    async def catch_up(self, head: Head, due_bytes: int) -> None:
+        """Waits until the next round can drop all but that much, where `head` has no room to run ahead."""
+        await self.wait(self._client.request_timeout_s)
+        if self._upload is None or self._upload.done():
+            sealed_through = self.index_of(head).sealed_through
+            if sum(frame.size for frame in head.frames if frame.round > sealed_through) >= due_bytes:
+                self._upload = asyncio.create_task(self._seal(head))
+                await self.wait(self._client.request_timeout_s)
+
     def index_of(self, head: Head) -> Index:
         """Head's index, with our segment if its upload is confirmed and it still comes next."""
         if self._upload and self._upload.done():

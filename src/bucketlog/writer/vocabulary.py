@@ -76,6 +76,7 @@ class Facts(NamedTuple):
     pacing: Pacing = STORES_PACING
     fetching_since: float = math.inf  # old records, without which it cannot judge some write
     fetched_at: float = -math.inf  # when such a fetch last succeeded
+    batch_bytes: float = math.inf  # of writes, for one post
 
     @property
     def serving_distance_s(self) -> float:
