@@ -194,7 +194,8 @@ async def test_fourteen_days_of_history_can_be_read_after_collection():
     with at_amazon(tuning=ON_REQUEST) as world:
         a, commits = await world.start("a", follow=False), []
         for day in range(30):
-            world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S
+            early_s = 60 if day == 29 else 0  # the loop takes seconds too, which would put day 15 past the 14 days
+            world.bucket.clock_error_s = a.machine.clock.wall_error_s = day * DAY_S - early_s
             await a.db.sync()
             commits.append((await a.db.put("day", day)).commit)
             await fill(a.db, 8)
