@@ -192,6 +192,12 @@ async def work(client: Client) -> None:
         client.stage.note_trouble(client.name)
         control.stop()
 
+    def note_end() -> None:
+        """A stopped runner may take a new lease until it gives up, but its process's next runner is sound."""
+        if stopped_at:
+            client.stage.events.append(Troubled(began=stopped_at[0], at=true_time(), process=client.name))
+
+    client.node.on_crash.append(note_end)  # which runs no `finally`
     running_loop().call_later(rng.uniform(3, 15), rng.choice((control.drain, control.drain, stop)))
     jobs = definitions(client, scheduled=client.stage.world.seed % 4 == 0)
     try:
@@ -200,8 +206,9 @@ async def work(client: Client) -> None:
                 await client.node.db.schedules.apply(jobs, names=["minutely"])
             await client.node.db.work(jobs, concurrency=rng.randint(1, 2), ttl=rng.choice(_TTLS_S), control=control)
     finally:
-        if stopped_at:  # it may take a new lease until it gives up, but its process's next runner is sound
-            client.stage.events.append(Troubled(began=stopped_at[0], at=true_time(), process=client.name))
+        if note_end in client.node.on_crash:
+            client.node.on_crash.remove(note_end)
+            note_end()
 
 
 async def restart_own_job(client: Client) -> None:

@@ -21,7 +21,9 @@ from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.resets import rewind
 from bucketlog.snapshots.folding import current
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.checker.events import Troubled
+from bucketlog_lab.simulation import VirtualBucket, holding, true_time, virtual
+from bucketlog_lab.simulation.client import Client, Stage
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World
 
@@ -371,3 +373,19 @@ async def test_a_disk_that_fills_as_a_transaction_queues_is_not_taken_for_an_out
         with mock.patch.object(PlaceInQueue, "send", as_the_disk_fills), pytest.raises(DiskError):
             await a.run(a.db.transact(beaten))
         assert (await b.run(b.db.get("k"))).value == "b"
+
+
+@virtual
+async def test_a_stopped_runner_is_on_record_as_stopped_until_it_crashes():
+    with World() as world:
+        node = await world.start("a")
+        client = Client(stage := Stage(world), node, max_staleness=0, timeout_s=30)
+        client.rng.choice, client.rng.uniform = (lambda choices: choices[-1]), min  # a stop, 3 s into its work
+        working = node.spawn(holding.work(client))
+        await asyncio.sleep(2)
+        world.bucket.inject("outage")  # which keeps it from ending
+        await asyncio.sleep(5)
+        assert not working.done()
+        node.crash()
+        stop, stopping = (event for event in stage.events if isinstance(event, Troubled))
+        assert stop.at < true_time() and (stopping.began, stopping.at) == (stop.began, true_time())
