@@ -1115,3 +1115,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [aspen-03](aspen-03-refusals-under-different-leases-take-a-round-each.md) | refused writes under different leases took a round each | fixed |
 | [aspen-04](aspen-04-submission-goes-again-after-its-turn.md) | a submission could land after later writes of its line | fixed |
 | [aspen-05](aspen-05-served-read-between-two-writes.md) | a read between two writes of its key holds up a whole `serve` connection | open |
+| [line-01](line-01-wait-in-line-fails-a-job.md) | a write that waits in line could fail a job in an outage | fixed |
+| [line-02](line-02-crash-hides-a-stop-from-the-checker.md) | the simulation forgot that a runner had been stopped, if it then crashed | fixed |

@@ -8,6 +8,7 @@ from job_world import outcomes, start_runner, until
 from upkeep_helpers import recover
 
 from bucketlog import Error, JobDefinition, LeaseLost
+from bucketlog.job_clock import current_clock, on_clock
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -437,3 +438,51 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_finished_job_in_a_qu
     world.bucket.inject("internal", None, "lineages/", client="holder")
     await db.put("k", 0)
     assert outcomes(await db.jobs.wait("one", 300 + FINISH_WAIT_S)) == ["lost", "done"]
+
+
+@pytest.mark.parametrize("has_lost_a_lease", [False, True])
+@pytest.mark.parametrize("call", ["add", "transact", "delete_prefix", "submit"])
+@virtual
+async def test_a_write_that_may_be_a_jobs_waits_in_line_through_an_outage(world, call, has_lost_a_lease):
+    """A task that the job did not start uses the database's line. Only a loss may refuse it, and as `LeaseLost`."""
+    db, holder = (await world.start("director")).db, await world.start("holder", timeout=5)
+    is_down, clocks, endings = asyncio.Event(), [], []
+    calls = {
+        "add": lambda: holder.db.add("count"),
+        "transact": lambda: holder.db.transact(lambda transaction: transaction.put("count", 1)),
+        "delete_prefix": lambda: holder.db.delete_prefix("old/"),
+        "submit": lambda: holder.db.jobs.submit("other", "two"),
+    }
+
+    async def lose_a_lease():
+        with suppress(LeaseLost):
+            async with holder.db.lease("lock", ttl=TTL) as lease:
+                await db.break_lease("lock")
+                await asyncio.sleep(TTL)
+                lease.check()
+
+    async def write_behind_another():
+        await is_down.wait()
+        ahead = asyncio.create_task(revert_unfenced())
+        await asyncio.sleep(0.1)
+        endings.extend(await asyncio.gather(calls[call](), ahead, return_exceptions=True))
+
+    async def revert_unfenced():
+        with on_clock(clocks[0]), holder.db.unfenced():  # so that it outlasts the outage
+            await holder.db.revert(saved.commit)
+
+    async def job(_):
+        clocks.append(current_clock())
+        await until(lambda: endings)
+
+    saved = await db.put("key", 1)
+    if has_lost_a_lease:
+        await holder.spawn(lose_a_lease())
+    await db.jobs.submit("job", "one")
+    holder.spawn(holder.db.work({"job": job}, ttl=TTL))
+    writing = holder.spawn(write_behind_another())
+    await until(lambda: clocks)
+    is_down.set()
+    await fail_for(world, 40)
+    await writing
+    assert [type(it) for it in endings if isinstance(it, Exception)] == ([LeaseLost] if has_lost_a_lease else [])

@@ -14,7 +14,6 @@ from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import (
     CLOSED,
-    BorrowedFence,
     Checkout,
     Fence,
     Holds,
@@ -24,7 +23,6 @@ from bucketlog.checkout import (
     one_timeout,
 )
 from bucketlog.errors import Error, InvalidInput
-from bucketlog.job_clock import on_clock, slowest
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.proposals import Request, parse_id
@@ -141,11 +139,7 @@ class AsyncWrites:
         It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
         note_callers_code()
-        # Its reads must wait out an outage for as long as its commit would.
-        with (
-            on_clock(slowest(fence.clock for fence in self._fences() if isinstance(fence, BorrowedFence))),
-            one_timeout(),
-        ):
+        with one_timeout():
             return await TransactionRuns(self._checkout, self._save, message).run(function)
 
     async def outcome(self, id: str) -> Outcome:

@@ -316,6 +316,15 @@ def borrowed_clock() -> JobClock | None:
     return slowest(block.clock for block in held_blocks.copy() if block.is_open)
 
 
+def writers_clock(checkout: Checkout) -> JobClock | None:
+    """Of the jobs whose work a call that writes may be. A loss does not take it away, so no outage hides the loss."""
+    if not held_blocks:
+        return None
+    is_known = is_labelled(scope := _scope(checkout)) or not checkout.is_fenced
+    blocks = [*not_opted_out(own_blocks()), *(likely_blocks() if is_known else possible_blocks())]
+    return slowest(block.clock for block in blocks if block.scope == scope)
+
+
 def borrowers(checkout: Checkout, key: bytes) -> set[object]:
     """The writes under way that have borrowed this lease's fence, as keys of `borrowing_writes`.
 
