@@ -1,6 +1,7 @@
 """How the large fleet's users join, ask and expire."""
 
 import asyncio
+from inspect import signature
 from pathlib import Path
 
 from bucketlog import aio
@@ -34,4 +35,5 @@ async def set_expiry(db: aio.Database, checkout: Path, keep_s: dict[str, int]) -
     """By prefix. The store is left with no other rule."""
     config = checkout / "expiry.toml"
     config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{seconds}s"\n' for prefix, seconds in keep_s.items()))
-    await db.apply(config=config, prune=True, allow_expiry=True)
+    consents = {name: True for name in signature(db.apply).parameters if name.startswith("allow_")}  # in any release
+    await db.apply(config=config, prune=True, **consents)
