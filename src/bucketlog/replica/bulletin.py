@@ -32,6 +32,7 @@ from bucketlog.replica.news import News, NewsFile
 from bucketlog.replica.schedule import Rota
 from bucketlog.replica.state import after_round
 from bucketlog.replica.waking import Interest, Waking
+from bucketlog.tasks import Signal
 
 __all__ = ["Bulletin", "Interest"]
 
@@ -58,6 +59,7 @@ class Bulletin:
         self._wakeups = env.wakeups(listeners, group)
         self.outbox_path = f"{listeners}/outbox-{group}"
         self._group = group
+        self.woken = Signal()
         self.name = name
         self.is_following = False  # it listens for more than its own verdicts,
         self.is_alone = False  # and has seen no sign that another process listens
@@ -92,6 +94,7 @@ class Bulletin:
 
         def woken() -> None:
             self.is_alone, self._neighbours = False, self._neighbours or 1
+            self.woken.notify()
             wake()
 
         is_new, self._interest, self._listened_at = not self._interest, interest, now
@@ -176,6 +179,9 @@ class Bulletin:
         self._can_post = self._news.write(self._posted, b"".join([it.data for it in frames]), extended, kept_bytes)
         if self._can_post and (woken or frames) and not self.is_alone:
             self._wake(woken, ids, waking.answered)
+
+    def wake_writers_of(self, frame: Frame) -> None:
+        self._wake((), frame.id_bytes(), ())
 
     def _wake(self, interests: tuple[Interest, ...], ids: bytes, answered: Container[bytes]) -> None:
         def is_concerned(name: str) -> bool:

@@ -39,7 +39,15 @@ from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice, unsaved_notice
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.replica import Replica, RivalRound
-from bucketlog.stored_log.anchor import Reached, find_reached, raise_anchor, read_anchor, went_back
+from bucketlog.replica.shared_checks import SharedChecks
+from bucketlog.stored_log.anchor import (
+    THROTTLES_TO_SUSPECT_ROT,
+    Reached,
+    find_reached,
+    raise_anchor,
+    read_anchor,
+    went_back,
+)
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, has_opened, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import take_back_if_erased
 from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
@@ -55,6 +63,10 @@ _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 class Unconfirmed(Unavailable):
     """The bucket did not answer. Writes that have time left may try again."""
+
+
+class _HasSuccessor(Exception):
+    """The round that was being checked needs no check any more."""
 
 
 class _Role(Enum):
@@ -73,6 +85,7 @@ class Confirmer:
         self._replica = replica
         self._whole_head = whole_head
         self._folder = folder
+        self._shared = SharedChecks(client.env, replica)
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
         self._put_took_s = 0.0  # the last try to store a spare
 
@@ -84,8 +97,13 @@ class Confirmer:
 
     async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
         """For a round of the log that this process has seen."""
-        if self.must_wait_for(frame):
-            known = self._replica.known
+        if not self.must_wait_for(frame):
+            return
+        known = self._replica.known
+        if await self._shared.leave_to_a_neighbour(frame):
+            self._confirmed = frame.chain
+            return
+        with suppress(_HasSuccessor):
             await self._confirm(frame, lineage_before, known.etag, known.shown, is_own=False)
 
     async def confirm_last(self, head: Head) -> None:
@@ -101,8 +119,9 @@ class Confirmer:
         if not head.frames:
             return
         if self.must_wait_for(frame := head.frames[-1]):
-            async with AsyncExitStack() as checks:
-                await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
+            with suppress(_HasSuccessor):
+                async with AsyncExitStack() as checks:
+                    await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
         if head.is_opening and frame.chain != self._anchored:  # no spares here would show up an earlier `head`
             await _answered(raise_anchor(self._client, self._replica.store_id, Reached.by(head), self._current_head))
             self._anchored = frame.chain
@@ -144,6 +163,7 @@ class Confirmer:
                     f"The store may have been recovered without round {frame.round}, whose spare came late"
                 )
         self._confirmed = frame.chain
+        self._shared.tell_confirmed(frame, is_own)
 
     async def _secure(
         self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool, checks: AsyncExitStack
@@ -174,7 +194,7 @@ class Confirmer:
         key = names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(read_anchor(client, at.store_id))
         try:
-            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, is_own)):
+            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
             stated = await anchor
             if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
@@ -225,24 +245,28 @@ class Confirmer:
             )
 
     async def _claim_spare(
-        self, key: str, frame: Frame, checks: AsyncExitStack, makers_until: float, is_own: bool
+        self, key: str, frame: Frame, checks: AsyncExitStack, makers_until: float, role: _Role
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
         Any but the round's maker looks before it stores the spare.
         """
         client, store_id = self._client, self._replica.store_id
-        gap_s, may_have_stored = _LOOK_GAP_S, False
-        may_store = is_absent = is_own
+        gap_s, may_have_stored, throttles = _LOOK_GAP_S, False, 0
+        may_store = is_absent = role is _Role.MAKER
 
         async def attempt() -> bool | Unknown | None:
             """False if the spare seems to be another round's. None if it seems absent, and may not be stored yet."""
-            nonlocal is_absent, gap_s, may_have_stored
+            nonlocal is_absent, gap_s, may_have_stored, throttles
+            if role is _Role.WRITER and not may_have_stored and self._replica.has_seen_successor(frame):
+                raise _HasSuccessor
             if not is_absent:
                 if not isinstance(found := await looks.next(), Unknown):
                     return frame.chain in found.body
                 if found.is_timeout:
                     self._put_took_s = min(self._put_took_s, HEAD_TIMEOUT_S)  # or it would outlast an outage
+                    return found
+                if found.hint is Hint.THROTTLED and (throttles := throttles + 1) <= THROTTLES_TO_SUSPECT_ROT:
                     return found
                 if not found.may_be_missing and await is_spare_listed(client, key, store_id, frame):
                     return True
@@ -299,7 +323,7 @@ class Confirmer:
         return await is_emptied(self._client, self._replica.known.head or await self._current_head())
 
     async def _is_still_in_log(self, frame: Frame) -> bool:
-        if any(later.follows(frame) for later in self._replica.latest):
+        if self._replica.has_seen_successor(frame):
             return True
         if isinstance(reply := await self._client.get_start(names.HEAD, HEADER_ROOM), Fetched):
             with suppress(Corrupt):

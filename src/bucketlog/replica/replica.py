@@ -186,6 +186,9 @@ class Replica:
     def has_reached(self, position: Position) -> bool:
         return (held := self.copy_to_extend()) is not None and held.position.round >= position.round
 
+    def has_seen_successor(self, frame: Frame) -> bool:
+        return any(later.follows(frame) for later in self.latest)
+
     def head_stored_at(self) -> float:
         """The bucket's date when it stored the newest head that this process has seen, or a later date."""
         return self.requests.stored_at(self.known.etag)

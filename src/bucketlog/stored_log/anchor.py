@@ -11,8 +11,8 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Unknown
+from bucketlog.bucket.client import BucketClient, Retry
+from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Unknown
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, unpack, unwrap_first, wrap
@@ -21,6 +21,9 @@ from bucketlog.protocol.places import CLEARED_ANCHOR, FIRST_ANCHOR, STOP_NOTICE,
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import stop
+
+# MinIO gives a 503 for an object that has rotted. But the search that follows would prolong a real throttling.
+THROTTLES_TO_SUSPECT_ROT: Final = 4
 
 _MOST_BYTES: Final = 128
 _KEYS_TO_SKIP: Final = 900  # a page with fewer is probably the last
@@ -75,13 +78,17 @@ async def _anchor_version(client: BucketClient) -> str:
 async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
     """None if it may be lost or have rotted. A slow answer is waited for, unless a later read overtakes it."""
     failures, timeouts, left_s = 0, 0, client.env.patience(client.patience_s)
+    retry = Retry(client.env)
     trail: asyncio.Task[Fetched | Unknown] | None = None
     async with aclosing(client.tries_at_start(names.ANCHOR, _MOST_BYTES)) as tries, AsyncExitStack() as tasks:
         while failures < _FAILURES_TO_SUSPECT_ROT and left_s() and not (trail and trail.done()):
             if isinstance(found := await tries.next(), Fetched):
                 with suppress(Corrupt):
                     return _decode(found.body, store_id)
-            if not (isinstance(found, Unknown) and found.is_timeout):
+            is_throttled = isinstance(found, Unknown) and found.hint is Hint.THROTTLED
+            if is_throttled and retry.failures < THROTTLES_TO_SUSPECT_ROT:
+                await retry.pause()
+            elif not (isinstance(found, Unknown) and found.is_timeout):
                 failures += 1
             elif (timeouts := timeouts + 1) == _TIMEOUTS_TO_SUSPECT_A_HANG:
                 trail = asyncio.create_task(client.get_start(names.TRAIL, 1, client.patience_s))
