@@ -3,6 +3,7 @@
 import asyncio
 from inspect import signature
 from pathlib import Path
+from typing import Any
 
 from bucketlog import aio
 from bucketlog_lab.bench.dataset import BUSY_AREA
@@ -35,5 +36,6 @@ async def set_expiry(db: aio.Database, checkout: Path, keep_s: dict[str, int]) -
     """By prefix. The store is left with no other rule."""
     config = checkout / "expiry.toml"
     config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{seconds}s"\n' for prefix, seconds in keep_s.items()))
-    consents = {name: True for name in signature(db.apply).parameters if name.startswith("allow_")}  # in any release
+    names = signature(db.apply).parameters  # of whichever release is measured
+    consents: dict[str, Any] = {name: True for name in names if name.startswith("allow_")}
     await db.apply(config=config, prune=True, **consents)
