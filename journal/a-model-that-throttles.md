@@ -50,6 +50,16 @@ Times near 50 s are cut short by the end of the run. The floor for teams is lowe
 
 **With one bucket, 0.4.0 does not carry this fleet.** The old model gave 3.6 s. The guess was that the limit would bite only
 in the storm of starts and the peak. But a third of all reads were refused, over the whole time before the peak. The polls are 1,875 of those 7,400 a second.
-Which requests make up the rest, and whether the storm of starts begins it, has not been traced.
+One later run, on an overloaded host and with [shared checks](confirming-once.md), logged every request. Between the storms it made 5,600 reads a second:
+
+| Reads of | A second |
+|---|---|
+| `head`, with 350 that began past its end | 2,750 |
+| The sweepers' seats | 2,260 |
+| Tables | 530 |
+
+**So the beacon spares far less than was hoped, and the bill did not fall by $2,800.** It is written now, but in one trace it stood still for 14 s while the first seat
+changed hands, and a runner trusts it for under 4 s while it polls every 2.9. How much of that a real fleet would meet is not known. While the bucket refused
+most reads, throw-away runners asked for `head` 9,400 times a second, and listed snapshots and segments 1,100 times.
 
 Keeping one team gains a laptop nothing yet, since it downloads the whole log either way.

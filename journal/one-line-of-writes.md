@@ -66,7 +66,7 @@ All 36 runs of the first seeded test had writes out of order before. It now has 
 
 - On a narrow uplink, a slow post whose ring was overwritten lay too far back for the combiner's listings. Now it held up the later posts too, so their writer felt ignored, claimed the role, and
   uploaded all of `head`. Of 60 seeds, 11 uploaded over 2.3 MB for 2 MB of puts, where 5 had. The combiner now lists from the round of the id that a blocked write names, and a writer does not
-  count its own upload, or a follower's wait, against the combiner. One seed of the 60 is left. The two changes were not measured apart.
+  count its own upload, or a follower's wait, against the combiner. One seed of the 60 was left. [hang-37](bugs/hang-37-concurrent-puts-on-a-slow-uplink.md) has what replaced that listing.
 - With `needs_commit` alone, each of 100 submissions of one id waited for its own conflict. They took 41 s, and some timed out. Now those whose plans the local copy shows to be outdated
   are withdrawn together, and planned again.
 - A transaction with right of way cannot follow its line: the writes ahead are held back for it, so each would wait for the other until the claim ran out, and it would then be beaten again.
