@@ -11,7 +11,7 @@ from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
 import bucketlog
 from bucketlog import LeaseLost, Unavailable
 from bucketlog.leases.blocks import held_blocks
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import Fault
 
@@ -105,3 +105,35 @@ def test_the_orphan_of_a_holder_that_exited_without_an_answer_asks_the_log(outco
     """
     is_let_go = meanwhile == "pass" or (meanwhile, start) == ("raise ValueError", "posix.system")  # as no block's own
     assert outcomes(main) == ["saved" if is_let_go else "refused"]
+
+
+@pytest.mark.parametrize("outage_s", [0, 100])
+@pytest.mark.parametrize("does_date_stand_too", [False, True])
+@virtual
+async def test_it_is_a_loss_if_the_lease_was_taken_over_while_the_holders_clock_stood(outage_s, does_date_stand_too):
+    with World() as world:
+        a, b = await world.start("a", timeout=2), (await world.start("b")).db
+        is_in, may_leave = asyncio.Event(), asyncio.Event()
+
+        async def hold():
+            with suppress(LeaseLost):
+                async with a.db.lease("x"):
+                    is_in.set()
+                    await may_leave.wait()
+
+        holding = a.spawn(hold())
+        await is_in.wait()
+        a.machine.freeze()
+        frozen_at = true_time()
+        async with b.lease("x", wait=None):
+            await b.put("site", "new")
+        await asyncio.sleep(5)
+        world.bucket.inject("outage", client="a")
+        may_leave.set()
+        a.machine.clock.wall_error_s = (frozen_at - true_time()) * does_date_stand_too
+        a.machine.thaw()
+        await holding
+        await asyncio.sleep(outage_s)
+        world.bucket.heal()
+        with pytest.raises(LeaseLost):
+            await a.run(a.db.put("site", "old"))

@@ -26,7 +26,7 @@ from bucketlog.leases.grants import (
 from bucketlog.leases.heartbeat import Exclusion
 from bucketlog.leases.held_heartbeat import HeldHeartbeat
 from bucketlog.leases.notes import LapsedHeartbeat, Stamp
-from bucketlog.leases.releases import Release, was_broken
+from bucketlog.leases.releases import Release, find_ending
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.tasks import call_on
@@ -124,7 +124,7 @@ class HeldLease:
         self.heartbeat.renew_for_command()
 
     def coming_release(self) -> Release:
-        return Release(self.grant, self.open_at_round, self.stamp())
+        return Release(self.grant, self.open_at_round, self.stamp(), self.env.now())
 
     def touch(self) -> tuple[float, float, float]:
         """When a poll or a renewal will be overdue, when it was renewed, and the longest outage that may go unseen."""
@@ -235,7 +235,8 @@ class HeldLease:
             view, grant = await checkout.read(lambda view: (view, read_grant(view, self.name)), 0)
             if grant and grant.token == self.grant.token:
                 return True
-            return bool(await was_broken(checkout, view, self.grant, self.open_at_round))
+            is_broken, _ = await find_ending(checkout, view, self.grant, self.open_at_round)
+            return bool(is_broken)
         return False
 
     async def abandon(self) -> None:

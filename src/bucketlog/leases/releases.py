@@ -23,6 +23,7 @@ from bucketlog.protocol.records import version_of
 _LOOK_S: Final = 0.01  # a write may wait on any loop, or in another process
 _ASK_EVERY_S: Final = 1.0
 _LONGEST_WAIT_S: Final = 120.0
+_DATES_ERROR_S: Final = 2.0  # two readings of the bucket's date, which is in whole seconds
 
 
 class Release(Struct, frozen=True):
@@ -31,6 +32,7 @@ class Release(Struct, frozen=True):
     grant: Grant
     open_at_round: int  # no break of it is in that round or before
     stamp: Stamp
+    ended_at: float = 0.0  # the block, on the stamp's clock
     write_ids: tuple[bytes, ...] = ()
 
     @property
@@ -49,19 +51,28 @@ class Release(Struct, frozen=True):
             # Asking about an id cancels it if it is undecided, which does no harm once the grant is gone.
             decisions = [await checkout.outcome(id) for id in self.write_ids]
             return any(it and it.verdict is Verdict.COMMITTED for it in decisions) or None
-        with suppress(HistoryGone):  # nothing but a break ends a grant ahead of its deadline
-            return await was_broken(checkout, view, self.grant, self.open_at_round) is False
+        with suppress(HistoryGone):
+            is_broken, closed_at = await find_ending(checkout, view, self.grant, self.open_at_round)
+            # Nothing else ends a grant ahead of its deadline, unless the holder's clock has stood still.
+            return is_broken is False and not self._came_after(closed_at, checkout)
         return False
 
+    def _came_after(self, date: float, checkout: Checkout) -> bool:
+        """It goes by the bucket's newest date, since a machine whose clocks have stood still doubts that one."""
+        env, present = checkout.env, checkout.client.bucket.time() or checkout.client.time()
+        return self.stamp.boot_id == env.boot_id() and date + _DATES_ERROR_S < present - (env.now() - self.ended_at)
 
-async def was_broken(checkout: Checkout, view: LocalView, grant: Grant, open_at_round: int) -> bool | None:
-    """Of a grant that the view no longer shows. None if the log does not say how it ended."""
+
+async def find_ending(
+    checkout: Checkout, view: LocalView, grant: Grant, open_at_round: int
+) -> tuple[bool | None, float]:
+    """Whether a grant that the view no longer shows was broken, and when it ended. None if the log does not say."""
     async with aclosing(checkout.rounds(open_at_round, view.position.round)) as batches:
         async for frames in batches:  # a takeover may have followed the break
             for frame in frames:
                 if (is_broken := ends_by_break(await checkout.changes_in(frame), grant)) is not None:
-                    return is_broken
-    return None
+                    return is_broken, frame.time
+    return None, math.inf
 
 
 class ReleaseWait:
