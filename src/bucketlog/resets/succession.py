@@ -123,6 +123,14 @@ class Predecessors:
         await self._go_on_from(target)
         await self.visit_reopened()
 
+    async def check_home_of(self, backup: Place) -> None:
+        """The checkout may not know that place. It gives no commits and is not closed, since it may be a rehearsal."""
+        onward = Predecessors(self._checkout, self._origin, self._to, self._waivers)
+        onward._seen = dict.fromkeys(self._seen)
+        await onward._go_on_from(backup)
+        live = [f"{place.url} (which the backup leads to)" for place in onward.places if place.is_live]
+        self.unchecked += live + onward.unchecked
+
     async def visit_reopened(self) -> bool:
         """False if the local copy names no more such places than when this was last called."""
         for address in (addresses := await self.reopened()):

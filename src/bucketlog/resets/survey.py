@@ -157,6 +157,10 @@ class RecoverySurvey:
             await self._take(sources := await self._sources(target))
         if backup and backup.found.head and backup.address not in [place.address for place in sources]:
             await self._judge_head(backup, backup.found.head, sources)
+            if self.left_out.commit is not None and not force:  # one of those commits may be a move
+                await earlier.check_home_of(backup)
+                if earlier.unchecked:
+                    raise may_be_live(earlier.unchecked)
         if not force:
             self._require_former_places_read()
             self._require_still_listed()
