@@ -137,3 +137,36 @@ The test of throttled polls failed 3 of 24, since 400 samples do not fix a 99th 
 
 `test_writers_are_combined_by_a_full_checkout_if_one_is_among_them` failed CI at seed 0. The full checkout must win a race for `head`, and 2 of 30 other seeds
 missed its ten commits, at 97efe7d too. It now asks that of 11 seeds in 12, and that the last gets the role before the others finish. A first version asked for 9, which its reviewer found less strict.
+
+## Changes between 0.4.0 and 0.5.0
+
+A model that wrote none of them read each change to an existing test, the simulation, the chaos runs and the checker. Most follow
+from the rules of 0.5.0, and ask as much as before. These asked less, and were made strict again. The product failed three.
+No other model has checked those repairs.
+
+| Test | What it had stopped asking | Now |
+|---|---|---|
+| A `head` from before a collection | That it takes no write if the anchor is as old | **It fails:** [review-01](bugs/review-01-head-and-anchor-put-back.md) is open. |
+| Recoveries onto a backup | That a backup of a store that is live elsewhere stops them | **It failed** with `--output-from`: [review-02](bugs/review-02-named-backup-of-a-live-store.md), fixed. |
+| A takeover, and a release with no answer | That it is a loss if the takeover came first | **It failed** where both of the holder's clocks stood still: [review-03](bugs/review-03-takeover-under-a-standing-clock.md), fixed. |
+| Recoveries onto a backup | That no commit of the backup goes unasked | `test_named_backups.py` has four such tests, at an empty prefix. The chained and repeated disasters name a backup again, and the simulation's rescuer tries used places. |
+| No second start while nobody can commit | Anything: the text was unchanged, but a finished job now waits ten TTLs, which outlasted each outage | Each also has outages that are ten TTLs longer. With the sweeper's own round taken out, every old length passed, and 605 s failed. The lone runner's test is back. |
+| The simulation's `clock jump` | A leap of the boot clock in any seed with expiry, so leases lost that fault too | It leaps again. An early expiry is excused only if the leap came in that record's life, and the seed has wrong dates at the bucket too. Seeds 0 to 239 pass. |
+| Two recoveries that fail | A failure at the swap. It had been moved to the trail. | Both have a twin that fails at the swap. The store stops, and the next recovery loses nothing. |
+| Expiry of held rounds, and `gc` under a wrong date | Anything off Amazon | They run at both places. Elsewhere the record must stay as long, and one test waits a `keep` more for it to go. |
+| The plant `an_interruption_names_no_write` | A bug in the product. It patched the simulation. | It patches the product. |
+| `doctor` on a `head` that was put back, a repeated upgrade, a former place with no `head` and an old key, and an interrupted write under `nest_asyncio` | They had been deleted or changed beside others | They are back, and pass. |
+
+These ask less, or something else, and stay.
+
+| Test | Change | Why that stays |
+|---|---|---|
+| `test_a_deputy` | 0.65 s became 0.8 | The stories ran with no wait for spares. With it, 0.4.0 takes the same 0.765 s, and gives the other 24 transcripts unchanged. |
+| Five tests of a runner that cannot save a finished job | Ten TTLs more | That is the rule's wait, and their assertions are the same. |
+| A takeover after a block has ended in time | No loss | A release that was saved lets the same work go. A job's still refuses. |
+| Tests of what a recovery deletes from a backup or a former place | Deleted | It writes to neither. `test_used_places.py` checks six kinds of place, and rollbacks and moves back keep the tests of the purge. |
+| Tests of throw-away checkouts that expire, and of weeks that pass by dates alone | Only at Amazon | Elsewhere nothing has counted those ages. No test has a checkout on demand expire a large prefix there. |
+| Three delays under wrong dates | Up to 4% later | That is the margin of a count. Their lower bounds are the same. |
+| A month of upkeep | Day 15 need not be kept | It is over 14 days old. |
+| `serve`'s bound on a holder's calls | A `get` goes first | Its values are over the limit, and are now refused at once unless something holds them up. |
+| Tests of the wait's "off" mode, of `write_ids`, and of forgetting a loss | Deleted | Those are gone. The limits for the wait are unchanged, and the handle's tests compare each answer with the records. |

@@ -566,3 +566,17 @@ def test_a_backup_keeps_nothing_under_the_stores_old_key(store, url, folders, is
         with pytest.raises(errors.Unfinished) if is_erased else nullcontext():
             db.backup(f"{url}/copy")
     assert {encryption_of(store, key) for key in store.list(f"{url}/copy/")} == {KEY}
+
+
+def test_a_former_place_that_lost_its_head_too_does_not_bring_back_its_key(store, url, folders):
+    bucketlog.init(f"{url}/first", path := folders(), sse="aws:kms", sse_kms_key_id=OLD_KEY)
+    bucketlog.join(f"{url}/first", idle := folders())
+    with bucketlog.open(path, follow=False) as db:
+        db.put("k", 1)
+        db.move(f"{url}/second")
+        change_encryption(store, f"{url}/second", KEY)
+        db.backup(f"{url}/copy")
+    for place in "first", "second":
+        store.delete(f"{url}/{place}/head")
+    recover_when_asked(idle, f"{url}/new", KEY, output_from=f"{url}/copy", force=True, discard=True)
+    assert encryption_after_a_write(store, f"{url}/new", folders) == KEY

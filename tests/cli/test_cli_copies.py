@@ -138,3 +138,10 @@ def test_an_unattended_backup_keeps_erased_records_until_it_is_told_to_follow(cl
     assert '"k"' in reader("export", "--at", "1").out
     cli("backup", f"{url}-backup", "--follow-erasures")
     assert reader.error("get", "k", "--at", "1", code=1)["error"] == "HistoryGone"
+
+
+def test_doctor_finds_a_head_that_was_put_back(cli, store, url):
+    earlier = store.read(f"{url}/head")
+    cli("put", "k", "1")
+    store.write(f"{url}/head", earlier)
+    assert "was put back" in cli("doctor", url, code=1).out

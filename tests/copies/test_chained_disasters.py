@@ -5,6 +5,7 @@ No key is written twice, so the records show which commits a recovery has kept.
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 import pytest
@@ -113,29 +114,31 @@ class Story:
 
 
 @pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("way", ["in a checkout of the backup", "with the backup named"])
 @virtual
-async def test_a_recovery_keeps_what_survived_unless_it_is_told_to_discard_it(seed):
+async def test_a_recovery_keeps_what_survived_unless_it_is_told_to_discard_it(seed, way):
     with World(seed=seed, tuning=ON_REQUEST) as world:
         story = Story(world, seed)
         await story.live()
         rng, survived = story.rng, story.strike()
         node, target = rng.choice(story.nodes), rng.choice([story.url, FOURTH, THIRD])
-        if target == FOURTH and story.backed_up:
-            node = await story.join(BACKUP)
-        own = set(await kept_records(node))
-        survived |= own
+        backup = BACKUP if target == FOURTH and story.backed_up else None
+        if backup and way == "in a checkout of the backup":
+            node, backup = await story.join(BACKUP), None
+        own, recover = set(await kept_records(node)), partial(story.recover, node, target, output_from=backup)
+        survived |= own | (story.backed_up if backup else set())
         with suppress(Error):
-            await story.recover(node, target, killed_after_s=rng.uniform(0, 3))
+            await recover(killed_after_s=rng.uniform(0, 3))
         assert len(open_places(world)) <= 1
         try:
-            await story.recover(node, target)
+            await recover()
         except Conflict:  # the store is healthy, or the first run has recovered it
             if open_places(world) != [target] or (await story.join(target)).db.position.commit < 10**9:
                 return
         except Diverged:
             assert story.was_rolled_back, "there was nothing to discard"
             survived = own
-            await story.recover(node, target, discard=True)
+            await recover(discard=True)
         assert open_places(world) == [target]
         kept = set(await records((await story.join(target)).db))
         assert survived - story.undone <= kept

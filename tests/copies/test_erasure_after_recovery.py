@@ -89,6 +89,21 @@ async def test_an_erasure_reaches_what_an_unfinished_recovery_uploaded():
 
 
 @virtual
+async def test_an_erasure_reaches_what_a_recovery_that_failed_at_its_swap_uploaded():
+    with World() as world:
+        a, b = await rolled_back(world)
+        world.bucket.inject("internal", "PUT", "head")
+        with pytest.raises(OutcomeUnknown):
+            await recover_to(a, None, timeout=3)
+        world.bucket.heal()
+        with pytest.raises((OutcomeUnknown, Unavailable), match="bucketlog recover"):
+            await b.run(erase(b.db))
+        await recover_to(a, None)
+        await b.run(erase(b.db))
+        assert not holding(world.bucket)
+
+
+@virtual
 async def test_a_recovery_that_an_erasure_has_overtaken_does_not_land_without_its_snapshot():
     with World() as world:
         a, b = await rolled_back(world)

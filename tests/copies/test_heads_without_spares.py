@@ -75,6 +75,13 @@ async def test_verify_notices_a_head_that_was_put_back_with_the_wait_off(world):
 @pytest.mark.parametrize("is_new_process", [False, True])
 @virtual
 async def test_a_head_from_before_a_collection_takes_no_write_with_no_anchor(world, is_at_a_fork, is_new_process):
+    writer, head = await behind_two_collections(world, is_at_a_fork)
+    world.bucket.inject("internal", "GET", names.ANCHOR)
+    await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else writer)
+
+
+async def behind_two_collections(world, is_at_a_fork):
+    """Gives a checkout, and the `head` that it has seen."""
     world.tuning = ON_REQUEST
     (behind, ahead), head = await in_step(world, "behind", "ahead")
     if is_at_a_fork:
@@ -84,8 +91,7 @@ async def test_a_head_from_before_a_collection_takes_no_write_with_no_anchor(wor
         await fill(ahead.db, 30)
         await asyncio.sleep(2 * 3600)
         await ahead.db.gc()
-    world.bucket.inject("internal", "GET", names.ANCHOR)
-    await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else behind)
+    return behind, head
 
 
 @pytest.mark.parametrize("killed_at", ["head", "/segments/"])

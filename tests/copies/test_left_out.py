@@ -631,3 +631,20 @@ async def test_the_old_place_proves_a_backup_whose_newest_record_has_been_delete
             world.bucket.delete("head")
         report = await recover_to(joiner, NEW, output_from=BACKUP, force=old_place == "healthy")
         assert report.abandoned_commit is None
+
+
+@virtual
+async def test_a_recovery_that_failed_at_its_swap_lets_no_saved_write_be_dropped_unasked():
+    with World(tuning=ON_REQUEST) as world:
+        [stale] = await idle(world, "stale")
+        a, b = await forked(world, 1, 0)
+        expected = await kept_records(a)
+        world.bucket.may_write = lambda _, key: key != "head"
+        with pytest.raises(Error):
+            await recover_to(a, None, timeout=2)
+        world.bucket.may_write = None
+        with pytest.raises(Error, match="bucketlog recover"):
+            await b.db.put("since", 1)
+        world.bucket.delete("head")
+        await recover_to(stale, None)
+        assert await joined_records(world) == expected

@@ -6,9 +6,10 @@ No key is written twice, so the records show which commits a store or a checkout
 import asyncio
 import os
 from contextlib import suppress
+from functools import partial
 
 import pytest
-from places import open_places
+from places import BACKUP, open_places
 from test_chained_disasters import Story
 from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
 
@@ -60,20 +61,22 @@ class Saga(Story):
             await self.give_up_on_a_recovery(rng.choice(nodes))
         node, target = rng.choice(nodes), rng.choice([None, None, f"{self.url}-next"])
         own = set(await kept_records(node))
-        survived = survived | own
+        backup = BACKUP if target and self.backed_up else None
+        recover = partial(self.recover, node, target, output_from=backup)
+        survived = survived | own | (self.backed_up if backup else set())
         if is_killed := rng.random() < 0.3:
             with suppress(Error):
-                await self.recover(node, target, killed_after_s=rng.uniform(0, 3))
+                await recover(killed_after_s=rng.uniform(0, 3))
             assert len(open_places(self.world)) <= 1
         try:
-            await self.recover(node, target)
+            await recover()
         except Conflict:
             if not (is_killed and await self.is_just_recovered(target or self.url)):
                 return False
         except Diverged:
             assert self.was_rolled_back or self.has_forked or self.undone, "there was nothing to discard"
             survived = own
-            await self.recover(node, target, discard=True)
+            await recover(discard=True)
         if target:
             self.url, self.earlier = target, None
         assert open_places(self.world) == [self.url]

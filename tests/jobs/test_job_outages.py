@@ -342,8 +342,21 @@ async def test_a_runner_drains_in_an_outage_that_began_just_after_its_first_sync
     assert ended
 
 
+@pytest.mark.parametrize("outage_s", [305, FINISH_WAIT_S + 305])
 @virtual
-async def test_on_minio_no_job_that_has_ended_starts_again_though_nobody_could_store_spares(world, starts):
+async def test_a_lone_runner_saves_a_job_that_has_ended_while_nobody_could_commit(world, starts, outage_s):
+    db = (await start_runner(world, "holder", starts.definition())).db
+    await db.jobs.submit("job", "one", {"seconds": 20})
+    await until(lambda: starts)
+    world.bucket.inject("internal", "PUT", "head")
+    await asyncio.sleep(outage_s)
+    world.bucket.heal()
+    assert (outcomes(await db.jobs.wait("one", 100)), starts.ids) == (["done"], ["one"])
+
+
+@pytest.mark.parametrize("failed_puts", [6, 6 + FINISH_WAIT_S // 30, 30])
+@virtual
+async def test_on_minio_no_job_that_has_ended_starts_again_though_nobody_could_store_spares(world, starts, failed_puts):
     """`head` then takes one more round, which is not saved."""
     world.bucket.is_like_minio = True
     db = (await world.start("director", max_staleness=0)).db
@@ -355,7 +368,7 @@ async def test_on_minio_no_job_that_has_ended_starts_again_though_nobody_could_s
     world.bucket.inject("internal", "PUT", "lineages/")
     world.bucket.inject("internal", "PUT", "head", client="holder")
     await asyncio.sleep(50)  # until its first trial is under way
-    for number in range(6):
+    for number in range(failed_puts):
         with pytest.raises(Error):
             await db.put("k", number)
     world.bucket.heal()
@@ -395,7 +408,7 @@ async def test_a_runner_that_alone_cannot_commit_gives_up_a_job_that_has_ended(w
     assert outcomes(await db.jobs.wait("one", 2)) == ["lost", "done"]
 
 
-@pytest.mark.parametrize("outage_s", [141, 173, 305])
+@pytest.mark.parametrize("outage_s", [141, 173, 305, *(FINISH_WAIT_S + more_s for more_s in (141, 173, 305))])
 @virtual
 async def test_no_job_starts_again_though_nobody_could_commit_while_leases_were_renewed(world, starts, outage_s):
     db = (await start_runner(world, "other", {"x": starts.run})).db

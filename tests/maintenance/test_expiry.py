@@ -232,9 +232,10 @@ async def test_a_new_checkout_at_amazon_goes_by_the_dates():
 
 @pytest.mark.parametrize("then", ["nothing", "its own write", "another's write", "an erasure", "a move"])
 @pytest.mark.parametrize("trouble", ["a pause", "a clock that stands", "a pause of days"])
+@pytest.mark.parametrize("place", [World, at_amazon])
 @virtual
-async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(trouble, then, monkeypatch):
-    with at_amazon(tuning=ON_REQUEST) as world:
+async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(place, trouble, then, monkeypatch):
+    with place(tuning=ON_REQUEST) as world:
         a, b = await world.start("a", follow=False, timeout=600), await world.start("b", follow=False)
         await set_keeps(b, {"t/": "100s"})
         swap = HeadRequests.swap
@@ -266,6 +267,8 @@ async def test_a_round_that_is_stored_long_after_it_was_built_counts_from_then(t
             await asyncio.sleep(103)
         else:
             await asyncio.sleep(300 / 8 + 3)  # a doubt is rounded up by at most an eighth
+        if place is World:  # that checkout may have begun to count only at the dry run
+            await asyncio.sleep(105)
         assert (await b.db.gc()).expired == 1
 
 
@@ -279,9 +282,12 @@ async def test_a_bucket_that_is_behind_hides_no_delay_of_a_round(as_built_s, as_
 
 @pytest.mark.parametrize("next_writer", [None, "a", "b"])
 @pytest.mark.parametrize(("into_second_s", "held_s"), [(0.1, 1.8), (0.5, 1.4), (0.9, 0.9), (0.1, 0)])
+@pytest.mark.parametrize("place", [World, at_amazon])
 @virtual
-async def test_a_round_that_is_held_up_briefly_counts_from_its_storing(into_second_s, held_s, next_writer, monkeypatch):
-    with at_amazon(tuning=ON_REQUEST) as world:
+async def test_a_round_that_is_held_up_briefly_counts_from_its_storing(
+    place, into_second_s, held_s, next_writer, monkeypatch
+):
+    with place(tuning=ON_REQUEST) as world:
         nodes = {name: await world.start(name, follow=False) for name in "ab"}
         await set_keeps(nodes["b"], {"t/": "10s"})
         swap, sent_at = HeadRequests.swap, []

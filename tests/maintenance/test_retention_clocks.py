@@ -53,9 +53,10 @@ async def test_a_machine_that_is_minutes_behind_does_not_let_an_old_date_into_th
 
 
 @pytest.mark.parametrize(("machine_s", "bucket_s"), [(0, MONTH_S), (MONTH_S, 0), (-MONTH_S, MONTH_S)])
+@pytest.mark.parametrize("place", [World, at_amazon])
 @virtual
-async def test_gc_under_a_wrong_date_drops_no_history(machine_s, bucket_s):
-    with at_amazon(tuning=ON_REQUEST) as world:
+async def test_gc_under_a_wrong_date_drops_no_history(place, machine_s, bucket_s):
+    with place(tuning=ON_REQUEST) as world:
         await make_history((await world.start("a")).db)
         world.machine("b").clock.wall_error_s, world.bucket.clock_error_s = machine_s, bucket_s
         node = await world.start("b")

@@ -11,7 +11,7 @@ from copies.places import HOME, NEW, recover_to, start_at
 from spare_helpers import older_put, older_store
 from upkeep_helpers import fill, head_of, joined_records, recover
 
-from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog import Error, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import VirtualBucket
@@ -203,3 +203,17 @@ async def test_the_upgrade_stores_the_spares_that_older_writers_did_not(world):
     world.bucket.delete("head")
     await recover(behind)
     assert set(await joined_records(world)) == {"first", "second", "third"}
+
+
+@virtual
+async def test_a_repeated_upgrade_stores_the_spares_that_the_first_could_not(world):
+    a, behind = await older_store(world, "a", "behind")
+    older_put(world, "saved", has_spare=False)
+    world.bucket.inject("slow_down", "PUT", "lineages/", client="a", when=lambda _: head_of(world).format > 3)
+    with pytest.raises(Unfinished, match="upgrade` again"):
+        await a.run(a.db.upgrade())
+    a.crash()
+    await (await world.start("c", follow=False)).db.upgrade()
+    world.bucket.delete("head")
+    await recover(behind)
+    assert "saved" in await joined_records(world)

@@ -66,6 +66,17 @@ def main():
 """,
         "Saved later",
     ),
+    "the handle of an interrupted write settles it": (
+        """
+def main():
+    handle = db.write()
+    task, _ = ctrl_c_in(handle.put("k", "running"))
+    is_saved = loop.run_until_complete(handle.settle()).saved
+    loop.run_until_complete(asyncio.wait([task]))
+    print(is_saved == (blocking.get("k").value == "running") == (not task.exception()))
+""",
+        "True",
+    ),
     "a rewind that was only blocked goes on, in a nested run too": (
         """
 async def block_it():

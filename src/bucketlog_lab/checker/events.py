@@ -211,6 +211,8 @@ class Frozen(_Event):
 class Leapt(_Event):
     """The checkout's clock counted time that had not passed, so it may take a lease from a holder that is alive."""
 
+    may_age_records: bool = False  # the bucket's date can be wrong as well, so no clock is sure to tell their age
+
 
 class BucketLost(_Event):
     """The bucket lost `head` or was rolled back. The next recovery must keep at least commit `keeps`."""

@@ -99,6 +99,7 @@ STRICT_THEMES: dict[str, tuple[str, ...]] = {
 RELOCATE = "back up and move"
 _SCHEDULE_STRETCH = 20  # slots are minutes apart
 BOTH_DATES = "both dates wrong"
+BUCKET_DATE_FAULTS = {"wrong date", "bucket clock jump", BOTH_DATES}
 KEEP_S = 10  # the shortest that a rule of expiry may have
 
 

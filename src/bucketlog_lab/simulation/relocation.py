@@ -67,7 +67,8 @@ class Relocator:
             forwards = filter(None, (forward_in(place.read(names.HEAD) or b"") for place in places))
             awaited = max(forwards, key=lambda forward: forward.round).url
             empty = [place.url for place in places if place.url in REFUGES and not place.objects]
-            await self._try(self._rescuer, partial(_recover, self._rng.choice([awaited, *empty[:1]])))
+            used = self._rng.choice(_DESTINATIONS)  # most are refused
+            await self._try(self._rescuer, partial(_recover, self._rng.choice([awaited, *empty[:1], used])))
             await asyncio.sleep(self._rng.expovariate(1))
 
     def _open_place(self) -> str | None:

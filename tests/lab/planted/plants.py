@@ -72,6 +72,7 @@ from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
 from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.listener import Listener
 from bucketlog.writer.mailbox import OutgoingPost
@@ -80,7 +81,7 @@ from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog_lab.simulation import BucketClient, client
+from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import BOTH_DATES, RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate
 
@@ -587,9 +588,9 @@ def a_timeout_is_reported_as_not_written(give_up, write, cause):
     give_up(write, cause)
 
 
-@plant(client, "noted_ids", breaks=["refused write applied"], needs=["impatient reset"])
-def an_interruption_names_no_write(noted_ids, error):
-    return []
+@plant(naming, "name_in", breaks=["refused write applied"], needs=["impatient reset"])
+def an_interruption_names_no_write(name_in, error, writes):
+    pass
 
 
 @plant(UnsettledWrites, "has_any", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])

@@ -3,6 +3,7 @@
 from bucketlog_lab.checker.events import Leapt
 from bucketlog_lab.simulation.faults.fault_phase import FaultPhase
 from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation.plan import BUCKET_DATE_FAULTS
 from bucketlog_lab.simulation.world import Node
 
 
@@ -53,9 +54,11 @@ def wrong_machine_date(phase: FaultPhase) -> None:
 def clock_jump(phase: FaultPhase) -> None:
     machine = phase.member().machine
     machine.clock.wall_error_s = phase.rng.choice((-86400, -3600, -20, 20, 3600, 30 * 86400))
-    # A boot clock that gains time which has not passed may expire records early, if both dates are wrong too.
-    machine.clock.jump(seconds := phase.rng.choice((0, 0, 10, 1000)) * (not phase.plan.expiring))
+    machine.clock.jump(seconds := phase.rng.choice((0, 0, 10, 1000)))
     phase.stage.note_trouble_on(machine)
     if seconds:
-        phase.stage.events += [Leapt(at=true_time(), checkout=each.name) for each in machine.neighbours]
+        may_age = bool(phase.plan.faults.keys() & BUCKET_DATE_FAULTS)
+        phase.stage.events += [
+            Leapt(at=true_time(), checkout=each.name, may_age_records=may_age) for each in machine.neighbours
+        ]
     phase.stage.note(f"{machine.name}'s date is out by {machine.clock.wall_error_s} s; its uptime gains {seconds} s")
