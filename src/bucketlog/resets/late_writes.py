@@ -1,7 +1,6 @@
 """Keeps a recovery from passing over a write that is saved after its survey, as one may be if `head` comes back."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
@@ -87,17 +86,17 @@ class LateWrites:
         if not self.may_have_rivals(client):
             return
         held, home, taken = self._survey.held, remembered_home(self._checkout), []
-        with self._unless_waived(client, names.ANCHOR):
+        with self._survey.waivers.needing(client, names.ANCHOR):
             await raise_anchor(client, held.store_id, Reached(held.round, home.id if home else 0))
         if spare := self._last_spare():
             self.spares += [] if address else [spare[0]]
-            with self._unless_waived(client, key := spare[0]):
+            with self._survey.waivers.needing(client, key := spare[0]):
                 if await client.swap(key, address or encode_segment(key, held.store_id, [spare[1]])[1], CREATE):
                     taken.append(key)
         listed = [entry.key for entry in await client.whole_listing(names.LINEAGES) if is_segment(entry.key)]
         for key in dict.fromkeys([*taken, *listed]):
             if not self._survey.salvage.has_met(client.bucket, key):
-                with self._unless_waived(client, key), suppress(Missing, DamagedObject):
+                with self._survey.waivers.needing(client, key), suppress(Missing, DamagedObject):
                     frames = await client.read(key, partial(rounds_in, held.store_id))
                     if frames and not self._survey.salvage.ancestry.has(frames[-1].round, frames[-1].chain):
                         raise Conflict(late_write_message(client.bucket.url))
@@ -113,10 +112,3 @@ class LateWrites:
                 return None
             lineage = began.fork.lineage
         return names.spare(lineage, frame.round, frame.previous), frame
-
-    @contextmanager
-    def _unless_waived(self, client: BucketClient, key: str) -> Iterator[None]:
-        try:
-            yield
-        except Unavailable as error:
-            self._survey.waivers.do_without(client, key, error)

@@ -37,19 +37,15 @@ async def last_replaced_head(client: BucketClient, store_id: bytes, history_roun
     body = b""
     async with aclosing(_old_versions(client, waivers)) as versions:
         async for version in versions:
-            try:
+            with waivers.needing(client, f"{names.HEAD}@{version.id}"):
                 found = await _read(client, version)
-                if found and not await _is_of_a_failed_recovery(client, store_id, found):
+                if found and not await _is_of_a_failed_recovery(client, found):
                     body = found
                     break
-            except Unavailable as error:
-                waivers.do_without(client, f"{names.HEAD}@{version.id}", error)
     if kind_of(body) != Kind.FRONT or (at := HeadBytes(body).header.position).store_id != store_id:
         return b""
-    try:
+    with waivers.needing(client, names.TRAIL):
         history_round = max([history_round, *await read_collected_rounds(client, store_id)])
-    except Unavailable as error:
-        waivers.do_without(client, names.TRAIL, error)
     return body if at.round > history_round else b""
 
 
@@ -70,7 +66,7 @@ async def _old_versions(client: BucketClient, waivers: Waivers) -> AsyncGenerato
         after = page[-1].id
 
 
-async def _is_of_a_failed_recovery(client: BucketClient, store_id: bytes, body: bytes) -> bool:
+async def _is_of_a_failed_recovery(client: BucketClient, body: bytes) -> bool:
     if kind_of(body) == Kind.FRONT:
         return await is_overtaken(client, HeadBytes(body).whole())
     return is_reservation(body)

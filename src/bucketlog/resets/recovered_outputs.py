@@ -74,10 +74,8 @@ class RecoveredOutputs:
         for place in self._places if survey.is_elsewhere else ():
             async with aclosing(place.client()) as old:
                 listed = await list_outputs(old)
-                try:
+                with survey.waivers.needing(old, names.OUTPUTS):
                     listed |= await find_unlisted(old, shared, there | listed.keys())
-                except Unavailable as error:
-                    survey.waivers.do_without(old, names.OUTPUTS, error)
                 lacking = [entry for key, entry in listed.items() if key not in there]
                 if place is self._source:
                     named = await client.env.offload(partial(self._named, [entry.key for entry in lacking]))

@@ -199,13 +199,11 @@ class _Recovery:
         recent, stretches = self._checkout.local.recent_frames(), await self._read_earlier_trails()
         if (own := self._survey.salvage.ancestry.leading_to(held)).first_round < held.round:
             stretches.append(own)
-        try:
+        with self._survey.waivers.needing(self._client, names.TRAIL):
             for stretch in stretches:
                 await extend_trail(self._client, held.store_id, stretch)
-        except Unavailable as error:
-            self._survey.waivers.do_without(self._client, names.TRAIL, error)
-            return []
-        return recent
+            return recent
+        return []
 
     async def _close_earlier_places(self, plan: Plan, fences: Sequence[Fence]) -> None:
         earlier, after_closing = self._survey.predecessors, self._late.require_none_at_closed
@@ -232,10 +230,8 @@ class _Recovery:
         await survey.stop_if_overtaken(landed)
         with nullcontext() if survey.is_at_a_former_home else suppress(Unavailable):  # no write can be under way
             await mark_ends(client, survey.held, replaced, recovery_mark(landed.position.round - 1), survey.waivers)
-        try:
+        with survey.waivers.needing(client, names.ANCHOR):  # the next writer must then
             await raise_anchor(client, survey.held.store_id, Reached.by(landed))
-        except Unavailable as error:  # the next writer must then
-            survey.waivers.do_without(client, names.ANCHOR, error)
 
     async def _follow(self, home: Home) -> None:
         """Not to another server: the checkout's settings lead to the old one, where the new lineage would be ahead."""
@@ -262,8 +258,6 @@ class _Recovery:
         stretches = []
         for place in self._survey.predecessors.places:
             async with aclosing(place.client()) as old:
-                try:
+                with self._survey.waivers.needing(old, names.TRAIL):
                     stretches += await read_stretches(old, self._checkout.store_id)
-                except Unavailable as error:
-                    self._survey.waivers.do_without(old, names.TRAIL, error)
         return stretches

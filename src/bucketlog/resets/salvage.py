@@ -106,11 +106,9 @@ class Salvage:
             await self._follow_spans()
 
     async def stated_round(self, client: BucketClient, below: float = math.inf) -> int:
-        try:
+        with self._waivers.needing(client, names.TRAIL):
             return await last_stated_round(client, self._checkout.store_id, below)
-        except Unavailable as error:
-            self._waivers.do_without(client, names.TRAIL, error)
-            return 0
+        return 0
 
     def forget_head(self, url: str, head: Head) -> None:
         """As a trace of its last round."""

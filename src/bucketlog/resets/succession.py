@@ -279,10 +279,8 @@ class Predecessors:
     ) -> None:
         await self._yield_to_rival(old, place, await mark_ends(old, held, last, address, self._waivers))
         owner = address
-        try:
+        with self._waivers.needing(old, names.recovery_claim(place.number)):
             owner = await claim(old, place.number, address)
-        except Unavailable as error:
-            self._waivers.do_without(old, names.recovery_claim(place.number), error)
         if not forward_in(owner):
             raise Conflict(f"Someone else has just recovered {place.url}, so nothing was recovered.")
         await self._yield_to_rival(old, place, owner)
@@ -314,11 +312,9 @@ async def mark_ends(client: BucketClient, held: Position, replaced: HeadStatus, 
     """A `head` that was lost was probably at the local copy's round. Gives any other mark that follows that round."""
     others: dict[Position, bytes] = {}
     for last in dict.fromkeys([held, replaced.head.position if replaced.head else held]):
-        try:
+        with waivers.needing(client, names.spare_after(last)):
             if await mark_end(client, last, mark):
                 others[last] = await read_end_mark(client, last)
-        except Unavailable as error:
-            waivers.do_without(client, names.spare_after(last), error)
     return others.get(held, b"")
 
 

@@ -1,7 +1,8 @@
 """What the user lets a recovery do without proof. Each waiver covers only what it names."""
 
 import shlex
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 
 from msgspec import Struct
 
@@ -29,6 +30,14 @@ class Waivers(Struct, frozen=True):
     def do_without(self, client: BucketClient, key: str, error: Unavailable) -> None:
         """Raises unless that object was named. A server may never give one that has rotted."""
         self.do_without_all(client, {key: error})
+
+    @contextmanager
+    def needing(self, client: BucketClient, key: str) -> Iterator[None]:
+        """Wraps requests for that object. If it does not answer and was named, the rest of the block is skipped."""
+        try:
+            yield
+        except Unavailable as error:
+            self.do_without(client, key, error)
 
     def do_without_all(self, client: BucketClient, errors: Mapping[str, Unavailable]) -> None:
         named = {f"{client.bucket.url}/{key}": error for key, error in errors.items()}
