@@ -2,8 +2,9 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -116,6 +117,17 @@ async def stop(*tasks: asyncio.Task[Any] | None) -> None:
     ending = asyncio.gather(*running, return_exceptions=True)
     # Newer Pythons gather ended tasks at once, without giving the loop a turn.
     await (asyncio.sleep(0) if running and ending.done() else ending)
+
+
+@contextmanager
+def set_to(variable: ContextVar[T], value: T) -> Iterator[None]:
+    """For the block, and for the tasks that it starts."""
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
+            variable.reset(token)
 
 
 def call_on(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *arguments: object) -> None:

@@ -37,7 +37,7 @@ from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol.names import HEAD, SPOT_CHECK
-from bucketlog.tasks import start_lazily, stop
+from bucketlog.tasks import set_to, start_lazily, stop
 
 T = TypeVar("T")
 
@@ -320,14 +320,11 @@ class BucketClient:
         headway = self.headway()
         while True:
             deadline = Deadline(self.env, self.patience_s)
-            token = _deadline.set((ref(asyncio.current_task()), deadline))
-            try:
+            task: ref[object] = ref(asyncio.current_task())
+            with set_to(_deadline, (task, deadline)):
                 answer: T | Unknown = await self.ask(
                     action, lambda _: attempt(), deadline, what=what, longest_pause_s=longest_pause_s
                 )
-            finally:
-                with suppress(ValueError):  # a task that is dropped with its loop ends in another context
-                    _deadline.reset(token)
             if not isinstance(answer, Unknown):
                 return answer
             if deadline.left_s() or not headway.was_made():

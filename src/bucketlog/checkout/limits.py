@@ -3,12 +3,13 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from functools import partial
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.job_clock import current_clock
+from bucketlog.tasks import set_to
 
 SILENCE_S = 3.0  # which shows an outage
 _LEAST_STEP_S = 3.0  # in less, a write could not even be withdrawn
@@ -23,15 +24,9 @@ class _Losses:
 _losses: ContextVar[_Losses | None] = ContextVar("bucketlog_losses", default=None)
 
 
-@contextmanager
-def one_timeout(*, is_shared: bool = True) -> Iterator[None]:
+def one_timeout(*, is_shared: bool = True) -> AbstractContextManager[None]:
     """The block's reads and commits share a timeout. Only those in which a request fails use it up."""
-    token = _losses.set(_Losses() if is_shared else None)
-    try:
-        yield
-    finally:
-        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
-            _losses.reset(token)
+    return set_to(_losses, _Losses() if is_shared else None)
 
 
 def restart_timeout() -> None:

@@ -37,6 +37,7 @@ from bucketlog.leases.blocks import (
 from bucketlog.leases.labels import Label, for_another_process, label_for_program
 from bucketlog.leases.programs import wrap_starters
 from bucketlog.leases.wrapping import Function, wrap_function, wrap_method
+from bucketlog.tasks import set_to
 
 _POOL_METHODS: Final = "apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"
 _FIRST_CALLBACK: Final = 3  # its place among the arguments of those that take callbacks
@@ -234,11 +235,8 @@ def _make_pool(initializer_at: int, original: Function, pool: object, /, *args: 
         elif len(args) > initializer_at and callable(args[initializer_at]):
             initializer = _Initializer(args[initializer_at], maker, has_processes)
             args = *args[:initializer_at], initializer, *args[initializer_at + 1 :]
-    token = origin.set(origin.get()._replace(starts_worker=True))
-    try:
+    with set_to(origin, origin.get()._replace(starts_worker=True)):
         original(pool, *args, **kwargs)
-    finally:
-        origin.reset(token)
 
 
 def _thread_pools() -> tuple[type, ...]:

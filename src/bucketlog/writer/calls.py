@@ -11,7 +11,7 @@ import os
 import sys
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
 from itertools import count
 from pathlib import Path
@@ -22,6 +22,7 @@ from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState
+from bucketlog.tasks import set_to
 from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
@@ -219,13 +220,12 @@ def queued_lineage() -> CallLineage | None:
 @contextmanager
 def queued_in(lineage: CallLineage | None) -> Iterator[None]:
     """The block's calls were asked for when that was begun, and may have waited since."""
-    token = _queued.set(held := [lineage] if lineage else [])
+    held = [lineage] if lineage else []
     try:
-        yield
+        with set_to(_queued, held):
+            yield
     finally:
         held.clear()  # tasks that were started within it have a copy of the context
-        with suppress(ValueError):
-            _queued.reset(token)
 
 
 @contextmanager
@@ -272,14 +272,8 @@ def note_callers_code() -> None:
     _place.get().runs_callers_code = True
 
 
-@contextmanager
-def outside_any_call() -> Iterator[None]:
-    token = _call.set(None)
-    try:
-        yield
-    finally:
-        with suppress(ValueError):
-            _call.reset(token)
+def outside_any_call() -> AbstractContextManager[None]:
+    return set_to(_call, None)
 
 
 def earlier_runs() -> list[tuple[LoopRun, list[Call]]]:

@@ -11,6 +11,7 @@ from bucketlog.errors import Error, OutcomeUnknown, Unfinished
 from bucketlog.local.descriptors import NoDescriptor
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState, in_doubt
+from bucketlog.tasks import set_to
 from bucketlog.writer.calls import Call, current_call, outside_any_call
 from bucketlog.writer.pending import Write
 from bucketlog.writer.tracking import untracked
@@ -83,18 +84,13 @@ def enlist(write: WriteState) -> None:
 @contextmanager
 def internal_writes() -> Iterator[None]:
     """Writes in this block only prepare the way for the caller's, so their ids would mislead it."""
-    token, internal_token = _calls.set(()), _is_internal.set(True)
     try:
-        with outside_any_call(), untracked():
+        with set_to(_calls, ()), set_to(_is_internal, True), outside_any_call(), untracked():
             yield
     except BaseException as error:
         vars(error).pop(_IDS, None)
         vars(error).pop("__notes__", None)
         raise
-    finally:
-        with suppress(ValueError):  # as in `naming_writes`
-            _calls.reset(token)
-            _is_internal.reset(internal_token)
 
 
 @contextmanager
@@ -111,11 +107,10 @@ def witnessed_by(tell: Callable[[bytes], bool], only: Callable[[Request], bool] 
             write.witness = tell
             writes.append(write)
 
-    token = _witness.set(witness)
     try:
-        yield
+        with set_to(_witness, witness):
+            yield
     finally:
-        _witness.reset(token)
         if writes and not any(write.may_be_saved for write in writes):
             tell(b"")
 

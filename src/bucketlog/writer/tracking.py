@@ -6,12 +6,13 @@ does not see is ever sent, whichever threads the two are on.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 
 from bucketlog.errors import Error, HistoryGone, InvalidInput, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.write_state import WriteState, in_doubt
+from bucketlog.tasks import set_to
 
 _UNFINISHED = "The call takes several steps, and may have taken only some. Make it again to finish."
 
@@ -33,7 +34,7 @@ class TrackedCall:
             raise InvalidInput("A handle makes one call, and none after `settle`. Take a new one from `write()`.")
         self._is_used, self._is_in_steps, self._task = True, is_in_steps, asyncio.current_task()
         try:
-            with _tracked_as(self):
+            with set_to(_call, self):
                 yield
             self.has_returned = True
         finally:
@@ -97,19 +98,9 @@ def note_whether_in_steps(is_in_steps: bool) -> None:
         call._is_in_steps = is_in_steps
 
 
-@contextmanager
-def _tracked_as(call: TrackedCall | None) -> Iterator[None]:
-    token = _call.set(call)
-    try:
-        yield
-    finally:
-        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
-            _call.reset(token)
-
-
 def untracked() -> AbstractContextManager[None]:
     """For the caller's own code, and for writes that only prepare the way."""
-    return _tracked_as(None)
+    return set_to(_call, None)
 
 
 def untracked_if_inherited() -> AbstractContextManager[None]:
