@@ -52,5 +52,16 @@ def fetches(world, node):
     return sum(sent[1:3] == (node.name, "GET") and is_fetch(sent.key) for sent in world.bucket.requests)
 
 
+async def fetched_batches(checkout):
+    """Of one view's scan of everything."""
+    batches = checkout.local.view().batches(b"", b"\xff")
+
+    async def step():
+        return next(batches, None)
+
+    while (batch := await checkout.fetching.run(step)) is not None:
+        yield batch
+
+
 async def scanned(db, *arguments, **options):
     return [(record.key, record.value, record.version) for record in await db.scan(*arguments, **options)]

@@ -5,7 +5,16 @@ import io
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, fetches, join_again, on_demand, rows, scanned, varied_store
+from on_demand.on_demand_stores import (
+    TUNING,
+    fetched_batches,
+    fetches,
+    join_again,
+    on_demand,
+    rows,
+    scanned,
+    varied_store,
+)
 from upkeep_helpers import Scribbler, bulk_import, fill, head_of, recover, until
 
 from bucketlog import InvalidInput, JoinRefused, NotRestored, Unavailable
@@ -102,7 +111,7 @@ async def test_a_scan_goes_on_at_its_commit_if_a_snapshot_from_before_that_has_r
         await full.db.commit(put=rows("k/", range(0, 4000, 400), 8), delete=["k/3010"])
         await full.db.snapshot(full=True)
         await runner.db.sync((await full.db.put("k/3020", "before")).commit)
-        batches, expected = checkout.fetching.each(checkout.local.view().batches(b"", b"\xff")), await scanned(full.db)
+        batches, expected = fetched_batches(checkout), await scanned(full.db)
         found = [await anext(batches)]
         await full.db.put("k/3030", "after")
         await full.db.gc(keep_history=0)

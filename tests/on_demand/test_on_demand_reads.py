@@ -5,7 +5,16 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows, scanned, varied_store
+from on_demand.on_demand_stores import (
+    TUNING,
+    fetched_batches,
+    fetches,
+    is_fetch,
+    on_demand,
+    rows,
+    scanned,
+    varied_store,
+)
 from upkeep_helpers import head_of
 
 from bucketlog import Conflict, Unavailable
@@ -121,7 +130,7 @@ async def test_the_cache_keeps_to_its_bound_through_a_scan_of_more():
         await full.db.commit(put=rows("more/", range(9000)))
         await full.db.snapshot(full=True)
         checkout, keys = checkout_of((await on_demand(world)).db), []
-        async for batch in checkout.fetching.each(checkout.local.view().batches(b"", b"\xff")):
+        async for batch in fetched_batches(checkout):
             keys += map(bytes.decode, batch[0])
             assert checkout.local.fetched_bytes() <= 160_000
         assert keys == [key for key, _, _ in await scanned(full.db)]

@@ -27,7 +27,7 @@ from bucketlog.protocol.frames import (
 from bucketlog.protocol.head import CombinerInfo, HeadBytes, Tail, first_head
 from bucketlog.protocol.manifest import Manifest, decode_manifest
 from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import Post, Proposal, Request, decode_post, new_id
+from bucketlog.protocol.proposals import Post, Proposal, Request, decode_posts, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import decode_segment, encode_segment
 from bucketlog.tuning import Tuning
@@ -52,6 +52,15 @@ SEGMENT_REF, SEGMENT = encode_segment("key", STORE, HEAD.frames)
 WRITES = Writes([b"a", b"b"], [b"1", None])
 POST = Post(b"w", 1.0, [Proposal(bytes(16), 0, START.chain, "ann", Request(WRITES), b"w")])
 
+
+def only_post(data):
+    """A whole second post is no damage to an inbox object, which may carry several."""
+    post, *carried = decode_posts(STORE, data)
+    if carried:
+        raise Corrupt("there is another post")
+    return post
+
+
 FORMATS = {
     "head": (HEAD.encode(), lambda data: HeadBytes(data).whole()),
     "frame": (HEAD.frames[0].data, decode_frame),
@@ -61,7 +70,7 @@ FORMATS = {
         lambda data: attachment_writes(attachment_payload(STORE, data)),
     ),
     "attachment": (encode_attachment(WRITES, START), lambda data: attachment_writes(attachment_payload(STORE, data))),
-    "post": (POST.encode(START), partial(decode_post, STORE)),
+    "post": (POST.encode(START), only_post),
     "manifest": (Manifest(START, []).encode(), partial(decode_manifest, STORE)),
 }
 each_format = pytest.mark.parametrize("name", FORMATS)
@@ -154,7 +163,7 @@ def test_a_compression_bomb_is_refused_unexpanded():
 
 def test_an_object_of_another_store_is_refused():
     with pytest.raises(Corrupt, match="another store"):
-        decode_post(b"x" * 16, POST.encode(START))
+        decode_posts(b"x" * 16, POST.encode(START))
 
 
 def test_a_later_format_asks_for_an_upgrade():

@@ -15,7 +15,7 @@ from bucketlog.protocol.head_read import HeadRead, Step
 from bucketlog.protocol.index import AddSnapshot, Configure, Lineage, MergeSegments, SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef, decode_manifest
 from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import Post, Proposal, RangeCheck, Request, decode_post, parse_id
+from bucketlog.protocol.proposals import Post, Proposal, RangeCheck, Request, decode_posts, parse_id
 from bucketlog.protocol.records import SYSTEM, Changes, Writes
 from bucketlog.protocol.segments import decode_segment, encode_segment
 from bucketlog.tuning import Tuning
@@ -132,7 +132,7 @@ def test_a_structure_with_a_field_of_the_wrong_length_is_refused(shape, fields):
 
 def test_an_empty_post_is_refused():
     with pytest.raises(Corrupt):
-        decode_post(STORE, Post(b"writer", 0.0, []).encode(START))
+        decode_posts(STORE, Post(b"writer", 0.0, []).encode(START))
 
 
 @pytest.mark.parametrize("text", ["", "abcd", "x" * 32])

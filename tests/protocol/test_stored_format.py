@@ -265,12 +265,14 @@ def test_the_head_of_format_1_is_read_as_released():
 
 def test_a_post_of_format_1_is_refused():
     with pytest.raises(Corrupt):
-        proposals.decode_post(AT.store_id, encoding.wrap(encoding.Kind.POST, AT.store_id, AT.lineage, RELEASED["post"]))
+        proposals.decode_posts(
+            AT.store_id, encoding.wrap(encoding.Kind.POST, AT.store_id, AT.lineage, RELEASED["post"])
+        )
 
 
 def test_a_post_of_format_2_is_refused():
     with pytest.raises(Corrupt):
-        proposals.decode_post(AT.store_id, IN_MESSAGEPACK["post 2"].encode(AT, 2))
+        proposals.decode_posts(AT.store_id, IN_MESSAGEPACK["post 2"].encode(AT, 2))
 
 
 def test_a_frame_is_read_and_written_as_released():

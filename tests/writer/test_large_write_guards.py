@@ -12,7 +12,7 @@ from bucketlog.protocol import documents, names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.judge import RecentRounds
-from bucketlog.protocol.proposals import Proposal, decode_post
+from bucketlog.protocol.proposals import Proposal, decode_posts
 from bucketlog.tuning import Tuning
 from bucketlog.writer.large import LargeCommit, Overtaken
 from bucketlog.writer.right_of_way import Claimed, RightOfWay
@@ -84,7 +84,7 @@ async def test_a_post_too_large_for_the_bell_is_named_in_it_and_still_summons():
         near.spawn(write_for_ever())
         world.bucket.inject("empty_page", "LIST")
         await far.db.put("k", "x" * 40_000)
-        ring = decode_post(checkout_of(far.db).store_id, world.bucket.read(names.BELL))
+        [ring] = decode_posts(checkout_of(far.db).store_id, world.bucket.read(names.BELL))
         assert ring.entries == [] and world.bucket.count("PUT", ring.key) == 1
 
 

@@ -12,7 +12,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
-from bucketlog.protocol.proposals import Post, Proposal, Turn, decode_post, new_id
+from bucketlog.protocol.proposals import Post, Proposal, Turn, decode_posts, new_id
 from bucketlog.tuning import Tuning
 from bucketlog.writer.pending import SendGuard, Write
 from bucketlog_lab.simulation import virtual
@@ -105,7 +105,8 @@ async def test_a_large_write_asks_for_a_turn_and_is_never_posted():
         name_a_combiner(world)
         await a.db.commit(put=dict.fromkeys("ijk", 1))
         store_id, keys = head_in(world).position.store_id, world.bucket.keys(names.inbox_shard(0))
-        entries = [entry for key in keys for entry in decode_post(store_id, world.bucket.read(key)).entries]
+        posts = [post for key in keys for post in decode_posts(store_id, world.bucket.read(key))]
+        entries = [entry for post in posts for entry in post.entries]
         assert {type(entry) for entry in entries} == {Turn}
 
 

@@ -17,7 +17,7 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.encoding import Kind, pack, unwrap_first
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
-from bucketlog.protocol.proposals import Post, Proposal, decode_post, new_id
+from bucketlog.protocol.proposals import Post, Proposal, decode_posts, new_id
 from bucketlog.protocol.sealed_names import Seal
 from bucketlog.resets.strangers import _is_ours
 from bucketlog.tuning import Tuning
@@ -266,7 +266,7 @@ def test_a_real_server_lists_and_deletes_sealed_names(server, request, tmp_path,
             await db.gc(keep_history=0)
         if (left := inbox()) == [f"{prefix}/{names.BELL}"] and request.node.callspec.id == "seaweedfs":
             ring = s3_client(server.environ()).get_object(Bucket=server.bucket, Key=left.pop())["Body"].read()
-            assert decode_post(unwrap_first(Kind.POST, ring).store_id, ring).entries == []  # it was applied late
+            assert decode_posts(unwrap_first(Kind.POST, ring).store_id, ring)[0].entries == []  # it was applied late
         assert left == []
 
     asyncio.run(main())

@@ -7,7 +7,7 @@ import os
 from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered
@@ -65,23 +65,22 @@ class AsyncScheduleBook:
     @ordered
     async def pause(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Submit none of its slots until it is resumed. None if the store has no such schedule."""
-        from bucketlog.jobs.model import require_label
-        from bucketlog.jobs.schedules.schedule_changes import change
-
-        name = require_label(name, "job name")
-        message = f"pause schedule {name}"
-        changes = await change(self._database._checkout, lambda plan: plan.switching(name, "paused"), message, dry_run)
-        return next(iter(changes), None)
+        return await self._switch(name, "pause", "paused", dry_run)
 
     @ordered
     async def resume(self, name: str, *, dry_run: bool = False) -> ScheduleChange | None:
         """Go on from now, without the slots that passed meanwhile. None if the store has no such schedule."""
+        return await self._switch(name, "resume", "active", dry_run)
+
+    async def _switch(
+        self, name: str, verb: str, state: Literal["paused", "active"], dry_run: bool
+    ) -> ScheduleChange | None:
         from bucketlog.jobs.model import require_label
         from bucketlog.jobs.schedules.schedule_changes import change
 
         name = require_label(name, "job name")
-        message = f"resume schedule {name}"
-        changes = await change(self._database._checkout, lambda plan: plan.switching(name, "active"), message, dry_run)
+        message = f"{verb} schedule {name}"
+        changes = await change(self._database._checkout, lambda plan: plan.switching(name, state), message, dry_run)
         return next(iter(changes), None)
 
 

@@ -64,6 +64,10 @@ async def require_lasting(client: BucketClient, deadline: Deadline, expiration: 
         raise JoinRefused(problem, advice=lifecycle.EXEMPT_THE_STORE)
 
 
+def _bare(found: Fetched) -> Fetched:
+    return replace(found, expiration="", modified=None, encryption="", kms_key="")
+
+
 class _Probe:
     def __init__(self, bucket: Bucket, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
@@ -146,10 +150,7 @@ class _Probe:
     async def _read(self, key: str, sent: list[bytes], old: Fetched | None, wait_s: float) -> Fetched | Unknown:
         found = await self._bucket.get(key, timeout_s=wait_s)
         if isinstance(found, Fetched):
-            self.expiration, found = (
-                self.expiration or found.expiration,
-                replace(found, expiration="", modified=None, encryption="", kms_key=""),
-            )
+            self.expiration, found = self.expiration or found.expiration, _bare(found)
         if isinstance(found, Unknown) and found.code == REPLICATED:
             raise JoinRefused(f"Saved writes could be lost in {self._bucket.url}: {found.detail}.")
         if isinstance(found, Unknown) or (isinstance(found, Fetched) and (found.body in sent or found == old)):
@@ -173,11 +174,7 @@ class _Probe:
                 )
                 if isinstance(found, Unknown):
                     return found
-                if (
-                    replace(found, expiration="", modified=None, encryption="", kms_key="")
-                    if isinstance(found, Fetched)
-                    else found
-                ) == want:
+                if (_bare(found) if isinstance(found, Fetched) else found) == want:
                     return None
                 if isinstance(found, NotModified) or found.body in (outdated.body, current.body):
                     raise self._unsafe(flaw)

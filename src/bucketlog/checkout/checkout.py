@@ -273,10 +273,6 @@ class Checkout:
         if not self.is_whole:
             raise not_whole(what)
 
-    @property
-    def is_closing(self) -> bool:
-        return self._is_closing
-
     def in_background(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `work` until it ends or the checkout is closed."""
         return self._background.start(work)

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from concurrent.futures import wait
 from contextlib import suppress
 from typing import Final, Protocol, TypeVar
@@ -56,15 +56,6 @@ class Fetching:
         if self.is_offline:
             raise NotFetched(miss.problem, advice="Read without --offline, or join again with --keep and their prefix.")
         await self._while_progressing(self._log.fetcher.fetch(miss), "fetch records from")
-
-    async def each(self, batches: Iterator[T]) -> AsyncIterator[T]:
-        """Of a view's `stream` or `batches`."""
-
-        async def step() -> T | None:
-            return next(batches, None)
-
-        while (batch := await self.run(step)) is not None:
-            yield batch
 
     def wait_for(self, miss: Miss) -> bool:
         if os.getpid() != self._pid:

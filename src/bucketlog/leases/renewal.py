@@ -57,7 +57,7 @@ class Renewal:
         self._kept = kept
         self._deadline = kept.deadline
         self._timing = kept.deadline.timing
-        self._etag = CREATE
+        self.etag = CREATE  # set it only once that version's exclusions are noted
         self._last_counter = 0
         self._has_marked = False
         self._is_at_live_place = False  # as `head` has shown since the heartbeat was created
@@ -71,14 +71,6 @@ class Renewal:
     @property
     def has_written(self) -> bool:
         return self._has_marked or self._last_counter > 0
-
-    @property
-    def etag(self) -> str:
-        return self._etag
-
-    def note_etag(self, etag: str) -> None:
-        """The version's exclusions must have been noted first. It spares a refused try and a read."""
-        self._etag = etag
 
     def come_early(self, lead_s: float) -> None:
         """Safe from any thread."""
@@ -121,7 +113,7 @@ class Renewal:
         if isinstance(reply, Renewed):
             self._kept.note_exclusions(reply.exclusions)
         if isinstance(reply, Stored | Renewed) and not self._last_counter:
-            self._etag = reply.etag
+            self.etag = reply.etag
 
     async def _renew(self) -> None:
         deadline, timing = self._deadline, self._timing
@@ -156,21 +148,21 @@ class Renewal:
         counter = self._last_counter = (self._last_counter or self._first_counter) + 1
         self._unconfirmed[counter] = self._env.moment()
         place, exclusions = self._side.bucket, self._kept.exclusions()
-        reply = await self._heartbeat.renew(counter, exclusions, self._etag, timeout_s)
+        reply = await self._heartbeat.renew(counter, exclusions, self.etag, timeout_s)
         if isinstance(reply, Stored):
             self.stored = exclusions
             await self._confirm(counter, reply.etag, place, timeout_s)
             return
         self._side.note_failure("renew a lease", reply)
         if self._deadline.has_lapsed and await self._heartbeat.is_missing_by(reply, timeout_s):
-            self._etag = CREATE  # a write waits for a renewal, and only then asks the log if there was a takeover
+            self.etag = CREATE  # a write waits for a renewal, and only then asks the log if there was a takeover
         if reply.hint in (Hint.RACED, Hint.FAILED):  # this try or an earlier one may have landed unheard
             place = self._side.bucket
             match await self._heartbeat.read(timeout_s):
                 case Renewed(etag, found_counter, exclusions=exclusions):
                     self._kept.note_exclusions(exclusions)
                     self.stored = exclusions
-                    self._etag = etag  # a move's too; a late answer costs only one more try
+                    self.etag = etag  # a move's too; a late answer costs only one more try
                     self._is_at_live_place &= found_counter in self._unconfirmed  # or a stray try made it anew
                     await self._confirm(found_counter, etag, place, timeout_s)
                 case Revoked():
@@ -181,7 +173,7 @@ class Renewal:
     async def _confirm(self, counter: int, etag: str, place: Bucket, timeout_s: float) -> None:
         if (sent_at := self._unconfirmed.get(counter)) is not None:
             self._unconfirmed = {later: at for later, at in self._unconfirmed.items() if later > counter}
-            self._etag = etag
+            self.etag = etag
             await self._prove(place, sent_at, timeout_s)
 
     async def _prove(self, place: Bucket, sent_at: Moment, timeout_s: float) -> None:

@@ -31,7 +31,7 @@ def _start(checkout: Checkout, block: Block) -> None:
 
 async def _settle(checkout: Checkout, block: Block) -> None:
     retry = Retry(checkout.env)
-    while block.is_releasing and not checkout.is_closing:
+    while block.is_releasing and not checkout.is_closed:
         with suppress(Error):
             view, release = await checkout.read(lambda view: view, 0), block.release
             return block.settle(bool(release and await release.was_held(checkout, view)))

@@ -182,13 +182,6 @@ def refusal_stands(stands_at: bytes | None, verdict: Verdict, key: bytes | None)
     return key == stands_at or not key.startswith(SYSTEM)
 
 
-def decode_post(store_id: bytes, data: bytes) -> Post:
-    post, *carried = decode_posts(store_id, data)
-    if carried:
-        raise Corrupt("the post has trailing bytes")
-    return post
-
-
 def decode_posts(store_id: bytes, data: bytes) -> list[Post]:
     """An inbox object has its sender's post, and then any that it carries for others."""
     posts = list[Post]()

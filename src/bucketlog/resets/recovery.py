@@ -230,7 +230,7 @@ class _Recovery:
         await survey.stop_if_overtaken(landed)
         with nullcontext() if survey.is_at_a_former_home else suppress(Unavailable):  # no write can be under way
             await mark_ends(client, survey.held, replaced, recovery_mark(landed.position.round - 1), survey.waivers)
-        with survey.waivers.needing(client, names.ANCHOR):  # the next writer must then
+        with survey.waivers.needing(client, names.ANCHOR):  # if waived, the next writer raises it
             await raise_anchor(client, survey.held.store_id, Reached.by(landed))
 
     async def _follow(self, home: Home) -> None:

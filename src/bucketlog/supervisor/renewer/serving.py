@@ -80,7 +80,7 @@ class _Heartbeat:
         self._found = {token: found for token, found in self._found.items() if token not in order.closed}
         if order.etag != self._ordered_etag:
             self._ordered_etag = order.etag
-            self._renewal.note_etag(order.etag)
+            self._renewal.etag = order.etag  # which spares a refused try and a read
         self.deadline.adopt(order.renewed_at, order.seen_open_at)
         self._renewal.come_early(order.lead_s)
 
