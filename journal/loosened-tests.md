@@ -154,6 +154,7 @@ No other model has checked those repairs.
 | The simulation's `clock jump` | A leap of the boot clock in any seed with expiry, so leases lost that fault too | It leaps again. An early expiry is excused only if the leap came in that record's life, and the seed has wrong dates at the bucket too. Seeds 0 to 239 pass. |
 | Two recoveries that fail | A failure at the swap. It had been moved to the trail. | Both have a twin that fails at the swap. The store stops, and the next recovery loses nothing. |
 | Expiry of held rounds, and `gc` under a wrong date | Anything off Amazon | They run at both places. Elsewhere the record must stay as long, and one test waits a `keep` more for it to go. |
+| `test_promise_2_turns_never_overlap_under_faults_and_pauses` | 16 turns in each seed. It asks that on average, and 8 in each. | A seed with fewer goes on until it has 16, so as many are compared. The floor on speed stays lower: 4 of 48 seeds missed the old one on 0.4.0, and 6 do now, with means of 19.8 and 18.9 turns. |
 | The plant `an_interruption_names_no_write` | A bug in the product. It patched the simulation. | It patches the product. |
 | `doctor` on a `head` that was put back, a repeated upgrade, a former place with no `head` and an old key, and an interrupted write under `nest_asyncio` | They had been deleted or changed beside others | They are back, and pass. |
 
@@ -167,6 +168,6 @@ These ask less, or something else, and stay.
 | Tests of what a recovery deletes from a backup or a former place | Deleted | It writes to neither. `test_used_places.py` checks six kinds of place, and rollbacks and moves back keep the tests of the purge. |
 | Tests of throw-away checkouts that expire, and of weeks that pass by dates alone | Only at Amazon | Elsewhere nothing has counted those ages. No test has a checkout on demand expire a large prefix there. |
 | Three delays under wrong dates | Up to 4% later | That is the margin of a count. Their lower bounds are the same. |
-| A month of upkeep | Day 15 need not be kept | It is over 14 days old. |
+| A month of upkeep, and fourteen days of history | Day 15 need not be kept, or the last day is a minute early | That commit was seconds over 14 days old. |
 | `serve`'s bound on a holder's calls | A `get` goes first | Its values are over the limit, and are now refused at once unless something holds them up. |
 | Tests of the wait's "off" mode, of `write_ids`, and of forgetting a loss | Deleted | Those are gone. The limits for the wait are unchanged, and the handle's tests compare each answer with the records. |

@@ -240,10 +240,15 @@ async def count_turns_that_never_overlap(seed):
         sweep(nodes[0])
         for node in nodes:
             node.spawn(work(node))
-        for _ in range(40):
+        for pauses in range(1, 81):
             (node := world.bucket.random.choice(nodes)).pause()
             await asyncio.sleep(world.bucket.random.uniform(0, 7))
             node.resume()
+            if pauses == 40:
+                count = len(turns)
+            if pauses >= 40 and len(turns) > 15:  # a seed with few turns goes on, or it would prove little
+                break
+        assert len(turns) > 15
         for earlier, later in pairwise(sorted(turns)):
             assert turns[earlier][-1] < turns[later][0]
-        return len(turns)
+        return count
