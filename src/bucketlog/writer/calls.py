@@ -16,7 +16,7 @@ from contextvars import ContextVar
 from itertools import count
 from pathlib import Path
 from traceback import walk_stack
-from typing import Final, NamedTuple, cast
+from typing import Final, cast
 
 from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
@@ -100,70 +100,51 @@ class Call:
         return self.run.loop is asyncio.get_running_loop() and self.depth > 0 and not self.is_withdrawn
 
 
-class Sender:
-    """One task's spell of sending a commit. It lasts until the task ends it, or stands still and is replaced."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.loop = loop
-        self.write: Write | None = None  # the latest. Any before it is known not to be saved
-
-    def exposed_write(self) -> WriteState | None:
-        """One that has an id counts as sent until it has ended, since this may be another thread's."""
-        if (write := self.write) is None or not write.id:
-            return None
-        return write if write.has_ended else WriteState.sent_as(write.id)
-
-
-class Claim(NamedTuple):
-    """A sender's right to send a commit."""
-
-    commit: "OpenCommit"
-    sender: Sender
-    number: int  # of the sender in the commit's history
-    place: Place  # the call's own, or its copy in the line of one who has taken it over
-    timeout_s: float
-
-    def attach(self, write: Write) -> None:
-        self.sender.write, write.check = write, self.check
-        self.place.attach(write)
-        if self.commit.tracked:
-            self.commit.tracked.enlist(write)
-
-    def check(self) -> None:
-        """Raises unless it may send a write."""
-        if call := self.commit.call:
-            call.check()
-        if self.commit.tracked:
-            self.commit.tracked.check()
-        if self.number + 1 in self.commit.history:
-            raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
-
-    def end(self, outcome: Decision | Error | None) -> None:
-        """With None it leaves the commit to another sender. It does nothing once the claim has ended."""
-        self.commit.history.setdefault(self.number + 1, outcome)
-
-
 class OpenCommit:
-    """A commit whose caller is waiting for it. Its own task sends it, unless a later write takes it over."""
+    """A commit whose caller is waiting for it, with all that its sender needs.
+
+    Its own task sends it. A later write that takes it over sends a copy, which then stands in for it.
+    """
+
+    write: Write | None = None  # its latest. Any before that is known not to be saved
+    earlier: tuple["OpenCommit", ...] = ()  # those that it stands in for
+    is_dropped = False  # by its sender, so that another may take it over
 
     def __init__(
-        self, request: Request, place: Place, fences: Sequence[Fence], large: LargeWrite | Untouched | None
+        self,
+        request: Request,
+        place: Place,
+        fences: Sequence[Fence],
+        timeout_s: float,
+        large: LargeWrite | Untouched | None,
     ) -> None:
-        self.request, self.place, self.fences, self.large = request, place, fences, large
-        self.call, self.tracked = current_call(), tracked_call()
+        self.request, self.place, self.fences, self.timeout_s, self.large = request, place, fences, timeout_s, large
+        self.call, self.tracked, self.loop = current_call(), tracked_call(), asyncio.get_running_loop()
         self._task = asyncio.current_task()
         self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
-        # Each entry is added with `setdefault`, which is atomic, so of two rivals for a number only one gets it.
-        self.history: dict[int, Sender | Decision | Error | None] = {0: None}
+        # Its one entry is added with `setdefault`, which is atomic, so only one of two rivals ends it.
+        self._ending: dict[None, OpenCommit | Decision | Error] = {}
 
-    @property
-    def outcome(self) -> Decision | Error | None:
-        last = self.history[len(self.history) - 1]
-        return None if isinstance(last, Sender) else last
+    def state(self) -> "OpenCommit | Decision | Error":
+        """Its outcome, or else the copy that stands for it now, which may be itself."""
+        ending = self._ending.get(None, self)
+        return ending.state() if ending is not self and isinstance(ending, OpenCommit) else ending
 
-    @property
-    def senders(self) -> list[Sender]:
-        return [entry for entry in list(self.history.values()) if isinstance(entry, Sender)]
+    def copies(self) -> list["OpenCommit"]:
+        ending = self._ending.get(None)
+        return [ending, *ending.copies()] if isinstance(ending, OpenCommit) else []
+
+    def end(self, outcome: Decision | Error) -> None:
+        """It does nothing once it has ended, or been taken over."""
+        self._ending.setdefault(None, outcome)
+
+    def taken_over(self, place: Place, timeout_s: float) -> "OpenCommit | None":
+        """A copy for the running task to send. None if it has ended, or its sender is making progress."""
+        if not (self.is_dropped or stands_still(self.loop)):
+            return None
+        own = OpenCommit(self.request, place, self.fences, timeout_s, self.large)
+        own.call, own.tracked, own.earlier = self.call, self.tracked, (*self.earlier, self)
+        return own if self._ending.setdefault(None, own) is own else None
 
     @property
     def can_be_taken_over(self) -> bool:
@@ -172,15 +153,26 @@ class OpenCommit:
         is_given_up = self.call is None or self.call.is_withdrawn or self.call.run.loop.is_closed() or is_cancelled
         return not (is_given_up or isinstance(self.large, LargeWrite))
 
-    def claim(self, place: Place, timeout_s: float) -> Claim | None:
-        """None if it has an outcome, or its sender is making progress."""
-        number = len(self.history)
-        last = self.history[number - 1]
-        if last is None or (isinstance(last, Sender) and stands_still(last.loop)):
-            sender = Sender(asyncio.get_running_loop())
-            if self.history.setdefault(number, sender) is sender:
-                return Claim(self, sender, number, place, timeout_s)
-        return None
+    def attach(self, write: Write) -> None:
+        self.write, write.check = write, self.check
+        self.place.attach(write)
+        if self.tracked:
+            self.tracked.enlist(write)
+
+    def check(self) -> None:
+        """Raises unless it may send a write."""
+        if self.call:
+            self.call.check()
+        if self.tracked:
+            self.tracked.check()
+        if self._ending:
+            raise Error("Another sender has taken this write over.")  # which no caller hears, since `end` drops it
+
+    def exposed_write(self) -> WriteState | None:
+        """One that has an id counts as sent until it has ended, since this may be another thread's."""
+        if (write := self.write) is None or not write.id:
+            return None
+        return write if write.has_ended else WriteState.sent_as(write.id)
 
     def __enter__(self) -> "OpenCommit":
         if self.call:
@@ -189,8 +181,8 @@ class OpenCommit:
         return self
 
     def __exit__(self, *_: object) -> None:
-        while self.outcome is None:
-            self.history.setdefault(len(self.history), Error(_WITHDRAWN))
+        while isinstance(last := self.state(), OpenCommit):
+            last.end(Error(_WITHDRAWN))
         if self.call:
             del self.call.commits[self]
 

@@ -24,7 +24,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Children, retrieve_failure
-from bucketlog.writer.calls import Claim
+from bucketlog.writer.calls import OpenCommit
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
@@ -65,9 +65,9 @@ class Committer:
         self._decided, self._decided_at = 0, -math.inf
         self.is_closed = False
 
-    async def commit(self, request: Request, claim: Claim) -> Decision:
+    async def commit(self, request: Request, commit: OpenCommit) -> Decision:
         """Its last decision, which may be a refusal."""
-        place, fences, large, timeout_s = claim.place, claim.commit.fences, claim.commit.large, claim.timeout_s
+        place, fences, large, timeout_s = commit.place, commit.fences, commit.large, commit.timeout_s
         place.require_turn()
         room, spent_s = None, 0.0
         self._under_way += 1
@@ -88,8 +88,8 @@ class Committer:
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
             if isinstance(large, LargeWrite):
-                return await self._commit_prepared(request, claim, timeout_s, large)
-            return await self._commit(request, claim, timeout_s, large)
+                return await self._commit_prepared(request, commit, timeout_s, large)
+            return await self._commit(request, commit, timeout_s, large)
         finally:
             self._under_way -= 1
             if room:
@@ -201,23 +201,27 @@ class Committer:
     def _is_large(self, request: Request) -> bool:
         return request.key_count() > self._env.tuning.large_keys or request.size() > self._env.tuning.large_bytes
 
-    async def _commit_prepared(self, request: Request, claim: Claim, timeout_s: float, large: LargeWrite) -> Decision:
-        claim.check()
+    async def _commit_prepared(
+        self, request: Request, commit: OpenCommit, timeout_s: float, large: LargeWrite
+    ) -> Decision:
+        commit.check()
         await self._sleep_until(await self._announce(*large.download))
         left_s = self._env.patience(timeout_s)
         while True:
-            claim.attach(write := Write(request, claim.commit.fences, self._replica.requests.count, large))
-            decision = await self._decide(write, timeout_s, claim.place.line)
+            commit.attach(write := Write(request, commit.fences, self._replica.requests.count, large))
+            decision = await self._decide(write, timeout_s, commit.place.line)
             if decision.verdict is not Verdict.CANCELLED or not left_s():  # by a write that blocked its loop
                 return decision
 
-    async def _commit(self, request: Request, claim: Claim, timeout_s: float, untouched: Untouched | None) -> Decision:
-        tuning, fences, preparations = self._env.tuning, claim.commit.fences, 0
+    async def _commit(
+        self, request: Request, commit: OpenCommit, timeout_s: float, untouched: Untouched | None
+    ) -> Decision:
+        tuning, fences, preparations = self._env.tuning, commit.fences, 0
         route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
         patched = PatchedAhead(tuning)
         write: Write | None = None
         while True:
-            claim.check()
+            commit.check()
             try:
                 if route is not Route.PLAIN or request.writes.size() >= tuning.attachment_bytes:
                     at = await self._synced(timeout_s, may_be_outrun=not (write or preparations))
@@ -231,12 +235,12 @@ class Committer:
                     packed = await self._packer.attach(request, request.writes, in_series)
                 else:
                     packed = None
-                claim.attach(write := self._write(request, packed, fences))
+                commit.attach(write := self._write(request, packed, fences))
                 if patched.guessed:
                     write.may_be_replanned, write.stands_at = True, None
                 write.has_prefixes = bool(request.prefixes)  # a packed request has them only in its findings
                 try:
-                    decision = await self._decide(write, timeout_s, claim.place.line)
+                    decision = await self._decide(write, timeout_s, commit.place.line)
                 except OutcomeUnknown as doubt:
                     if found := await self._found_in_collected_round(write, request, doubt, timeout_s):
                         return found

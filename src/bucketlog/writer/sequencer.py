@@ -13,7 +13,6 @@ A write deals first with each earlier call whose caller may have been interrupte
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -24,7 +23,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all
-from bucketlog.writer.calls import Call, Claim, OpenCommit, current_call, current_place, earlier_runs, forget_if_closed
+from bucketlog.writer.calls import Call, OpenCommit, current_call, current_place, earlier_runs, forget_if_closed
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
@@ -66,7 +65,19 @@ class Sequencer:
         Under work that is suspended for an outage, it waits, and goes on under that work's next lease.
         """
         with naming_writes():
-            decision = await self._commit_through_outages(request, place, fences, large, timeout_s)
+            while True:
+                generations = [fence.generation for fence in fences]
+                try:
+                    decision = await self._commit_as_caller(OpenCommit(request, place, fences, timeout_s, large))
+                    break
+                except (LeaseLost, Unavailable, OutcomeUnknown) as error:
+                    if not await may_write_again(fences, generations, error):
+                        raise
+                    if isinstance(error, OutcomeUnknown) and (
+                        found := await self._committer.conclusion(error, place.write, request, timeout_s)
+                    ):
+                        decision = _accepted(found, request)
+                        break
             old, new = request.lineage, decision.lineage
             rewound = (old, new) if old and old != new else None
             if rewound and (call := current_call()):
@@ -136,38 +147,19 @@ class Sequencer:
         place.end(outcome if isinstance(outcome, Error) else None)
 
     def _cancel_ids(self, commit: OpenCommit) -> None:
-        for write in (sender.write for sender in commit.senders):
+        for write in (each.write for each in (commit, *commit.copies())):
             if write and not write.has_ended and (id := write.id) not in (b"", write.cancelled_id):
                 write.cancelled_id = id
                 self._unsettled.add(id)
 
-    async def _commit_through_outages(
-        self,
-        request: Request,
-        place: Place,
-        fences: Sequence[Fence],
-        large: LargeWrite | Untouched | None,
-        timeout_s: float,
-    ) -> Decision:
-        while True:
-            generations = [fence.generation for fence in fences]
-            try:
-                return await self._commit_as_caller(OpenCommit(request, place, fences, large), timeout_s)
-            except (LeaseLost, Unavailable, OutcomeUnknown) as error:
-                if not await may_write_again(fences, generations, error):
-                    raise
-                if isinstance(error, OutcomeUnknown) and (
-                    found := await self._committer.conclusion(error, place.write, request, timeout_s)
-                ):
-                    return _accepted(found, request)
-
-    async def _commit_as_caller(self, commit: OpenCommit, timeout_s: float) -> Decision:
+    async def _commit_as_caller(self, commit: OpenCommit) -> Decision:
         try:
             with commit:
-                outcome = await self._conclude(commit, commit.place, timeout_s)
+                await self._send(commit)
+                outcome = await self._conclude(commit, commit.place, commit.timeout_s)
         finally:
-            for sender in commit.senders:
-                if sender.loop is not asyncio.get_running_loop() and (write := sender.exposed_write()):
+            for copy in commit.copies():
+                if copy.loop is not commit.loop and (write := copy.exposed_write()):
                     enlist(write)
                     if write.may_land:
                         self._unsettled.add(write.id)
@@ -176,39 +168,40 @@ class Sequencer:
         return outcome
 
     async def _conclude(self, commit: OpenCommit, place: Place, timeout_s: float) -> Decision | Error:
-        """Sends it, unless another does. Only a sender that has not been replaced can say how it ended."""
-        while (outcome := commit.outcome) is None:
-            if (claim := commit.claim(place, timeout_s)) is None:
-                await asyncio.sleep(CHECK_S)
-                continue
-            try:
-                claim.end(_accepted(await self._send(claim), commit.request))
-            except Error as error:
-                claim.end(error)
-            finally:
-                claim.end(None)
-        return outcome
+        """Waits for its outcome, and takes it over whenever nobody is sending it."""
+        while isinstance(state := commit.state(), OpenCommit):
+            copy = state.taken_over(place, timeout_s)
+            await (self._send(copy) if copy else asyncio.sleep(CHECK_S))
+        return state
 
-    async def _send(self, claim: Claim) -> Decision:
-        request, timeout_s = claim.commit.request, claim.timeout_s
-        for earlier in takewhile(lambda sender: sender is not claim.sender, claim.commit.senders):
-            write = earlier.write
-            if write and write.id and (found := await self._conclusion_of(write, request, timeout_s)):
-                return found
-        await self._require_writable()
-        with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
-            await self.behind_earlier_calls(timeout_s)
-            if request.lineage:  # the one that it was planned in
-                return await self._committer.commit(request, claim)
-            return await self._commit_in_lineage(request, claim)
+    async def _send(self, commit: OpenCommit) -> None:
+        """Ends it, unless it is taken over meanwhile."""
+        request, timeout_s = commit.request, commit.timeout_s
+        try:
+            for earlier in commit.earlier:
+                write = earlier.write
+                if write and write.id and (found := await self._conclusion_of(write, request, timeout_s)):
+                    return commit.end(_accepted(found, request))
+            await self._require_writable()
+            with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
+                await self.behind_earlier_calls(timeout_s)
+                if request.lineage:  # the one that it was planned in
+                    decision = await self._committer.commit(request, commit)
+                else:
+                    decision = await self._commit_in_lineage(commit)
+            commit.end(_accepted(decision, request))
+        except Error as error:
+            commit.end(error)
+        finally:
+            commit.is_dropped = True
 
-    async def _commit_in_lineage(self, request: Request, claim: Claim) -> Decision:
+    async def _commit_in_lineage(self, commit: OpenCommit) -> Decision:
         """A refusal in another lineage than it was sent in may have come before the writes ahead of it."""
-        lineage, timeout_s = claim.place.lineage, claim.timeout_s
+        request, lineage, timeout_s = commit.request, commit.place.lineage, commit.timeout_s
         while True:
             tried = await lineage.to_send_in(self._client, self._log, timeout_s)
             try:
-                decision = await self._committer.commit(replace(request, lineage=tried), claim)
+                decision = await self._committer.commit(replace(request, lineage=tried), commit)
             except Conflict as conflict:
                 if not conflict.ends_call or await lineage.settle(self._client, self._log, timeout_s) == tried:
                     raise

@@ -240,14 +240,14 @@ def a_jobs_call_gives_up_by_the_ordinary_clock(proven_s, clock_state, since, now
 
 
 @plant(Committer, "commit", breaks=["failed by an outage"], needs=[*LONG_JOBS, "whole outage"], timeouts_s=[2])
-async def a_jobs_writes_stick_after_an_outage(commit, committer, request, claim):
+async def a_jobs_writes_stick_after_an_outage(commit, committer, request, sent):
     env = committer._env
-    if claim.commit.fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
-        left_s = env.patience(claim.timeout_s)
+    if sent.fences and (clock := current_clock()) and clock(env.now()).left_out_s > 1:
+        left_s = env.patience(sent.timeout_s)
         while left_s():
             await asyncio.sleep(left_s())
         raise Unavailable("It was never sent.")
-    return await commit(committer, request, claim)
+    return await commit(committer, request, sent)
 
 
 WATCHING = {
