@@ -1095,7 +1095,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | fixed |
 | [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | fixed |
 | [ahead-01](ahead-01-rival-of-a-round-without-a-spare.md) | a recovery that is ahead of the spares loses a write that is saved while it runs | fixed |
-| [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | open |
+| [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | fixed |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |
 | [aspen-01](aspen-01-write-passes-a-cancelled-one.md) | a write behind one that is just being cancelled passes its line | fixed |

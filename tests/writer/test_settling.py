@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from bucketlog import Error
+from bucketlog import Error, OutcomeUnknown, Unavailable
 from bucketlog.replica.log import Log
+from bucketlog.writer.settling import Settler
 from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
 BURST = 200
@@ -19,7 +20,7 @@ def world():
         yield world
 
 
-async def restarted_after_a_killed_burst(world, fault):
+async def restarted_after_a_killed_burst(world, fault, **options):
     a = await world.start("a", follow=False)
     await a.run(a.db.put("first", 1))  # or its lock would outlive a crash
     held = world.bucket.inject(fault, "PUT", "head", count=1)
@@ -27,7 +28,7 @@ async def restarted_after_a_killed_burst(world, fault):
         a.spawn(a.db.put(f"k/{n}", "old"))
     await held.reached()
     a.crash()
-    return await world.start("a", follow=False, max_staleness=0), held
+    return await world.start("a", follow=False, max_staleness=0, **options), held
 
 
 @pytest.mark.parametrize("fault", ["hold", "hold_reply"])
@@ -70,3 +71,18 @@ async def test_a_write_that_waits_for_a_pass_hears_that_its_database_has_closed(
     await a.db.close()
     with pytest.raises(Error, match="closed"):
         await writing
+
+
+@pytest.mark.parametrize("settling_s", [3, 6, 7, 8, 9])
+@virtual
+async def test_the_time_that_a_write_spends_settling_counts_against_its_timeout(world, monkeypatch, settling_s):
+    async def slowly_before_an_outage(settler, ids, real=Settler._settle):
+        await asyncio.gather(real(settler, ids), asyncio.sleep(settling_s))
+        world.bucket.inject("hold", "PUT")
+
+    a, _ = await restarted_after_a_killed_burst(world, "hold", timeout=10)
+    monkeypatch.setattr(Settler, "_settle", slowly_before_an_outage)
+    began_at = true_time()
+    with pytest.raises((Unavailable, OutcomeUnknown)):
+        await a.run(a.db.put("k/0", "new"))
+    assert 8 <= true_time() - began_at < 10.1

@@ -43,6 +43,8 @@ _LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
 
+BEHIND_EARLIER = "finish an earlier write, which must not land after this one"
+
 
 class Committer:
     """Gives each write its time limit, and keeps it behind its line and the writes that this checkout abandoned."""
@@ -67,43 +69,52 @@ class Committer:
 
     async def commit(self, request: Request, commit: OpenCommit) -> Decision:
         """Its last decision, which may be a refusal."""
-        place, fences, large, timeout_s = commit.place, commit.fences, commit.large, commit.timeout_s
+        place, fences, large, left_s = commit.place, commit.fences, commit.large, commit.timeout_s
         place.require_turn()
-        room, spent_s = None, 0.0
+        room = None
         self._under_way += 1
         try:
             if not place.number:  # one that goes again takes no room, since those behind it may have all
                 if place.is_linked:
                     if not place.may_open:
-                        spent_s = await self.wait_in_line(place, place.wait_to_open)
+                        left_s = await self._left_after(
+                            self.wait_in_line(place, place.wait_to_open, left_s), left_s, commit
+                        )
                     place.linger, place.on_passing = self._linger, self.writer.attend_to
                     place.open()
-                room = await self._take_room(place, large is None and self._is_large(request), timeout_s)
+                room = await self._take_room(place, large is None and self._is_large(request), commit.timeout_s)
             if self.is_closed:  # while it waited
                 raise Error(CLOSED)
             require_fences(fences)
-            began_at = self._env.work_time()
-            await self.settle_abandoned_writes(timeout_s)
-            timeout_s = max(timeout_s / 2, timeout_s - spent_s - (self._env.work_time() - began_at))
+            if self._settler.has_work():
+                left_s = await self._left_after(self._settler.settle_in_a_pass(left_s), left_s, commit)
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
             if isinstance(large, LargeWrite):
-                return await self._commit_prepared(request, commit, timeout_s, large)
-            return await self._commit(request, commit, timeout_s, large)
+                return await self._commit_prepared(request, commit, left_s, large)
+            return await self._commit(request, commit, left_s, large)
         finally:
             self._under_way -= 1
             if room:
                 room.release()
 
-    async def wait_in_line(self, place: Place, wait: Callable[[], Awaitable[None]]) -> float:
-        """Gives the time that it took. It goes on past the timeout only while the line or a transfer is moving."""
-        began_at = self._env.work_time()
+    async def _left_after(self, waiting: Awaitable[None], timeout_s: float, commit: OpenCommit) -> float:
+        """The time that a wait for earlier writes leaves it. None is sent when it would be time to withdraw it."""
+        left_s, is_moving = self._env.patience(timeout_s), self._is_moving(commit.place.line)
+        await waiting
+        if not left_s() or is_moving():  # it can have outlasted its timeout only by moving, or by a pause
+            return commit.timeout_s
+        if left_s() <= _withdrawal_s(commit.timeout_s):
+            raise self._client.nothing_written(BEHIND_EARLIER)
+        return left_s()
+
+    async def wait_in_line(self, place: Place, wait: Callable[[], Awaitable[None]], timeout_s: float) -> None:
+        """It goes on past the timeout only while the line or a transfer is moving."""
         try:
-            async with self._env.timeout(self._client.patience_s, unless=self._is_moving(place.line)):
+            async with self._env.timeout(timeout_s, unless=self._is_moving(place.line)):
                 await wait()
         except TimeoutError:
-            raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
-        return self._env.work_time() - began_at
+            raise self._client.nothing_written(BEHIND_EARLIER) from None
 
     def _is_moving(self, line: Line | None) -> Callable[[], bool]:
         """Gives whether it has moved since last asked, or a transfer has: a slow link may carry others' first."""
@@ -337,7 +348,7 @@ class Committer:
 
     async def _decide(self, write: Write, timeout_s: float, line: Line | None = None) -> Decision:
         """The last part of the time goes to withdrawing the write, which turns "unknown" into "not written"."""
-        withdrawal_s = min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)
+        withdrawal_s = _withdrawal_s(timeout_s)
         withdraw = partial(self._withdraw, write, withdrawal_s)
         is_moving = self._is_moving(line)
         write.timers.append(self._env.call_later(timeout_s - withdrawal_s, withdraw, unless=is_moving))
@@ -389,3 +400,7 @@ class Committer:
         self._unsettled.note_end(write)
         if is_interrupted and not self.is_closed:
             self._settler.settle_unasked(write)
+
+
+def _withdrawal_s(timeout_s: float) -> float:
+    return min(_LONGEST_WITHDRAWAL_S, timeout_s / 5)

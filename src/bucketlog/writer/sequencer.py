@@ -24,7 +24,7 @@ from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import run_all
 from bucketlog.writer.calls import Call, OpenCommit, current_call, current_place, earlier_runs, forget_if_closed
-from bucketlog.writer.commit import Committer
+from bucketlog.writer.commit import BEHIND_EARLIER, Committer
 from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
@@ -88,7 +88,7 @@ class Sequencer:
     async def reach_front(self, place: Place, timeout_s: float) -> None:
         """Afterwards the calls that were ahead of it have ended, and any write that may still land is noted."""
         await self.behind_earlier_calls(timeout_s)
-        await self._committer.wait_in_line(place, place.reach_front)
+        await self._committer.wait_in_line(place, place.reach_front, timeout_s)
 
     async def behind_earlier_calls(self, timeout_s: float) -> None:
         """Afterwards no call that the caller may have abandoned can land, unless it is in its line or noted."""
@@ -114,7 +114,7 @@ class Sequencer:
                 for call in stuck:
                     call.is_withdrawn = True
                 return await self.behind_earlier_calls(timeout_s)
-            raise self._client.nothing_written("finish an earlier write, which must not land after this one") from None
+            raise self._client.nothing_written(BEHIND_EARLIER) from None
 
     async def _overtake(self, calls: Sequence[Call], timeout_s: float) -> None:
         for call in calls:

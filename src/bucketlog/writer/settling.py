@@ -55,10 +55,15 @@ class Settler:
             ) from gone
         return decision
 
+    def has_work(self) -> bool:
+        return (self._pass is not None and not self._pass.done()) or self._unsettled.has_any()
+
     async def settle_abandoned(self, timeout_s: float) -> None:
         """Make sure that no write which was abandoned before now can land after the caller's next."""
-        if (self._pass is None or self._pass.done()) and not self._unsettled.has_any():
-            return
+        if self.has_work():
+            await self.settle_in_a_pass(timeout_s)
+
+    async def settle_in_a_pass(self, timeout_s: float) -> None:
         begun = self._begun  # a pass that has begun may lack some of the ids
         try:
             async with self._env.timeout(timeout_s, unless=self._client.headway().was_made):
