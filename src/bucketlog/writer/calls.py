@@ -28,7 +28,7 @@ from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import stands_still
-from bucketlog.writer.pending import Write
+from bucketlog.writer.pending import Write, numbers
 from bucketlog.writer.tracking import tracked_call
 
 _WITHDRAWN: Final = "Nothing was written. The write was interrupted, and has been withdrawn."
@@ -120,6 +120,7 @@ class OpenCommit:
     ) -> None:
         self.request, self.place, self.fences, self.timeout_s, self.large = request, place, fences, timeout_s, large
         self.call, self.tracked, self.loop = current_call(), tracked_call(), asyncio.get_running_loop()
+        self.number = next(numbers)  # a check of the disk that begins later serves it, whoever makes that
         self._task = asyncio.current_task()
         self._cancellations = self._task.cancelling() if self._task else 0  # a task may write as it cleans up
         # Its one entry is added with `setdefault`, which is atomic, so only one of two rivals ends it.

@@ -86,7 +86,7 @@ class Committer:
             if self.is_closed:  # while it waited
                 raise Error(CLOSED)
             require_fences(fences)
-            if self._settler.has_work():
+            if self._settler.has_work(commit.number):
                 left_s = await self._left_after(self._settler.settle_in_a_pass(left_s), left_s, commit)
             if fences:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])

@@ -1,6 +1,7 @@
 """Ends the doubt about writes that nobody is sending any more: it finds each in the log, or has it cancelled."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
@@ -55,8 +56,8 @@ class Settler:
             ) from gone
         return decision
 
-    def has_work(self) -> bool:
-        return (self._pass is not None and not self._pass.done()) or self._unsettled.has_any()
+    def has_work(self, since: float = math.inf) -> bool:
+        return (self._pass is not None and not self._pass.done()) or self._unsettled.has_any(since)
 
     async def settle_abandoned(self, timeout_s: float) -> None:
         """Make sure that no write which was abandoned before now can land after the caller's next."""

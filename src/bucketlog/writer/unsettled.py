@@ -1,6 +1,7 @@
 """The ids of a checkout's writes that may still land, kept on disk so that later writes can stay behind them."""
 
 import fcntl
+import math
 import os
 from collections.abc import Callable, Container
 from contextlib import suppress
@@ -13,7 +14,7 @@ from bucketlog.errors import DiskError
 from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, sync, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.write_state import Stage
-from bucketlog.writer.pending import Write
+from bucketlog.writer.pending import Write, numbers
 
 _NO_ID = bytes(ID_BYTES)
 _SERVED = ".served"
@@ -25,26 +26,42 @@ class UnsettledWrites:
     A write that another process has under way for a client counts too, until that process vouches for the client.
     """
 
+    _last_addition = object()  # by any of this process's databases
+
     def __init__(self, folder: Path) -> None:
         self.checkout_folder = folder
         self._folder = folder / "doubts"
         self._own: dict[bytes, None] = {}
         self._settled = folder / "settled"  # flags of those that other processes still have under way
         self.under_way = _UnderWay(folder / "sending")
+        self._empty_look: tuple[int, object] = (
+            0,
+            None,
+        )  # the number of the last that found none, and the addition before
 
     def add(self, id: bytes) -> bool:
         """False if the disk could not take it."""
         self._own[id] = None
         add_flag(self._folder, id.hex())
+        UnsettledWrites._last_addition = object()
         return os.access(self._folder / id.hex(), os.F_OK)
 
     def note_end(self, write: Write) -> None:
         if write.stage is Stage.UNKNOWN and not self.add(write.id):
             self.under_way.let_go()  # so that others take its id from there, as if this process had died
+            UnsettledWrites._last_addition = object()
         self.under_way.forget(write)
 
-    def has_any(self) -> bool:
-        return bool(self._own or self.ids())
+    def has_any(self, since: float = math.inf) -> bool:
+        """Of other processes' writes, it may overlook those that were abandoned after `since` was drawn from `numbers`."""
+        number, addition = self._empty_look
+        if not self._own and number > since and addition is self._last_addition:
+            return False
+        look = next(numbers), self._last_addition
+        if self._own or self.ids():
+            return True
+        self._empty_look = look
+        return False
 
     def ids(self, vouched: Container[bytes] = ()) -> list[bytes]:
         served = self.under_way.take_over(self.add)  # first, since another process that does so adds before it deletes

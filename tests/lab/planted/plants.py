@@ -594,7 +594,7 @@ def an_interruption_names_no_write(name_in, error, writes):
 
 
 @plant(UnsettledWrites, "has_any", breaks=["caller's order"], needs=["burst", "change of mind", "echoed posts"])
-def a_write_does_not_wait_for_an_abandoned_one(has_any, unsettled):
+def a_write_does_not_wait_for_an_abandoned_one(has_any, unsettled, since=None):
     return False
 
 
