@@ -30,7 +30,7 @@ from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
 from bucketlog.writer.naming import enlist, internal_writes, naming_writes
 from bucketlog.writer.order import CHECK_S, in_callers_order
-from bucketlog.writer.pending import Write
+from bucketlog.writer.pending import Write, numbers
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import refusal
 
@@ -51,6 +51,7 @@ class Sequencer:
         self._unsettled = unsettled
         self._log = log
         self._require_writable = require_writable
+        self._passed_check = 0  # its number, drawn as it began
 
     async def commit(
         self,
@@ -182,8 +183,11 @@ class Sequencer:
                 write = earlier.write
                 if write and write.id and (found := await self._conclusion_of(write, request, timeout_s)):
                     return commit.end(_accepted(found, request))
-            await self._require_writable()
             with await in_callers_order(self._client, self._unsettled.checkout_folder, timeout_s):
+                if self._passed_check < commit.number:
+                    number = next(numbers)
+                    await self._require_writable()
+                    self._passed_check = number
                 await self.behind_earlier_calls(timeout_s)
                 if request.lineage:  # the one that it was planned in
                     decision = await self._committer.commit(request, commit)
