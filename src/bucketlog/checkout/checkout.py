@@ -521,7 +521,7 @@ class Checkout:
         if clocks:
             borrowing_writes[write] = fences
         try:
-            with on_clock(slowest(clocks)), step(self.client, timeout_s) as timeout_s:
+            with on_clock(slowest(clocks)) if clocks else nullcontext(), step(self.client, timeout_s) as timeout_s:
                 if self._marks:
                     await self._after_marks(timeout_s)
                 saved = self._noted(await self._sequencer.commit(request, place, fences, timeout_s, large))

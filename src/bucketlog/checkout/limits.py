@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager, nullcontext
 from contextvars import ContextVar
 from functools import partial
 
@@ -34,13 +34,16 @@ def restart_timeout() -> None:
         losses.seconds = 0.0
 
 
-@contextmanager
-def step(client: BucketClient, timeout_s: float) -> Iterator[float]:
+def step(client: BucketClient, timeout_s: float) -> AbstractContextManager[float]:
     """Gives the timeout of one read or commit. Inside a job, an outage uses none up."""
     losses = _losses.get()
     if losses is None or losses.task is not asyncio.current_task() or current_clock():
-        yield timeout_s
-        return
+        return nullcontext(timeout_s)
+    return _shared_step(client, timeout_s, losses)
+
+
+@contextmanager
+def _shared_step(client: BucketClient, timeout_s: float, losses: _Losses) -> Iterator[float]:
     lost_s, began_at, failures, progress = losses.seconds, client.env.now(), client.failures, client.progress
     try:
         yield min(timeout_s, max(timeout_s - lost_s, _LEAST_STEP_S + 12 * client.distance_s))

@@ -71,7 +71,7 @@ class Committer:
         """Its last decision, which may be a refusal."""
         place, fences, large, left_s = commit.place, commit.fences, commit.large, commit.timeout_s
         place.require_turn()
-        room = None
+        room, is_large = None, self._is_large(request)
         self._under_way += 1
         try:
             if not place.number:  # one that goes again takes no room, since those behind it may have all
@@ -82,7 +82,7 @@ class Committer:
                         )
                     place.linger, place.on_passing = self._linger, self.writer.attend_to
                     place.open()
-                room = await self._take_room(place, large is None and self._is_large(request), commit.timeout_s)
+                room = await self._take_room(place, large is None and is_large, commit.timeout_s)
             if self.is_closed:  # while it waited
                 raise Error(CLOSED)
             require_fences(fences)
@@ -92,7 +92,9 @@ class Committer:
                 request = replace(request, fences=request.fences + [(fence.key, fence.generation) for fence in fences])
             if isinstance(large, LargeWrite):
                 return await self._commit_prepared(request, commit, left_s, large)
-            return await self._commit(request, commit, left_s, large)
+            return await self._commit(
+                request, commit, left_s, large, Route.FOREJUDGED if is_large or large else Route.PLAIN
+            )
         finally:
             self._under_way -= 1
             if room:
@@ -225,16 +227,15 @@ class Committer:
                 return decision
 
     async def _commit(
-        self, request: Request, commit: OpenCommit, timeout_s: float, untouched: Untouched | None
+        self, request: Request, commit: OpenCommit, timeout_s: float, untouched: Untouched | None, route: Route
     ) -> Decision:
         tuning, fences, preparations = self._env.tuning, commit.fences, 0
-        route = Route.FOREJUDGED if self._is_large(request) or untouched else Route.PLAIN
-        patched = PatchedAhead(tuning)
+        patched, size = PatchedAhead(tuning), request.writes.size()
         write: Write | None = None
         while True:
             commit.check()
             try:
-                if route is not Route.PLAIN or request.writes.size() >= tuning.attachment_bytes:
+                if route is not Route.PLAIN or size >= tuning.attachment_bytes:
                     at = await self._synced(timeout_s, may_be_outrun=not (write or preparations))
                     if request.lineage != at.lineage:
                         raise lineage_ended()
@@ -242,7 +243,7 @@ class Committer:
                     await self._sleep_until(packed.fetched_at)
                     if packed.large and not packed.request.forejudged:
                         await packed.large.advance(self._log, await self._synced(timeout_s))
-                elif in_series := await self._place_in_series(request.writes.size(), timeout_s):
+                elif size >= tuning.hefty_bytes and (in_series := await self._place_in_series(timeout_s)):
                     packed = await self._packer.attach(request, request.writes, in_series)
                 else:
                     packed = None
@@ -289,14 +290,14 @@ class Committer:
         with naming_writes(write):
             return await self.conclusion(doubt, write, request, timeout_s)
 
-    async def _place_in_series(self, size: int, timeout_s: float) -> Position | None:
-        """Where the log is, if this write and a recent round are both hefty. Each swap would upload them all again.
+    async def _place_in_series(self, timeout_s: float) -> Position | None:
+        """Where the log is, if a recent round is hefty, as this write is. Each swap would upload them all again.
 
         An attachment costs every machine a request instead. A counted fleet is short of those, and writes that share
         their rounds are uploaded only a few times.
         """
         tuning, replica = self._env.tuning, self._replica
-        if size < tuning.hefty_bytes or self._under_way > 1 or self.writer.is_behind:
+        if self._under_way > 1 or self.writer.is_behind:
             return None
         if self._env.now() - replica.known.confirmed_at > tuning.inline_recent_s / 4:
             try:

@@ -24,10 +24,11 @@ class CallLineage:
     """Made when a call begins, or `age_s` later. Any of the checkout's databases may settle it, on its own loop."""
 
     def __init__(self, client: BucketClient, local: LocalCopy, log: Log, age_s: float = 0.0) -> None:
-        seen = [header.position] if (header := log.replica.known.header) else []
+        held = header.position if (header := log.replica.known.header) else None
         with suppress(Error, OSError):  # the call will meet it again, and repair the copy
-            seen += [status.position] if (status := local.status()) else []
-        self._held = max(seen, key=lambda at: at.round).lineage if seen else b""
+            if (status := local.status()) and (held is None or status.position.round > held.round):
+                held = status.position
+        self._held = held.lineage if held else b""
         self._made_at, self._first_age_s = client.env.moment(), age_s
         self._dated_at = client.clock.time() if client.clock.is_settled else math.inf
         self._first_read = log.replica.requests.next_read()

@@ -29,6 +29,8 @@ class _Named:
 
     def add(self, write: WriteState, call: Call | None) -> None:
         self._writes.append((write, call))
+        if len(self._writes) <= _NAMED_WRITES:
+            return
         with suppress(IndexError):  # the block may be ending on another thread
             while len(self._writes) > _NAMED_WRITES and not ((oldest := self._writes[0][1]) and oldest.depth):
                 self._writes.popleft()

@@ -53,7 +53,7 @@ class UnsettledWrites:
         self.under_way.forget(write)
 
     def has_any(self, since: float = math.inf) -> bool:
-        """Of other processes' writes, it may overlook those that were abandoned after `since` was drawn from `numbers`."""
+        """It may overlook those that other processes abandoned after `since` was drawn from `numbers`."""
         number, addition = self._empty_look
         if not self._own and number > since and addition is self._last_addition:
             return False
