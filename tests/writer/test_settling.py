@@ -5,7 +5,10 @@ import asyncio
 import pytest
 
 from bucketlog import Error, OutcomeUnknown, Unavailable
+from bucketlog.local.disk import add_flag
+from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.replica.log import Log
+from bucketlog.writer.pending import numbers
 from bucketlog.writer.settling import Settler
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import true_time, virtual
@@ -86,3 +89,18 @@ async def test_the_time_that_a_write_spends_settling_counts_against_its_timeout(
     with pytest.raises((Unavailable, OutcomeUnknown)):
         await a.run(a.db.put("k/0", "new"))
     assert 8 <= true_time() - began_at < 10.1
+
+
+def test_a_look_that_found_nothing_serves_only_the_writes_that_were_called_before_it(tmp_path):
+    unsettled, called_before = UnsettledWrites(tmp_path), next(numbers)
+    assert not unsettled.has_any(called_before)
+    add_flag(tmp_path / "doubts", bytes(range(ID_BYTES)).hex())  # as by another process
+    assert not unsettled.has_any(called_before)
+    assert unsettled.has_any(next(numbers))
+
+
+def test_a_look_that_found_nothing_ends_when_another_database_of_the_process_abandons_a_write(tmp_path):
+    unsettled, called_before = UnsettledWrites(tmp_path), next(numbers)
+    assert not unsettled.has_any(called_before)
+    UnsettledWrites(tmp_path).add(bytes(range(ID_BYTES)))
+    assert unsettled.has_any(called_before)
