@@ -44,7 +44,7 @@ may note its write some turns after the next call has begun.
 `bucketlog-lab bench tasks --seconds 5` was run in six pairs, side by side. A commit took 3 to 16% less CPU in each pair. The medians were 0.72 ms before (0.52 to 0.95) and 0.64 after (0.47 to 0.83).
 The rate hardly changed: medians of 338 and 346 commits a second, and the new code had the lower rate in two pairs.
 
-`tests/writer/test_cost_of_a_put.py` counts only the product's own functions, without comprehensions, so that it gives 307 on each of Python 3.11 to 3.14.
+`tests/writer/test_cost_of_a_put.py` counts only the product's own functions, without comprehensions or the look for leases, so that it gives 309 on each of Python 3.11 to 3.14.
 
 ## What is left, and wrong guesses
 

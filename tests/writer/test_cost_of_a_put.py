@@ -8,11 +8,11 @@ from collections import Counter
 from contextlib import contextmanager
 
 import bucketlog
-from bucketlog.api import writes
+from bucketlog.api import ordering, writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
-MOST_CALLS = 338  # it makes 307
+MOST_CALLS = 340  # it makes 309
 TASKS, PUTS = 64, 5
 PRODUCT = os.path.dirname(bucketlog.__file__) + os.sep
 INLINED = "<listcomp>", "<dictcomp>", "<setcomp>"  # since Python 3.12
@@ -42,7 +42,9 @@ async def test_a_put_among_many_tasks_makes_few_calls(monkeypatch):
         for n in range(PUTS):
             await db.put(f"k/{task}/{n}", n)
 
-    monkeypatch.setattr(writes, "ambient_fences", lambda _: [])  # its cost depends on the leases of earlier tests
+    # What these two cost depends on the leases of earlier tests.
+    monkeypatch.setattr(writes, "ambient_fences", lambda _: [])
+    monkeypatch.setattr(ordering, "writers_clock", lambda _: None)
     with World() as world:
         db = (await world.start("laptop")).db
         await asyncio.gather(*map(put_all, range(TASKS)))  # which loads modules and fills caches
