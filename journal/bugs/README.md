@@ -1120,3 +1120,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [review-01](review-01-head-and-anchor-put-back.md) | a `head` that is put back together with its anchor takes a write | open |
 | [review-02](review-02-named-backup-of-a-live-store.md) | `recover --output-from` starts a second store beside the one that its backup names | fixed |
 | [review-03](review-03-takeover-under-a-standing-clock.md) | a lease that was taken over under a standing clock passes for one that ended in time | fixed |
+| [chase-01](chase-01-recovery-chases-a-live-store.md) | a recovery never ended if a move opened its place meanwhile | fixed |

@@ -338,6 +338,8 @@ class RecoverySurvey:
             if not is_settled:
                 await asyncio.sleep(settled_at - env.now())  # a later spare is reported only on another read of `head`
                 may_lead_on = True
+            elif may_lead_on:
+                await self.require_none_reopened()  # whose writers would lead it on for ever
         if unread_versions and not self.was_old_format:
             logger.warning("The old versions of head could not be read. But this store waits for every write's spare.")
         elif unread_versions:
