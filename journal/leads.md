@@ -102,3 +102,8 @@ The tester `aspen`, a model, suspects these in the line of writes.
 - If a job is pruned between `jobs.submit`'s last plan and its reading of the job, the call submits it again after it has left its line.
 - `jobs.retry` and `jobs.delete` hold up their line while they wait for a cancelled job to stop, which can use up the timeouts of later writes.
 - A far writer's transaction, which shared its key and its line with many others, was saved after 37 s with a timeout of 8 and no fault. Seen on a loaded machine, and not traced.
+
+The tester `dale`, a model, saw these in the confirmation of rounds.
+
+- If every read of the anchor gets a 503, each round waits it out anew. A put or a read on MinIO then takes 0.63 s against 0.07 before the shared checks, and a write with a timeout of 1 s never learns its outcome. The 503s were injected: this MinIO cuts short a ranged read of a rotted anchor, and answers 503 only to a whole read.
+- A task that waits for a check by another task of its own process, or for the mirror's sake, is not woken when that ends. It may wait the whole 0.3 s. Found by reading.

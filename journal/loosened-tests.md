@@ -154,7 +154,7 @@ No other model has checked those repairs.
 | The simulation's `clock jump` | A leap of the boot clock in any seed with expiry, so leases lost that fault too | It leaps again. An early expiry is excused only if the leap came in that record's life, and the seed has wrong dates at the bucket too. Seeds 0 to 239 pass. |
 | Two recoveries that fail | A failure at the swap. It had been moved to the trail. | Both have a twin that fails at the swap. The store stops, and the next recovery loses nothing. |
 | Expiry of held rounds, and `gc` under a wrong date | Anything off Amazon | They run at both places. Elsewhere the record must stay as long, and one test waits a `keep` more for it to go. |
-| `test_promise_2_turns_never_overlap_under_faults_and_pauses` | 16 turns in each seed. It asks that on average, and 8 in each. | A seed with fewer goes on until it has 16, so as many are compared. The floor on speed stays lower: 4 of 48 seeds missed the old one on 0.4.0, and 6 do now, with means of 19.8 and 18.9 turns. |
+| `test_promise_2_turns_never_overlap_under_faults_and_pauses` | 16 turns in each seed. It asks that on average, and 8 in each. | A seed with fewer goes on until it has 16, so as many are compared. Its floor on speed would usually have passed a loss of a tenth, so `test_rate_of_turns.py` asks a mean of 17.75 over 24 seeds. Nothing was lost: 120 new seeds gave means of 18.78 on 0.4.0, 18.78 before the shared checks and 18.83 with them, each within 0.3. |
 | The plant `an_interruption_names_no_write` | A bug in the product. It patched the simulation. | It patches the product. |
 | `doctor` on a `head` that was put back, a repeated upgrade, a former place with no `head` and an old key, and an interrupted write under `nest_asyncio` | They had been deleted or changed beside others | They are back, and pass. |
 

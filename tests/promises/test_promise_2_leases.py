@@ -1,12 +1,12 @@
 """Promise 2: one holder at a time, an error is never a free lease, and a holder stops before its TTL ends."""
 
 import asyncio
-from itertools import pairwise
 
 import pytest
-from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
+from lease_stage import TTL, checkout_of, heartbeats, open_names, take, timed, wait_for
+from lease_turns import count_turns_that_never_overlap
 
-from bucketlog import Conflict, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog import Conflict, LeaseHeld, LeaseLost, Unavailable
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
 from bucketlog.protocol.documents import build_request
@@ -213,42 +213,6 @@ async def test_promise_2_after_recover_nothing_is_granted_until_every_old_holder
         await c.run(claim(checkout_of(c), "job/1", TTL))
 
 
-def test_promise_2_turns_never_overlap_under_faults_and_pauses():
-    counts = [count_turns_that_never_overlap(seed) for seed in range(12)]
-    assert sum(counts) >= 16 * len(counts) and min(counts) >= 8  # about one seed in twelve has fewer than 16
-
-
-@virtual
-async def count_turns_that_never_overlap(seed):
-    with World(seed) as world:
-        nodes, turns = [await world.start(f"n{n}", timeout=4) for n in range(4)], {}
-        for kind in "slow_down", "lost_reply", "missing", "hang", "corrupt_body", "resent":
-            world.bucket.inject(kind, probability=0.04)
-        world.bucket.inject("late_write", "PUT", probability=0.04, seconds=4)
-
-        async def work(node):
-            while True:
-                try:
-                    async with node.db.lease("x", ttl=3, wait=5) as lease:
-                        for _ in range(node.env.random.randrange(1, 25)):
-                            lease.check()
-                            turns.setdefault(lease.generation, []).append(true_time())
-                            await asyncio.sleep(0.25)
-                except (LeaseHeld, LeaseLost, Unavailable, OutcomeUnknown):
-                    pass
-
-        sweep(nodes[0])
-        for node in nodes:
-            node.spawn(work(node))
-        for pauses in range(1, 81):
-            (node := world.bucket.random.choice(nodes)).pause()
-            await asyncio.sleep(world.bucket.random.uniform(0, 7))
-            node.resume()
-            if pauses == 40:
-                count = len(turns)
-            if pauses >= 40 and len(turns) > 15:  # a seed with few turns goes on, or it would prove little
-                break
-        assert len(turns) > 15
-        for earlier, later in pairwise(sorted(turns)):
-            assert turns[earlier][-1] < turns[later][0]
-        return count
+@pytest.mark.parametrize("seed", range(6))
+def test_promise_2_turns_never_overlap_under_faults_and_pauses(seed):
+    assert count_turns_that_never_overlap(seed) >= 10  # tests/leases/test_rate_of_turns.py holds their rate
