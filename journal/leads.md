@@ -107,3 +107,4 @@ The tester `dale`, a model, saw these in the confirmation of rounds.
 
 - If every read of the anchor gets a 503, each round waits it out anew. A put or a read on MinIO then takes 0.63 s against 0.07 before the shared checks, and a write with a timeout of 1 s never learns its outcome. The 503s were injected: this MinIO cuts short a ranged read of a rotted anchor, and answers 503 only to a whole read.
 - A task that waits for a check by another task of its own process, or for the mirror's sake, is not woken when that ends. It may wait the whole 0.3 s. Found by reading.
+- While reads under `lineages/` get 503s, `recover` advises `--without` for `lineages/recoveries/N`, and then for N+1, though neither exists. Seen once, and not traced.
