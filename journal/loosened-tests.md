@@ -146,7 +146,7 @@ No other model has checked those repairs.
 
 | Test | What it had stopped asking | Now |
 |---|---|---|
-| A `head` from before a collection | That it takes no write if the anchor is as old | **It fails:** [review-01](bugs/review-01-head-and-anchor-put-back.md) is open. |
+| A `head` from before a collection | That it takes no write if the anchor is as old | **It failed:** [review-01](bugs/review-01-head-and-anchor-put-back.md), fixed. |
 | Recoveries onto a backup | That a backup of a store that is live elsewhere stops them | **It failed** with `--output-from`: [review-02](bugs/review-02-named-backup-of-a-live-store.md), fixed. |
 | A takeover, and a release with no answer | That it is a loss if the takeover came first | **It failed** where both of the holder's clocks stood still: [review-03](bugs/review-03-takeover-under-a-standing-clock.md), fixed. |
 | Recoveries onto a backup | That no commit of the backup goes unasked | `test_named_backups.py` has four such tests, at an empty prefix. The chained and repeated disasters name a backup again, and the simulation's rescuer tries used places. |
@@ -171,3 +171,10 @@ These ask less, or something else, and stay.
 | A month of upkeep, and fourteen days of history | Day 15 need not be kept, or the last day is a minute early | That commit was seconds over 14 days old. |
 | `serve`'s bound on a holder's calls | A `get` goes first | Its values are over the limit, and are now refused at once unless something holds them up. |
 | Tests of the wait's "off" mode, of `write_ids`, and of forgetting a loss | Deleted | Those are gone. The limits for the wait are unchanged, and the handle's tests compare each answer with the records. |
+
+Another model, which wrote neither, checked two late changes.
+
+| Change | As strict as before? |
+|---|---|
+| The simulation records a runner's stop at a crash too ([line-02](bugs/line-02-crash-hides-a-stop-from-the-checker.md)) | Not quite, and rightly so, by reading. A runner that was told to stop and then crashes is now excused between the two, as one that returns always was. The span is recorded once, names only that process, and ends at the crash, from which it was already excused. A second start still needs a lapsed or returned lease. |
+| The last of thirty days is a minute early, in the test of fourteen days of history | Yes, to within a minute. It had asked for a commit 8 s older than is promised, and now asks for one 52 s younger. Its assertions are the same. A copy of its loop and reads fails if the history is cut by 2 minutes, an hour or a day, and passes if it is cut by 30 s. |

@@ -1117,7 +1117,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [aspen-05](aspen-05-served-read-between-two-writes.md) | a read between two writes of its key holds up a whole `serve` connection | open |
 | [line-01](line-01-wait-in-line-fails-a-job.md) | a write that waits in line could fail a job in an outage | fixed |
 | [line-02](line-02-crash-hides-a-stop-from-the-checker.md) | the simulation forgot that a runner had been stopped, if it then crashed | fixed |
-| [review-01](review-01-head-and-anchor-put-back.md) | a `head` that is put back together with its anchor takes a write | open |
+| [review-01](review-01-head-and-anchor-put-back.md) | a `head` that is put back together with its anchor takes a write | fixed |
 | [review-02](review-02-named-backup-of-a-live-store.md) | `recover --output-from` starts a second store beside the one that its backup names | fixed |
 | [review-03](review-03-takeover-under-a-standing-clock.md) | a lease that was taken over under a standing clock passes for one that ended in time | fixed |
 | [chase-01](chase-01-recovery-chases-a-live-store.md) | a recovery never ended if a move opened its place meanwhile | fixed |

@@ -35,5 +35,5 @@ and so did 265 of spares, takeovers and outages. It is not yet adopted: the rest
 a GET to most lone writes. It would only narrow the bug, since a collection that drops no history does not wait.
 
 Closed by [format 4](../format-4.md): an older `head` takes no write, `upgrade` refuses one that was put back, and it raises the anchor. The
-look for the spare, and the listing for an old round, are deleted with their GET. The test is
+look for the spare, and the listing for an old round, were deleted, and [review-01](review-01-head-and-anchor-put-back.md) brought them back. The test is
 `test_an_older_head_from_before_a_collection_that_stated_nothing_takes_no_write_and_no_upgrade`.

@@ -80,6 +80,28 @@ async def test_a_head_from_before_a_collection_takes_no_write_with_no_anchor(wor
     await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else writer)
 
 
+@pytest.mark.parametrize("is_at_a_fork", [False, True])
+@pytest.mark.parametrize("is_new_process", [False, True])
+@virtual
+async def test_a_head_that_is_put_back_with_its_anchor_takes_no_write(world, is_at_a_fork, is_new_process):
+    writer, head = await behind_two_collections(world, is_at_a_fork)
+    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    await require_no_write_on(world, head, await world.start("behind", follow=False) if is_new_process else writer)
+
+
+@virtual
+async def test_a_write_looks_for_the_spare_before_its_own_only_after_a_quiet_minute(world):
+    world.tuning = ON_REQUEST
+    (writer,), _ = await in_step(world, "writer")
+    await writer.db.put("k", 0)
+    for pause_s, expected in (50, 0), (50, 0), (70, 1), (0, 0):
+        await asyncio.sleep(pause_s)
+        looks = world.bucket.inject("slow_reply", "GET", seconds=0, when=lambda key: "/segments/" in key)
+        await writer.db.put("k", pause_s)
+        world.bucket.heal(looks)
+        assert looks.fired == expected
+
+
 async def behind_two_collections(world, is_at_a_fork):
     """Gives a checkout, and the `head` that it has seen."""
     world.tuning = ON_REQUEST

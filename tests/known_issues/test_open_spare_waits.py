@@ -1,18 +1,13 @@
 """Open bugs of the wait for spares."""
 
 import asyncio
-from contextlib import suppress
 
-import pytest
 from copies.places import recover_to
 from copies.test_head_from_before_a_collection import go_on
-from copies.test_heads_without_spares import behind_two_collections
 from copies.test_rival_rounds import in_step
-from open_bugs import expect, expect_no, open_bug
+from open_bugs import expect_no, open_bug
 
-from bucketlog import Diverged, OutcomeUnknown, Unavailable
-from bucketlog.protocol import names
-from bucketlog.protocol.places import FIRST_ANCHOR
+from bucketlog import Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
 
 
@@ -41,16 +36,3 @@ async def test_a_writer_that_is_killed_after_its_spare_on_a_head_that_was_put_ba
     assert b"second" in world.bucket.read("head")
     with expect_no(Diverged):
         await recover_to(ahead, None)
-
-
-@open_bug("review-01")
-@pytest.mark.parametrize("is_at_a_fork", [False, True])
-@pytest.mark.parametrize("is_new_process", [False, True])
-@virtual
-async def test_a_head_that_is_put_back_with_its_anchor_takes_no_write(world, is_at_a_fork, is_new_process):
-    behind, head = await behind_two_collections(world, is_at_a_fork)
-    world.bucket.write(names.HEAD, head)
-    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
-    writer = await world.start("behind", follow=False) if is_new_process else behind
-    with suppress(OutcomeUnknown, Unavailable):
-        expect(not await writer.db.put("owner", "second", if_absent=True), "two writers won one key")

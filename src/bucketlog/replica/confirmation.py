@@ -5,7 +5,8 @@ It takes three facts:
 1. **The round owns its spare.** That is named for the round before, so only one successor can have it. This shows up a
    server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
 2. **No rival lacks its spare.** The anchor shows that: it goes with the whole prefix, and says how far the log had come
-   at the last collection, move, upgrade or recovery.
+   at the last collection, move, upgrade or recovery. It may have been put back with `head`, so if an old round lacks
+   its spare, other traces of later rounds are looked for too.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
    `head` that is sent afterwards must still descend from the round.
@@ -50,13 +51,14 @@ from bucketlog.stored_log.anchor import (
 )
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, has_opened, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import take_back_if_erased
-from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival
+from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival, seems_absent, spare_of
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
 
 _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will probably store its spare
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
+_OLD_ROUND_S = 60.0  # a younger one's spare is not suspected of having been collected, so a busy log pays nothing
 _SLOWEST_BYTES_PER_S = 1000
 _START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
@@ -87,6 +89,7 @@ class Confirmer:
         self._folder = folder
         self._shared = SharedChecks(client.env, replica)
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
+        self._old_spare = ""  # of the round that it builds on, if that is old
         self._put_took_s = 0.0  # the last try to store a spare
 
     def must_wait_for(self, frame: Frame) -> bool:
@@ -116,6 +119,7 @@ class Confirmer:
 
     async def before_swap(self, head: Head) -> None:
         """Whoever made its last round may have died before securing it."""
+        self._old_spare = spare_of(head, head.frames[-1]) if head.frames and self._is_old(head.frames[-1]) else ""
         if not head.frames:
             return
         if self.must_wait_for(frame := head.frames[-1]):
@@ -193,8 +197,14 @@ class Confirmer:
         client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
         anchor = asyncio.create_task(read_anchor(client, at.store_id))
+        recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
+
+        async def search() -> None:
+            reached = await _answered(find_reached(client, at, await anchor))
+            await self._require_reached(reached, frame, key, etag, is_own, may_stop)
+
         try:
-            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role)):
+            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, search)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
             stated = await anchor
             if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
@@ -202,12 +212,20 @@ class Confirmer:
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-            reached = stated or await _answered(find_reached(client, at, None))
-            await self._require_reached(reached, frame, key, etag, is_own, may_stop)
+            if not stated or (recheck and await recheck):
+                await search()
+            else:
+                await self._require_reached(stated, frame, key, etag, is_own, may_stop)
         finally:
-            await stop(anchor)
+            await stop(recheck, anchor)
         if stated or role is not _Role.READER:
             self._secured = frame.chain
+
+    def _is_old(self, frame: Frame) -> bool:
+        """Its date may be wrong, so the time since this process first saw it counts too."""
+        known = self._replica.known
+        known_for_s = self._client.env.now() - known.advanced_at if frame.round <= known.round else 0.0
+        return max(self._client.time() - frame.time, known_for_s) > _OLD_ROUND_S
 
     async def _require_reached(
         self, reached: Reached, frame: Frame, spare: str, etag: str, is_own: bool, may_stop: bool
@@ -245,11 +263,18 @@ class Confirmer:
             )
 
     async def _claim_spare(
-        self, key: str, frame: Frame, checks: AsyncExitStack, makers_until: float, role: _Role
+        self,
+        key: str,
+        frame: Frame,
+        checks: AsyncExitStack,
+        makers_until: float,
+        role: _Role,
+        search: Callable[[], Awaitable[None]],
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
-        Any but the round's maker looks before it stores the spare.
+        Any but the round's maker looks before it stores the spare. For an old round it also awaits `search` first,
+        since the spare may have been collected, and storing it again would hide that.
         """
         client, store_id = self._client, self._replica.store_id
         gap_s, may_have_stored, throttles = _LOOK_GAP_S, False, 0
@@ -289,6 +314,8 @@ class Confirmer:
                 is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
             if is_ours is not None:
                 rival = b"" if is_ours else await read_rival(client, key, store_id, frame)
+            if rival is None and role is not _Role.MAKER and self._is_old(frame):
+                await search()
             may_store = is_absent = True
         if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))

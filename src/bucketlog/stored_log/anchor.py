@@ -110,7 +110,7 @@ async def last_stated_round(client: BucketClient, store_id: bytes, below: float)
 
 
 async def find_reached(client: BucketClient, at: Position, stated: Reached | None) -> Reached:
-    """By other traces of later rounds too: the anchor may be unreadable, and release 0.3.0 stated nothing in it."""
+    """By other traces of later rounds too: the anchor may be unreadable, or have been put back with `head`."""
     if stated and stated.round > at.round:
         return stated
     may_be_recovered = False  # or those are the rounds of a rehearsal at this place

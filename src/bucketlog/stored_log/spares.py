@@ -2,7 +2,7 @@
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
-from bucketlog.bucket.interface import Listed
+from bucketlog.bucket.interface import Listed, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMATS, Kind, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
@@ -15,6 +15,11 @@ async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame
     entry = await client.look_up(key)
     spares = (wrap(Kind.SEGMENT, store_id, frame.lineage, frame.data, format) for format in reversed(FORMATS))
     return isinstance(entry, Listed) and any(is_etag_of(spare, entry.etag) for spare in spares)
+
+
+async def seems_absent(client: BucketClient, key: str) -> bool:
+    """By one try, so it is only a reason to look further."""
+    return isinstance(reply := await client.get_start(key, 1), Unknown) and reply.may_be_missing
 
 
 async def read_rival(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bytes | None:
