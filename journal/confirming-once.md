@@ -36,6 +36,9 @@ The second run had no limit on the 503s that are waited out. The three changes w
   and a rotted spare must not stop the log. Hence the limit of four.
 - **"A higher round is a successor."** After a wait, that round may be a recovery's. The successor must name the round's chain.
 
+The new timing also showed an older fault. Writers that had left their posts with a stopped carrier replaced its FIFO only while the crowd was still large,
+and their own wait could shrink it. So each commit went on waiting 0.8 s. A second post now always replaces it.
+
 ## What still binds
 
 Reads are still at the limit of 5,500 a second, and 2,300 of them are checks. Three writers in ten are alone on their machines, and share nothing. Two ideas were not tried:

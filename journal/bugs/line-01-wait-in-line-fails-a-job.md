@@ -15,7 +15,8 @@ Cause: Such a task borrows the clocks of its process's jobs, but did so in two p
 
 Fix: A call that writes has one clock from its start to its end, set where the call begins. It is that of the jobs whose work it may be, whatever its fences say.
 
-Not changed: While the bucket works, the wait in line still counts against the timeout. A job avoids others' slow calls by writing from its own tasks, which have the job's line.
-Seed 280 showed that at 1da556a6: the rewind took 30 s, and the transaction gave up after 14 s, with a timeout of 5 s. The checker counts that as a failure by an outage.
+Later, at 1da556a6, seed 280 failed again: the rewind took 30 s on a working bucket, and the transaction gave up after 14. On a job's clock, a write now waits for as long as
+such a call is running, and has its whole timeout afterwards. In seed 150 a far runner's posts expired after the simulation's 2 s, and were sent again only after 5.
+A post is now sent again no later than it expires. The first guess there, that the wait for earlier writes had used its time, was wrong.
 
 Test: `test_a_write_that_may_be_a_jobs_waits_in_line_through_an_outage`, in `tests/jobs/test_job_outages.py`. Five of its eight cases failed.

@@ -8,6 +8,8 @@ from job_world import outcomes, start_runner, until
 from upkeep_helpers import recover
 
 from bucketlog import Error, JobDefinition, LeaseLost
+from bucketlog.api.database import checkout_of
+from bucketlog.checkout import Holds
 from bucketlog.job_clock import current_clock, on_clock
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
@@ -499,3 +501,25 @@ async def test_a_write_that_may_be_a_jobs_waits_in_line_through_an_outage(world,
     await fail_for(world, 40)
     await writing
     assert [type(it) for it in endings if isinstance(it, Exception)] == ([LeaseLost] if has_lost_a_lease else [])
+
+
+@virtual
+async def test_a_write_that_may_be_a_jobs_outwaits_a_long_call_ahead_of_it(world):
+    db, holder = (await world.start("director")).db, await world.start("holder", timeout=5)
+    has_started, is_written = asyncio.Event(), asyncio.Event()
+
+    async def job(_):
+        has_started.set()
+        await is_written.wait()
+
+    async def long_call():
+        with checkout_of(holder.db).begin_call(Holds.UNTIL_RETURN):
+            await asyncio.sleep(60)
+
+    await db.jobs.submit("job", "one")
+    holder.spawn(holder.db.work({"job": job}, ttl=TTL))
+    await has_started.wait()
+    ahead = holder.spawn(long_call())
+    assert await holder.spawn(holder.db.put("k", 1))
+    assert ahead.done()
+    is_written.set()

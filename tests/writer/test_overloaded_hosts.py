@@ -33,19 +33,19 @@ def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False, carr
 
 
 def test_one_whose_timers_run_late_looks_posts_and_claims_later_but_not_without_bound():
-    posts, looks, claims_at = wait_in_vain(Posting(Random(0)), 1, 0, 2)
-    late_posts, late_looks, late_claims_at = wait_in_vain(Posting(Random(0)), 1, 0, 2, late_s=0.06)
+    posts, looks, claims_at = wait_in_vain(Posting(Random(0), 60), 1, 0, 2)
+    late_posts, late_looks, late_claims_at = wait_in_vain(Posting(Random(0), 60), 1, 0, 2, late_s=0.06)
     assert len(late_looks) < len(looks) / 2 and late_posts[1] > posts[1] + 0.5 and late_claims_at > claims_at + 0.5
-    assert wait_in_vain(Posting(Random(0)), 1, 0, 5, late_s=0.5)[2] < claims_at + 2
+    assert wait_in_vain(Posting(Random(0), 60), 1, 0, 5, late_s=0.5)[2] < claims_at + 2
 
 
 def test_one_that_a_calm_round_has_missed_posts_again_however_late_its_timers_run():
-    usual_s = wait_in_vain(Posting(Random(0)), 1, 0, 2, is_missed=True)[0][1]
-    assert wait_in_vain(Posting(Random(0)), 1, 0, 2, late_s=0.06, is_missed=True)[0][1] < usual_s + 0.07
+    usual_s = wait_in_vain(Posting(Random(0), 60), 1, 0, 2, is_missed=True)[0][1]
+    assert wait_in_vain(Posting(Random(0), 60), 1, 0, 2, late_s=0.06, is_missed=True)[0][1] < usual_s + 0.07
 
 
 def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_again():
-    posting = Posting(Random(0))
+    posting = Posting(Random(0), 60)
     usual_s = wait_in_vain(posting, 200, 0, 0.8)[1][0]
     assert wait_in_vain(posting, 200, 10, 0.8)[1][0] > 2 * usual_s
     for began in range(20, 120, 10):
@@ -55,7 +55,7 @@ def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_ag
 
 def test_a_carrier_looks_more_often_unless_its_host_or_the_bucket_is_overloaded():
     def looks(**terms):
-        return len(wait_in_vain(Posting(Random(0)), 1400, 0, 0.8, **terms)[1])
+        return len(wait_in_vain(Posting(Random(0), 60), 1400, 0, 0.8, **terms)[1])
 
     assert 2 * looks() < looks(carried=15) <= 4 * looks()
     for load in {"advance_gap_s": 0.3}, {"slowdown": 1.5}:

@@ -17,6 +17,7 @@ from bucketlog.errors import (
     OutcomeUnknown,
     Unavailable,
 )
+from bucketlog.job_clock import current_clock
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Verdict, inline_writes
 from bucketlog.protocol.position import Position
@@ -104,7 +105,8 @@ class Committer:
         """The time that a wait for earlier writes leaves it. None is sent when it would be time to withdraw it."""
         left_s, is_moving = self._env.patience(timeout_s), self._is_moving(commit.place.line)
         await waiting
-        if not left_s() or is_moving():  # it can have outlasted its timeout only by moving, or by a pause
+        # It can have outlasted its timeout only by moving, or by a pause. A job must not fail for others' writes.
+        if not left_s() or is_moving() or current_clock():
             return commit.timeout_s
         if left_s() <= _withdrawal_s(commit.timeout_s):
             raise self._client.nothing_written(BEHIND_EARLIER)
@@ -121,11 +123,12 @@ class Committer:
     def _is_moving(self, line: Line | None) -> Callable[[], bool]:
         """Gives whether it has moved since last asked, or a transfer has: a slow link may carry others' first."""
         headway, moves = self._client.headway(lambda: self._decided), line and line.moves
+        jobs_line = line if current_clock() else None
 
         def is_moving() -> bool:
             nonlocal moves
             before, moves = moves, line and line.moves
-            return headway.was_made() or moves != before
+            return headway.was_made() or moves != before or bool(jobs_line and jobs_line.is_behind_a_long_call)
 
         return is_moving
 

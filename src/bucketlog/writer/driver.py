@@ -402,13 +402,13 @@ class Writer:
 
     def _outbox_for(self, writes: Sequence[Write], header: HeadHeader) -> Outbox | None:
         """None if their post must go by itself."""
-        if not (
-            shares_posts(header.combining.crowd) and (bulletin := self._replica.bulletin) and bulletin.has_neighbours
-        ):
+        if not ((bulletin := self._replica.bulletin) and bulletin.has_neighbours):
             return None
         outbox = Outbox(bulletin.outbox_path)
-        if any(write.sends > 1 for write in writes):
+        if any(write.sends > 1 for write in writes):  # even if the crowd has shrunk while they waited there
             outbox.replace()
+            return None
+        if not shares_posts(header.combining.crowd):
             return None
         # Only this process can check a fence as the request leaves, and it must not write by a neighbour's rights.
         is_plain = all(write.request and not (write.fences or write.is_large) for write in writes)

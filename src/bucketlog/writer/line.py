@@ -47,6 +47,11 @@ class Line:
             place = place.ahead
         return places[::-1]
 
+    @property
+    def is_behind_a_long_call(self) -> bool:
+        """One that is still running, and has time limits of its own."""
+        return any(front.holds is Holds.UNTIL_RETURN and not front.has_ended for front in self.places()[:1])
+
 
 class Place:
     """One call's place. With no `line` it has no order, and only keeps the call's lineage."""
@@ -54,7 +59,7 @@ class Place:
     ahead: "Place | None" = None
     behind: "Place | None" = None
     write: Write | None = None  # its latest
-    is_in_line = False
+    is_in_line = has_ended = False
     _was_followed = False
     stands_at: bytes | None = None  # for its writes
     _is_edit = is_behind_edit = False  # a call that joined as more than a commit or a submission, and may change a job
@@ -155,6 +160,7 @@ class Place:
 
     def end(self, error: BaseException | None) -> None:
         """As its call does."""
+        self.has_ended = True
         if error is None or isinstance(error, Conflict):
             if self.line and self.is_in_line and not self.ahead:
                 self.line.moves += 1

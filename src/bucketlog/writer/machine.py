@@ -75,7 +75,7 @@ class Machine:
         self.state, self._entered_at = State.IDLE, now
         self.following_since = math.inf  # a process that follows the log is likely to be there for the next ring
         self.leave_at = math.inf
-        self._posting = Posting(random)
+        self._posting = Posting(random, tuning.proposal_lifetime_s)
         self.lag = Lag(tuning)
         self._term: Term | None = None
         self._must_read = False  # before the next swap

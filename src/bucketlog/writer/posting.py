@@ -25,8 +25,9 @@ _SMALL_BYTES: Final = 2 << 10
 
 
 class Posting:
-    def __init__(self, random: Random) -> None:
+    def __init__(self, random: Random, lifetime_s: float) -> None:
         self._random = random
+        self._lifetime_s = lifetime_s  # of a post, after which no combiner takes it
         self.rank = random.random()  # its place in line, among those who might take over
         self._window_bytes: float = 4 * _LEAST_WINDOW_BYTES  # of undecided writes that it may post
         self.is_deputy = False  # and then it is first in line, and watches `head` closely
@@ -158,7 +159,9 @@ class Posting:
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
         gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
-        return max(self._paced_until - _HEAD_START_S, self._sent_at + gap_s, write.sent_at + resend_s)
+        return max(
+            self._paced_until - _HEAD_START_S, self._sent_at + gap_s, write.sent_at + min(resend_s, self._lifetime_s)
+        )
 
     def _overload_s(self, facts: Facts) -> float:
         """Its lateness, unless a round since its post shows that few are writing. They overload nothing."""
