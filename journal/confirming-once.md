@@ -28,7 +28,8 @@ The second run had no limit on the 503s that are waited out. The three changes w
 | PUTs of spares | 2,716 | 67 |
 | GETs a second | 6,344 | 5,542 |
 
-[Performance](../docs/performance.md) has real processes' figures.
+**Real processes gained far less.** On one host of 32 cores, `sustained` went from 1,066 commits a second (1,009 to 1,075) to 1,327 (1,177 to 1,564), with the rest of
+format 4's changes. A burst gained nothing. The guess was about 2,600.
 
 ## What was wrong at first
 
