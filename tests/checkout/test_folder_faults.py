@@ -11,8 +11,9 @@ import pytest
 from spare_helpers import roll_back_unnoticed
 from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
 
-from bucketlog import DiskError, Diverged, Error, JoinRefused
+from bucketlog import DiskError, Diverged, Error, JoinRefused, NotRestored
 from bucketlog.api.database import checkout_of
+from bucketlog.local.folder import read_membership
 from bucketlog.local.state_file import Change, StateFile
 from bucketlog.places.residence import Residence
 from bucketlog_lab.simulation import VirtualBucket, virtual
@@ -181,3 +182,22 @@ async def test_a_repair_does_not_replace_the_last_copy_of_writes_that_the_bucket
         with pytest.raises(Diverged):
             await (await world.start("b", follow=False)).db.get("lost/0000")
         assert log.read_bytes().startswith(data)
+
+
+@virtual
+async def test_a_note_of_its_store_with_any_bit_flipped_is_not_believed():
+    with World(tuning=ON_REQUEST) as world:
+        a, b, folder = await two_checkouts(world)
+        sound = (note := folder / "store.json").read_bytes()
+        for bit in range(8 * len(sound)):
+            note.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+            with pytest.raises(NotRestored, match="is damaged"):
+                await b.open()
+        await b.join()
+        assert await records(await b.open()) == await records(a.db)
+
+
+def test_an_older_releases_note_is_believed_unless_its_id_is_damaged(tmp_path):
+    for store_id, is_sound in ("0a" * 16, True), ("0!" * 16, False), ("0a0", False):
+        (tmp_path / "store.json").write_text(f'{{"url":"s3://b/p","store_id":"{store_id}","is_joining":false}}')
+        assert bool(read_membership(tmp_path)) is is_sound

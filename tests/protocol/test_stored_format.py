@@ -166,7 +166,7 @@ IN_JSON = {
     ),
     "claim": ledger.JobClaim(runner="r", capabilities="s", started_at=1.5, attempts=2, keep_days=3.5),
     "what a runner can do": Capabilities(jobs={"n": "q"}, queues=["u"]),
-    "store.json": Membership(url="u", store_id="s", is_joining=True),
+    "store.json": Membership(url="u", store_id="0a", is_joining=True),
     "inherited lease": parents.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
     "deadline file": notes.Stamp(boot_id="b", generation=1, warn_at=2.5, deadline=3.5),
 }

@@ -6,8 +6,11 @@ from collections.abc import Mapping
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
+from msgspec.structs import asdict, astuple
+from xxhash import xxh3_64_hexdigest
 
 from bucketlog.errors import DiskError, NotRestored
 from bucketlog.local.disk import Descriptor, disk_errors, entries, is_folder, replace_file, sync
@@ -23,9 +26,13 @@ _ASIDE = f"{FOLDER_NAME}.aside-"
 
 class Membership(msgspec.Struct, frozen=True, omit_defaults=True):
     url: str
-    store_id: str
+    store_id: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2})+$")]
     is_joining: bool  # until the first restore ends, files without a position are its downloads
     keep: tuple[str, ...] | None = None  # of a checkout on demand, for a restore that finds no state to say so
+
+
+class _Note(Membership, frozen=True, forbid_unknown_fields=True):
+    checksum: str | None = None  # of the rest. Releases before 0.5.0 wrote none
 
 
 def find_folder(start: str | os.PathLike[str], environ: Mapping[str, str] = os.environ, cwd: str = "") -> Path:
@@ -56,8 +63,8 @@ def open_folder(
     folder = find_folder(start, environ, cwd)
     if (membership := read_membership(folder)) is None:
         raise NotRestored(
-            f"A join or init in {folder.parent} has never finished. Run `bucketlog join URL` there, "
-            f"or remove {folder} if it was a mistake."
+            f"A join or init in {folder.parent} has never finished, or its {_NOTE_NAME} is damaged. "
+            f"Run `bucketlog join URL` there, or remove {folder} if it was a mistake."
         )
     require_owner(folder)
     keep_private(folder)
@@ -164,7 +171,8 @@ def keep_from_git(folder: Path) -> None:
 
 def read_membership(folder: Path) -> Membership | None:
     try:
-        return msgspec.json.decode((folder / _NOTE_NAME).read_bytes(), type=Membership)
+        *fields, checksum = astuple(msgspec.json.decode((folder / _NOTE_NAME).read_bytes(), type=_Note))
+        return Membership(*fields) if checksum in (None, _checksum(Membership(*fields))) else None
     except (FileNotFoundError, ValueError):
         return None
     except OSError as error:
@@ -173,7 +181,12 @@ def read_membership(folder: Path) -> Membership | None:
 
 def write_membership(folder: Path, membership: Membership, token: str) -> None:
     make_folder(folder)
+    note = _Note(**asdict(membership), checksum=_checksum(membership))
     try:
-        replace_file(folder / _NOTE_NAME, msgspec.json.encode(membership), token, durable=True)
+        replace_file(folder / _NOTE_NAME, msgspec.json.encode(note), token, durable=True)
     except OSError as error:
         raise DiskError(f"Cannot write to {folder}: {error}. Fix that, then run `bucketlog join` again.") from error
+
+
+def _checksum(membership: Membership) -> str:
+    return xxh3_64_hexdigest(msgspec.json.encode(membership))
