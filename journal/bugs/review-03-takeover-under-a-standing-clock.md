@@ -8,6 +8,9 @@ Showed: A machine was paused with both its clocks, and its lease was taken over.
 
 Cause: Past the deadline, any ending but a break was taken to have come after the block's.
 
-Fix: It is a loss if the log dates the ending over 2 s before the block's. That one is dated by the bucket's present date, less the time since. A takeover within those 2 s still passes, and a date that leaps ahead meanwhile can make a needless loss.
+Fix: It is a loss unless the holder's own release ended the grant, or the log dates the ending over 2 s after the block's. That one is dated by the bucket's present date, less the time since.
+A date that leaps ahead meanwhile can make a needless loss, and so can a takeover within about 4 s of the block's end, which takes a TTL of a few seconds.
 
-Test: `test_it_is_a_loss_if_the_lease_was_taken_over_while_the_holders_clock_stood`, in `tests/leases/test_unanswered_releases.py`.
+The first fix gave the dates' 2 s of error to the holder, and so let through a takeover just before the block's end. Doubt now counts against it.
+
+Test: `test_it_is_a_loss_if_it_was_taken_over_while_the_holders_clock_stood`, in `tests/leases/test_unanswered_releases.py`.

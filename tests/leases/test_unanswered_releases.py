@@ -107,10 +107,24 @@ def test_the_orphan_of_a_holder_that_exited_without_an_answer_asks_the_log(outco
     assert outcomes(main) == ["saved" if is_let_go else "refused"]
 
 
+@virtual
+async def test_a_release_that_landed_unanswered_is_no_loss_long_after_its_deadline():
+    with World() as world:
+        a, b = await world.start("a", timeout=2), (await world.start("b")).db
+        async with a.db.lease("x"):
+            spare = world.bucket.inject("hang", client="a", when=lambda key: "/segments/" in key)
+        world.bucket.inject("outage", client="a")
+        assert spare.fired and not await b.leases()
+        await asyncio.sleep(100)
+        world.bucket.heal()
+        await a.db.put("k", 1)
+
+
 @pytest.mark.parametrize("outage_s", [0, 100])
+@pytest.mark.parametrize("later_s", [0, 1, 5])
 @pytest.mark.parametrize("does_date_stand_too", [False, True])
 @virtual
-async def test_it_is_a_loss_if_the_lease_was_taken_over_while_the_holders_clock_stood(outage_s, does_date_stand_too):
+async def test_it_is_a_loss_if_it_was_taken_over_while_the_holders_clock_stood(outage_s, later_s, does_date_stand_too):
     with World() as world:
         a, b = await world.start("a", timeout=2), (await world.start("b")).db
         is_in, may_leave = asyncio.Event(), asyncio.Event()
@@ -127,7 +141,7 @@ async def test_it_is_a_loss_if_the_lease_was_taken_over_while_the_holders_clock_
         frozen_at = true_time()
         async with b.lease("x", wait=None):
             await b.put("site", "new")
-        await asyncio.sleep(5)
+        await asyncio.sleep(later_s)
         world.bucket.inject("outage", client="a")
         may_leave.set()
         a.machine.clock.wall_error_s = (frozen_at - true_time()) * does_date_stand_too

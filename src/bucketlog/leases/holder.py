@@ -236,7 +236,7 @@ class HeldLease:
             if grant and grant.token == self.grant.token:
                 return True
             is_broken, _ = await find_ending(checkout, view, self.grant, self.open_at_round)
-            return bool(is_broken)
+            return is_broken
         return False
 
     async def abandon(self) -> None:

@@ -17,7 +17,7 @@ from bucketlog.errors import Error, HistoryGone, Unavailable
 from bucketlog.leases.grants import JOB_LEASES, Grant, ends_by_break, read_grant
 from bucketlog.leases.notes import Stamp
 from bucketlog.local.view import LocalView
-from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.records import version_of
 
 _LOOK_S: Final = 0.01  # a write may wait on any loop, or in another process
@@ -52,27 +52,29 @@ class Release(Struct, frozen=True):
             decisions = [await checkout.outcome(id) for id in self.write_ids]
             return any(it and it.verdict is Verdict.COMMITTED for it in decisions) or None
         with suppress(HistoryGone):
-            is_broken, closed_at = await find_ending(checkout, view, self.grant, self.open_at_round)
-            # Nothing else ends a grant ahead of its deadline, unless the holder's clock has stood still.
-            return is_broken is False and not self._came_after(closed_at, checkout)
+            is_broken, frame = await find_ending(checkout, view, self.grant, self.open_at_round)
+            if frame and not is_broken:
+                own = frame.decisions_on(set(self.write_ids))
+                # The holder's clock may have stood still, so only the dates can put a takeover after the block.
+                return any(it.verdict is Verdict.COMMITTED for it in own) or self._came_before(frame.time, checkout)
         return False
 
-    def _came_after(self, date: float, checkout: Checkout) -> bool:
+    def _came_before(self, date: float, checkout: Checkout) -> bool:
         """It goes by the bucket's newest date, since a machine whose clocks have stood still doubts that one."""
         env, present = checkout.env, checkout.client.bucket.time() or checkout.client.time()
-        return self.stamp.boot_id == env.boot_id() and date + _DATES_ERROR_S < present - (env.now() - self.ended_at)
+        return self.stamp.boot_id != env.boot_id() or present - (env.now() - self.ended_at) + _DATES_ERROR_S < date
 
 
 async def find_ending(
     checkout: Checkout, view: LocalView, grant: Grant, open_at_round: int
-) -> tuple[bool | None, float]:
-    """Whether a grant that the view no longer shows was broken, and when it ended. None if the log does not say."""
+) -> tuple[bool, Frame | None]:
+    """Whether a grant that the view no longer shows was broken, and the round that ended it, if any says so."""
     async with aclosing(checkout.rounds(open_at_round, view.position.round)) as batches:
         async for frames in batches:  # a takeover may have followed the break
             for frame in frames:
                 if (is_broken := ends_by_break(await checkout.changes_in(frame), grant)) is not None:
-                    return is_broken, frame.time
-    return None, math.inf
+                    return is_broken, frame
+    return False, None
 
 
 class ReleaseWait:
