@@ -13,3 +13,7 @@ Fix: It is dated as any other round is.
 Cost: None.
 
 Test: `test_a_round_that_is_stored_long_after_it_was_built_counts_from_then` in `tests/maintenance/test_expiry.py`.
+
+
+It came back with [counted ages](../counted-ages.md), in 3 runs of 9, for another reason. A process stamped a commit only half a second after it saw it, or as it closed, so one that was killed
+just after its write began no count. A write is now stamped before it is reported, at most twice a second. The test is `test_a_write_is_counted_though_its_process_dies_at_once`.

@@ -337,3 +337,14 @@ def test_thinned_stamps_stay_few_and_err_only_towards_youth():
     for commit in range(1, len(times), 7):
         stored_by = next(stamp.uptime for stamp in kept if stamp.commit >= commit)
         assert 0 <= stored_by - times[commit] <= (now - times[commit]) / 50
+
+
+@for_weeks
+async def test_a_write_is_counted_though_its_process_dies_at_once():
+    with World(tuning=ON_REQUEST) as world:
+        await set_keeps(node := await world.start("a", follow=False), {"t/": "1h"})
+        await asyncio.sleep(5)
+        await node.db.put("t/a", 1)
+        node.crash()
+        await asyncio.sleep(1.1 * HOUR_S)
+        assert await expired(world) == 1

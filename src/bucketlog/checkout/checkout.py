@@ -142,7 +142,7 @@ class Checkout:
         self.local: LocalData = local
         self.poller: PollControl = log.poller
         self.clock = client.clock
-        self.stamps = Stamps(folder, env, local.identity)
+        self.stamps, self._write_stamped_at = Stamps(folder, env, local.identity), -math.inf
         self.rebuilder = Rebuilder(client, local, log.replica)
         self.fetching = Fetching(local, log, self.while_progressing, client.patience_s)
         self.changed, self.residence = log.replica.changed, log.replica.residence
@@ -253,7 +253,7 @@ class Checkout:
                 self.in_background(self.fetching.keep_moving_on())
 
     async def keep_stamping(self) -> None:
-        """It waits first, so that a stamp holds up no write or read."""
+        """It waits first, so that a stamp holds up no read."""
         while True:
             await asyncio.sleep(_STAMP_EVERY_S)
             if not self._stamp():
@@ -551,6 +551,9 @@ class Checkout:
         self._local.owed.add(saved.round, next(chains, b""))
         if self._local.owed.is_unnoted and self._may_be_read_before(saved.round):
             raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
+        if (now := self.env.now()) >= self._write_stamped_at + _STAMP_EVERY_S:  # the process may end at once
+            self._write_stamped_at = now
+            self._stamp()
         return saved
 
     def _may_be_read_before(self, round: int) -> bool:
