@@ -1121,3 +1121,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [review-02](review-02-named-backup-of-a-live-store.md) | `recover --output-from` starts a second store beside the one that its backup names | fixed |
 | [review-03](review-03-takeover-under-a-standing-clock.md) | a lease that was taken over under a standing clock passes for one that ended in time | fixed |
 | [chase-01](chase-01-recovery-chases-a-live-store.md) | a recovery never ended if a move opened its place meanwhile | fixed |
+| [review-04](review-04-young-head-and-anchor-put-back.md) | a young `head` that is put back with its anchor takes a write | open |
+| [note-01](note-01-damaged-note-of-the-store.md) | a damaged `store.json` ends in a traceback | fixed |

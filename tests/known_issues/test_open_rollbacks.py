@@ -1,0 +1,24 @@
+"""Open bugs in which a `head` that was put back takes a write."""
+
+from contextlib import suppress
+
+from copies.test_head_from_before_a_collection import go_on
+from copies.test_rival_rounds import in_step
+from open_bugs import expect, open_bug
+
+from bucketlog import Error
+from bucketlog.protocol import names
+from bucketlog.protocol.places import FIRST_ANCHOR
+from bucketlog_lab.simulation import virtual
+
+
+@open_bug("review-04")
+@virtual
+async def test_a_young_head_that_is_put_back_with_its_anchor_after_an_erasure_takes_no_write(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await go_on(ahead)
+    await ahead.db.gc(keep_history=0)
+    world.bucket.write(names.HEAD, head)
+    world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
+    with suppress(Error):
+        expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
