@@ -321,7 +321,7 @@ class AsyncJobLedger:
         changed = [id]
 
         def plan(view: LocalView) -> Request | None:
-            if request := changing(view, change, [id], checkout.clock.latest()):
+            if request := changing(view, change, [id], checkout.clock.latest(), checkout.env.author()):
                 changed.extend(jobs_changed_by(request))
             return request
 

@@ -60,6 +60,8 @@ class Job(Struct, frozen=True):
     after: list[str] = []  # the ids of its dependencies
     when: When = "done"
     reason: str | None = None  # why it is pending, or which dependency cancelled it
+    submitted_by: str | None = None  # an author. None for a schedule's job, and for one from before 0.5.0
+    cancelled_by: str | None = None  # None if a dependency or a rewind cancelled it
 
     @property
     def has_ended(self) -> bool:

@@ -200,7 +200,8 @@ def _describe(job: Job) -> Iterator[str]:
         "args": None if job.args is None else text.to_json(job.args).decode(),
         "queue": job.queue,
         "priority": job.priority,
-        "submitted": text.moment(job.submitted_at),
+        "submitted": text.moment(job.submitted_at) + f" by {job.submitted_by}" * bool(job.submitted_by),
+        "cancelled": job.cancelled_by and f"by {job.cancelled_by}",
         "due": job.due_at and text.moment(job.due_at),
         "commit": job.commit,
     }

@@ -62,8 +62,8 @@ class HoldsEdit:
     The two counts that many commits change at once are the exception: they are added to, within a bound.
     """
 
-    def __init__(self, view: LocalView, now: float) -> None:
-        self._view, self._now = view, now
+    def __init__(self, view: LocalView, now: float, author: str | None = None) -> None:
+        self._view, self._now, self.author = view, now, author
         self._assumed: dict[bytes, bytes | None] = {}
         self._changes: dict[bytes, bytes | None] = {}
         self._expect: dict[bytes, int | bytes] = {}

@@ -26,6 +26,7 @@ from bucketlog.protocol.records import Writes
 T = TypeVar("T")
 
 DAY_S: Final = 86_400.0
+_SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by"
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):
@@ -51,6 +52,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     delayed_at: float | None = None  # what `due_at` was counted from, unless that is `submitted_at`
     was_retried: bool = False  # by a person, after it had ended
     keep_days: float = DEFAULT_KEEP_DAYS  # that `keep_until` was worked out from
+    submitted_by: str | None = None
+    cancelled_by: str | None = None
 
     @property
     def lane(self) -> keys.Lane:
@@ -85,7 +88,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
             return job
         if state != "pending":
             return job.ended(state, now, keep_days)
-        job = replace(job, state=state, keep_until=None)
+        job = replace(job, state=state, keep_until=None, cancelled_by=None)
         return replace(job, excused=len(job.attempts), spared=0, was_retried=True) if move is Move.RETRY else job
 
     def depends_on(self, index: int, other: "JobRecord") -> bool:
@@ -183,7 +186,8 @@ class JobEntry(Struct, frozen=True):
         if attempts and state != "pending":
             queue, priority = queue or attempts[-1].queue, attempts[-1].priority if priority is None else priority
         terms = queue, priority, job.submitted_at, job.due_at if job.state == "pending" else None
-        return Job(self.id, job.name, args, state, *terms, commit, attempts, False, job.after, job.when, job.reason)
+        as_stored = {field: getattr(job, field) for field in _SHOWN_AS_STORED}
+        return Job(self.id, job.name, args, state, *terms, commit, attempts, **as_stored)
 
 
 def identity(record: bytes) -> bytes:

@@ -35,7 +35,7 @@ _BATCH_BYTES: Final = 4 << 20
 JobEdit = Callable[[HoldsEdit, JobEntry, float], Request | None]
 
 
-def cancellation(entry: JobEntry, now: float) -> Request | None:
+def cancellation(entry: JobEntry, now: float, by: str | None = None) -> Request | None:
     """A running job's grant is written again.
 
     That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
@@ -43,6 +43,7 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
     """
     if (stored := entry.moved(Move.CANCEL, now)) == entry.settled(now):
         return None
+    stored = replace(stored, cancelled_by=by)
     request = ledger.transition(entry, stored, f"cancel job {entry.id}")
     if not entry.is_held:
         return request
@@ -55,7 +56,7 @@ def cancellation(entry: JobEntry, now: float) -> Request | None:
 
 
 def cancel(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
-    if request := cancellation(entry, now):
+    if request := cancellation(entry, now, edit.author):
         edit.assume(entry.id, request)
         edit.drop_holds(entry.id, entry.stored)
     return request
@@ -88,9 +89,9 @@ def delete(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
     return Request(expect=entry.unchanged(), message=f"delete job {entry.id}")
 
 
-def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float) -> Request | None:
+def changing(view: LocalView, change: JobEdit, ids: Iterable[str], now: float, by: str | None = None) -> Request | None:
     """One commit for those of the jobs that are not as wanted already. None if all are."""
-    edit = HoldsEdit(view, now)
+    edit = HoldsEdit(view, now, by)
     requests = [change(edit, entry, now) for id in ids if (entry := ledger.load(view, id))]
     request = ledger.joined(Request(), *filter(None, requests), edit.request())
     return request if request.writes.keys else None
@@ -133,7 +134,9 @@ async def change_many(checkout: Checkout, change: JobEdit, selection: Selection,
 
     def plan(view: LocalView) -> Request | None:
         batch.clear()
-        return changing(view, if_still_selected, [entry.id for entry in left[:size]], clock.latest())
+        return changing(
+            view, if_still_selected, [entry.id for entry in left[:size]], clock.latest(), checkout.env.author()
+        )
 
     while left:
         size = len(left) if dry_run else _how_many_fit(left[:size])

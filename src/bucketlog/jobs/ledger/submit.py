@@ -57,7 +57,7 @@ def prepare(checkout: Checkout, submissions: Iterable[Submission]) -> NewJobs:
 
 def add_submission(checkout: Checkout, jobs: NewJobs, submission: Mapping[str, Any]) -> str:
     """Check it, and give its id."""
-    stored, id = _new_job(submission, checkout.clock), submission.get("id")
+    stored, id = _new_job(submission, checkout.clock, checkout.env.author()), submission.get("id")
     id = f"{stored.name}-{checkout.env.random.randbytes(8).hex()}" if id is None else require_id(id)
     if not _is_same(jobs.setdefault(id, stored), stored):
         raise InvalidInput(f"Two different jobs have the id {id!r}. Give each its own.")
@@ -208,7 +208,7 @@ async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:
     return await checkout.plan_in_line(lambda view: adding(view, jobs, checkout.clock.latest()), None)
 
 
-def _new_job(submission: Any, clock: Timekeeper) -> JobRecord:
+def _new_job(submission: Any, clock: Timekeeper, author: str) -> JobRecord:
     if not isinstance(submission, Mapping) or "name" not in submission or submission.keys() - _FIELDS:
         raise InvalidInput(f"A job to submit is an object with a name, and only these fields: {', '.join(_FIELDS)}.")
     queue, priority, delay = submission.get("queue"), submission.get("priority"), submission.get("delay", 0)
@@ -225,6 +225,7 @@ def _new_job(submission: Any, clock: Timekeeper) -> JobRecord:
         priority=priority,
         after=_dependencies(submission.get("after", ())),
         when=when,
+        submitted_by=author,
     )
     return job.delayed(clock.delays_begin(), _CLOCK_LAG_S + delay) if delay else job
 

@@ -70,6 +70,7 @@ def consequences(
     """The writes that submit a result's jobs, and tell the jobs which wait for this one that it is now `stored`."""
     edit = HoldsEdit(view, checkout.clock.latest())
     edit.assume(entry.id, ledger.transition(entry, stored, ""), may_have_ties)
+    jobs = {id: replace(job, submitted_by=stored.submitted_by) for id, job in jobs.items()}
     submit.add_to(edit, view, submit.dated_by_runner(checkout, jobs))
     request = edit.request(admits=admits)
     require_commit_size(len(request.writes.keys), request.writes.size())
