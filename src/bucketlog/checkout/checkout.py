@@ -90,6 +90,7 @@ class Health(NamedTuple):
     confirmed_at: float  # when the last request that confirmed it was sent
     head_requests: int
     slowdown: float  # above 1 while its polls show an outage or an overload
+    is_refused: bool  # its machine's last poll failed, or many of the recent ones
     pace_s: float  # between a machine's polls, by the store's budget
     is_behind: bool  # the log is busy, and its polls are late, as on a full link
     is_awake: bool
@@ -186,7 +187,8 @@ class Checkout:
         """Makes no request. Safe from any thread."""
         replica, known, poller, writer = self._replica, self._replica.known, self._poller, self._writer
         seen = known.header, known.head, known.etag, known.confirmed_at, replica.requests.count
-        pace = poller.schedule.slowdown, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
+        trouble = poller.schedule.slowdown, poller.schedule.failures.are_frequent
+        pace = *trouble, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
         polls = poller.is_awake, replica.is_damaged, poller.error
         has_role = writer is not None and writer.has_role
         written = known.swapped_round, writer.rounds.builder.sealer.last_keys if writer else ()

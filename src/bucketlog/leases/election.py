@@ -34,7 +34,9 @@ _LAST_SWEEPING_PLACE: Final = 8
 _REFRESH_S: Final = 1.4
 _CHECK_S: Final = 2.0  # two of these are most of the 5 s by which a dead holder's lease may outlast its TTL
 _BEACON_TRUST_S: Final = 3.2, 2 * _CHECK_S  # by rank, so that the first to stand in keeps most others from trying
+_GIVING_WAY_S: Final = 20.0  # by rank, while the bucket refuses polls
 _FEW_IN_LINE: Final = 50
+_FAILURES_TO_DOUBT_ITSELF: Final = 3
 _SEATED_RETRY_S: Final = 6.0
 _LONGEST_RETRY_S: Final = 60.0
 _TIMER_ERROR_S: Final = 0.01
@@ -78,7 +80,8 @@ class SweeperElection:
         self._retry = Retry(checkout.env)
         self._last_read: tuple[list[_Seat], str] = [], CREATE
         self.is_seated = False
-        self.leads_many = False  # it has the first seat, and many may be in line
+        self.seat_before_many: int | None = None  # which it has, counted from 0, if many may be in line
+        self.others_alive_at = 0.0  # by the bucket's clock, as the seats last showed
         self._has_skipped_reads = False
         self.was_failing = False  # just before its last check
         self.first_check_s = self._rank % 1 * _FIRST_CHECKS_S  # low ranks go first, so the rest find the seats taken
@@ -123,13 +126,19 @@ class SweeperElection:
         self._note_write()
         return min(left_s, _CHECK_S)
 
+    def give_way(self, silent_s: float) -> float:
+        """Like `skip_check`, while an overload may be what holds up the beacon. The first in line do not wait."""
+        left_s = _BEACON_TRUST_S[0] + self._rank % 1 * _GIVING_WAY_S - silent_s
+        return min(left_s, _CHECK_S) if left_s > _TIMER_ERROR_S else 0.0
+
     async def check(self) -> float:
         """Take, keep or give up a seat. Returns the seconds until the next check."""
         self.was_failing = self._retry.failures > 1
         if await self._update():
             self._retry.reset()
             return _REFRESH_S * self._env.random.uniform(0.8, 1.2) if self.is_seated else _CHECK_S
-        self.leads_many = False
+        if self._retry.failures >= _FAILURES_TO_DOUBT_ITSELF:
+            self.seat_before_many = None
         pause_s = self._retry.next_pause_s(0.5, _SEATED_RETRY_S if self.is_seated else _LONGEST_RETRY_S)
         return pause_s if self._place is None else max(pause_s, _CHECK_S)  # failures never quicken those in line
 
@@ -176,16 +185,16 @@ class SweeperElection:
         others = [s for s in seats if s.rank != self._rank and abs(now - s.refreshed_at) < _VACANT_AFTER_S]
         seats = _seated([*others, own])
         self._place = None if own in seats else _place(self._rank, seats[SEATS - 1].rank)
-        self.leads_many = own == seats[0] and len(seats) >= SEATS and _may_have_many_behind(seats[SEATS - 1].rank)
+        self.others_alive_at = max((seat.refreshed_at for seat in others), default=0.0)
         if own not in seats:
             if asked_at < self._still_since + _CHECK_S - _TIMER_ERROR_S:
-                self.is_seated = False
+                self.is_seated, self.seat_before_many = False, None
                 return True
             seats.append(own)
         if not isinstance(await self._write(seats, etag), Stored):
             return False
         self._note_write()
-        self.is_seated = True
+        self.is_seated, self.seat_before_many = True, seats.index(own) if _may_have_many_behind(seats) else None
         return True
 
     def _note_others(self, others: list[_Seat], own: _Seat, asked_at: float) -> None:
@@ -217,8 +226,12 @@ def _place(rank: float, last_seated_rank: float) -> float:
     return SEATS * rank / max(last_seated_rank, 1e-9) if rank < 1 else math.inf
 
 
-def _may_have_many_behind(last_seated_rank: float) -> bool:
-    return last_seated_rank >= 1 or last_seated_rank < SEATS / _FEW_IN_LINE
+def _may_have_many_behind(seats: Sequence[_Seat]) -> bool:
+    """The last seat alone will not do: any newcomer may have just filled it."""
+    ranks = [seat.rank for seat in seats[:SEATS]]
+    return (len(ranks) == SEATS and ranks[-1] >= 1) or any(
+        rank < place / _FEW_IN_LINE for place, rank in enumerate(ranks[1:], 2)
+    )
 
 
 def _seated(candidates: Sequence[_Seat]) -> list[_Seat]:

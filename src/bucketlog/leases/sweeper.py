@@ -94,14 +94,14 @@ class Sweeper:
                     await asyncio.sleep(step_s := min(check_in_s, _IDLE_LOOK_S if self.election.sweep_s else 5.0))
                     check_in_s -= step_s
                 else:
-                    check_in_s = self._skip_check() or await self.election.check()
+                    check_in_s = await self._check()
                     self._stood_aside |= self.election.stands_aside
         finally:
             await stop(self._watching, self._deleting, *self._expiring.values())
 
-    def _skip_check(self) -> float:
+    async def _check(self) -> float:
         is_bystander = self.election.stands_aside and not (self._awaited or self._is_parting)
-        return self.election.skip_check(beacon.age_s(self._checkout)) if is_bystander else 0.0
+        return await (beacon.check_if_silent(self._checkout, self.election) if is_bystander else self.election.check())
 
     async def finish(self, warn: Callable[[str], None]) -> None:
         """Returns once no holder seems dead, or one that has watched for longer is seen to go on. It needs `run`.

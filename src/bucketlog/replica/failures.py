@@ -37,6 +37,10 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
         return Failures(self.share * (1 - _POLL_WEIGHT))
 
     @property
+    def are_frequent(self) -> bool:
+        return self.in_a_row > 0 or self.share > _IGNORED_SHARE
+
+    @property
     def pace_factor(self) -> float:
         """It grows faster than retries add requests, so the more are refused, the fewer are sent."""
         return 1.0 if self.share <= _IGNORED_SHARE else (1 + _IGNORED_SHARE - self.share) ** -3

@@ -215,11 +215,11 @@ class VirtualBucket:
         self.bytes[method] += size
         return size / _S3_BYTES_PER_SECOND if self.profile == "s3" else 0.0
 
-    def admits(self, method: str, cost: int) -> bool:
+    def admits(self, request: Request, cost: int) -> bool:
         """A token bucket that holds one second's requests."""
         if self.profile != "s3":
             return True
-        kind, now = "read" if method in ("GET", "LIST") else "write", true_time()
+        kind, now = "read" if request.method in ("GET", "LIST") else "write", true_time()
         per_second = (_EXPRESS_PER_SECOND if self.is_directory else _S3_PER_SECOND)[kind]
         busy_until = max(self._busy_until[kind], now) + cost / per_second
         if busy_until > now + 1:
@@ -396,7 +396,7 @@ class BucketClient:
             bucket.on_request(self.name, method, key)
         fault = bucket.fault_for(self.name, method, key)
         kind, extra_s = (fault.kind, fault.seconds) if fault else ("", 0.0)
-        bucket.requests.append(Request(loop.true_time, self.name, method, key, kind))
+        bucket.requests.append(request := Request(loop.true_time, self.name, method, key, kind))
         one_way_s = (bucket.round_trip_s(method) + bucket.distances_s.get(self.name.partition(".")[0], 0.0)) / 2
         future: asyncio.Future[T | Unknown] = loop.create_future()
 
@@ -412,7 +412,7 @@ class BucketClient:
                 reply = REFUSALS[kind]
             elif kind == "html_200" and method != "GET":
                 reply = Unknown(Hint.FAILED, "200 that is not from S3", 200)
-            elif not bucket.admits(method, cost):
+            elif not bucket.admits(request, cost):
                 reply = REFUSALS["slow_down"]
             else:
                 reply = effect(kind)

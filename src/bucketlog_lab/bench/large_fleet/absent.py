@@ -29,16 +29,20 @@ def _share_of_polls(site: str, checkouts: int) -> float:
     return share_of_polls(checkouts, LINKS[site].round_trip_s if site in LINKS else 0.0, Tuning())
 
 
-def leave_markers(harness: BenchHarness, plan: Plan) -> None:
+def markers(share: float, now: float) -> list[str]:
     """So the census counts the whole fleet, and the product sets the pace that it would at full size."""
-    rng, expires, markers = random.Random(0), int(time.time() + MARKERS_LAST_S), []
+    rng, expires, keys = random.Random(0), int(now + MARKERS_LAST_S), []
     for site in FULL_SIZE.sizes:
         machines = FULL_SIZE.machines(site)
-        for machine in machines[round(plan.share * len(machines)) :]:
-            share = round(100 * _share_of_polls(site, len(machine)))
-            markers.append(f"{harness.url}/{MARKERS}{expires:012d}-{share}-{len(machine):04x}{rng.randbytes(6).hex()}")
+        for machine in machines[round(share * len(machines)) :]:
+            polls = round(100 * _share_of_polls(site, len(machine)))
+            keys.append(f"{MARKERS}{expires:012d}-{polls}-{len(machine):04x}{rng.randbytes(6).hex()}")
+    return keys
+
+
+def leave_markers(harness: BenchHarness, plan: Plan) -> None:
     with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as pool:
-        list(pool.map(lambda marker: harness.store.write(marker, b""), markers))
+        list(pool.map(lambda key: harness.store.write(f"{harness.url}/{key}", b""), markers(plan.share, time.time())))
 
 
 def full_count(budget: float | None) -> Polling:

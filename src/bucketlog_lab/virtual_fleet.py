@@ -1,0 +1,220 @@
+"""`bench large-fleet` in virtual time, where requests and waits do not depend on the host. It has no peak or batches.
+
+python -m bucketlog_lab.virtual_fleet [SHARE [SEED]]
+"""
+
+import asyncio
+import bisect
+import math
+import re
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from random import Random
+from typing import Final, NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
+
+from bucketlog import Error, RunningJob
+from bucketlog.api.database import checkout_of
+from bucketlog.leases import election
+from bucketlog.protocol.head import HeadBytes
+from bucketlog_lab.bench import dataset
+from bucketlog_lab.bench.large_fleet import absent
+from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STARTING_TOGETHER
+from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, FAR, LINKS, OFFICE, THROWAWAY
+from bucketlog_lab.simulation import VirtualBucket, run, true_time
+from bucketlog_lab.simulation.bucket import Request
+from bucketlog_lab.simulation.world import Node, World
+
+READS_PER_S: Final = 5500
+_RECORD_READS_PER_S: Final = 700  # that checkouts on demand make in `bench large-fleet`, and not here
+_COMMITS_PER_S: Final = 65  # with those of jobs
+_VALUE_BYTES: Final = 50  # so that the log grows by about 17 kB a second
+_STAND_INS: Final = 4
+_SEEDED_RECORDS: Final = 100_000
+_SERVING_S: Final = 3.0  # after it lists the inbox or the heartbeats, a checkout stands only for itself
+_KINDS: Final = re.compile("head$|watchers|segments|attachments|snapshots|parts|anchor|inbox|leases|census")
+
+
+class Read(NamedTuple):
+    time: float
+    site: str
+    kind: str
+    weight: float
+    is_refused: bool
+
+
+class _Bucket(VirtualBucket):
+    """Each read of the sample counts for all that it stands for. Over the limit, even a combiner is refused."""
+
+    def __init__(self, seed: int, share: float) -> None:
+        super().__init__(seed, profile="s3")
+        self.reads: list[Read] = []
+        self.is_weighing, self.taken_per_s = False, 0.0  # by others than the fleet
+        self._share, self._full_until = share, 0.0
+        self._listed_at: dict[str, float] = {}
+
+    def admits(self, request: Request, cost: int) -> bool:
+        if request.method not in ("GET", "LIST") or not self.is_weighing:
+            return super().admits(request, cost)
+        now, site = true_time(), request.client.partition("-")[0]
+        kind = found[0] if (found := _KINDS.search(request.key)) else "other"
+        if request.method == "LIST" and kind in ("inbox", "leases"):
+            self._listed_at[request.client] = now
+        is_serving = now < self._listed_at.get(request.client, -math.inf) + _SERVING_S
+        weight = 1.0 if is_serving else 0.0 if site == "rest" else 1 / self._share
+        if is_admitted := self._full_until <= now + 1:
+            left_per_s = READS_PER_S - _RECORD_READS_PER_S - self.taken_per_s
+            self._full_until = max(self._full_until, now) + weight / left_per_s
+        self.reads.append(Read(now, site, kind if request.method == "GET" else f"list {kind}", weight, not is_admitted))
+        return is_admitted
+
+
+class Spell(NamedTuple):
+    """What happened in a stretch of time, at full size."""
+
+    reads_per_s: Counter[str]  # by kind of object
+    refused_share: float
+    visible_p99_s: dict[str, float]  # by site, of the commits that were called in it
+
+
+class VirtualFleet:
+    """Use it in a `with` block. Laptops keep all that the commits write, and runners are idle."""
+
+    def __init__(self, share: float, seed: int = 0) -> None:
+        self.bucket = _Bucket(seed, share)
+        self.world = World(seed, bucket=self.bucket)
+        self.cold_starts_s: list[float] = []
+        self.runners: list[Node] = []
+        self._share, self._random = share, Random(seed)
+        self._line = mock.patch.object(election, "_FEW_IN_LINE", election._FEW_IN_LINE * share)
+        self._writers: dict[bool, list[Node]] = {True: [], False: []}  # by whether they are of the sample
+        self._shown: dict[Node, list[tuple[int, float]]] = {}
+        self._saved: list[tuple[float, int]] = []  # when each commit was called, and its number
+
+    def __enter__(self) -> "VirtualFleet":
+        self.world.__enter__()
+        self._line.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._line.stop()
+        self.world.__exit__()
+
+    async def start(self) -> None:
+        stand_ins = self._writers[False] = [await self.world.start(f"rest-{n}") for n in range(_STAND_INS)]
+        first = stand_ins[0]
+        records = {f"seeded/{n:06d}": self._random.randbytes(40).hex() for n in range(_SEEDED_RECORDS)}
+        await first.run(first.db.commit(put=records))
+        await first.run(first.db.snapshot(full=True))
+        count = replace(absent.full_count(None), counted_at=self.bucket.time())
+        await first.run(checkout_of(first.db).update(lambda view: count.replacing(view, "count the fleet")))
+        for key in absent.markers(self._share, self.bucket.time()):
+            self.bucket.write(key, b"")
+        for node in stand_ins:
+            node.spawn(self._follow(node, []))
+        first.spawn(first.db.work({"long": _work_for_ever}))
+        await first.run(first.db.jobs.submit("long"))
+        for site, size in FULL_SIZE.sizes.items():
+            await self._add(site, size)
+        self.cold_starts_s.clear()
+        first.spawn(self._keep_committing())
+        self.bucket.is_weighing = True
+
+    async def storm(self) -> None:
+        await self._add(THROWAWAY, STARTING_TOGETHER)
+
+    def spell(self, begins: float, ends: float) -> Spell:
+        """A commit that has not shown yet counts as showing now."""
+        reads, per_s = [read for read in self.bucket.reads if begins <= read.time < ends], Counter[str]()
+        for read in reads:
+            per_s[read.kind] += read.weight / (ends - begins)  # type: ignore[assignment]
+        refused_per_s = sum(read.weight for read in reads if read.is_refused) / (ends - begins)
+        waits_s: dict[str, list[float]] = {}
+        for node, shown in self._shown.items():
+            for called_at, commit in self._saved:
+                if shown and max(begins, shown[0][1]) <= called_at < ends:
+                    at = bisect.bisect_left(shown, (commit, 0.0))
+                    shown_at = shown[at][1] if at < len(shown) else true_time()
+                    waits_s.setdefault(node.name.partition("-")[0], []).append(shown_at - called_at)
+        return Spell(per_s, refused_per_s / per_s.total(), {site: _p99(each) for site, each in waits_s.items()})
+
+    async def _add(self, site: str, at_full_size: int) -> None:
+        size, starts = max(1, round(self._share * at_full_size)), []
+        for number in range(size):
+            machine = self.world.machine(f"{site}-{len(self.world.machines)}")
+            if number % CHECKOUTS_A_MACHINE.get(site, 1) == 0:
+                host = machine.with_cache()
+            else:
+                machine.beside(host)
+            self.bucket.distances_s[machine.name] = LINKS[site].round_trip_s if site in LINKS else 0.0
+            node = machine.new_node()
+            starts.append(node.spawn(self._start(node, site)))
+        await asyncio.gather(*starts)
+
+    async def _start(self, node: Node, site: str) -> None:
+        """From an empty disk to its first saved commit, as `throwaways` does it."""
+        began_at = true_time()
+        await node.join(**({} if site == CLOUD else {"on_demand": True, "keep": ["live/"] * (site in (OFFICE, FAR))}))
+        db = await node.open()
+        if site == THROWAWAY:
+            for suffix in "", ".absent", ".absent":
+                await db.get(f"seeded/{self._random.randrange(_SEEDED_RECORDS):06d}{suffix}")
+            await self._commit(node)
+            self.cold_starts_s.append(true_time() - began_at)
+        else:
+            self._writers[True].append(node)
+        node.spawn(self._follow(node, self._shown.setdefault(node, [])))
+        if site in (CLOUD, THROWAWAY):
+            self.runners.append(node)
+            node.spawn(db.work({"never": _work_for_ever}))
+
+    async def _follow(self, node: Node, shown: list[tuple[int, float]]) -> None:
+        async for position in node.db.follow():
+            shown.append((position.commit, true_time()))
+
+    async def _keep_committing(self) -> None:
+        while True:
+            await asyncio.sleep(self._random.expovariate(_COMMITS_PER_S))
+            node = self._random.choice(self._writers[self._random.random() < self._share])
+            node.spawn(self._commit(node))
+
+    async def _commit(self, node: Node) -> None:
+        keys, called_at = [f"live/{dataset.zipf_rank(self._random)}" for _ in range(3)], true_time()
+        with suppress(Error):
+            saved = await node.db.commit(put={key: self._random.randbytes(_VALUE_BYTES).hex() for key in keys})
+            self._saved.append((called_at, saved.commit))
+
+
+async def _work_for_ever(_: RunningJob) -> None:
+    await asyncio.Event().wait()
+
+
+def _p99(values: Sequence[float]) -> float:
+    return sorted(values)[len(values) * 99 // 100]
+
+
+async def _report(share: float, seed: int) -> None:
+    with VirtualFleet(share, seed) as fleet:
+        await fleet.start()
+        spells = []
+        for name, seconds in ("lead-in", 20), ("calm", 40), ("600 start", 20), ("others take 2,000", 20), ("after", 20):
+            spells.append((name, true_time(), true_time() + seconds))
+            fleet.bucket.taken_per_s = 2000 if name.startswith("others") else 0.0
+            await asyncio.gather(asyncio.sleep(seconds), *([fleet.storm()] if name == "600 start" else []))
+        await asyncio.sleep(5)
+        for name, begins, ends in spells:
+            per_s, refused_share, p99_s = fleet.spell(begins, ends)
+            print(f"{name}: {per_s.total():.0f} reads a second, {refused_share:.1%} refused")
+            print("  ", *(f"{kind} {rate:.0f}," for kind, rate in per_s.most_common(9)))
+            print("   visible p99:", *(f"{site} {seconds:.2f} s" for site, seconds in p99_s.items()))
+        log_bytes = HeadBytes(fleet.bucket.read("head") or b"").header.position.log_bytes
+        print(f"the log grew by {log_bytes / (true_time() - spells[0][1]) / 1000:.0f} kB a second")
+        print(f"the slowest start took {max(fleet.cold_starts_s):.1f} s", flush=True)
+
+
+if __name__ == "__main__":
+    run(_report(float(sys.argv[1]) if sys.argv[1:] else 0.02, int(sys.argv[2]) if sys.argv[2:] else 0))
