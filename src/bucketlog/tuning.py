@@ -26,6 +26,15 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     inline_max_bytes: int = 1 << 20  # up to this size
     replay_bias_bytes: int = 8 << 20  # a restore must save this much to be chosen over a replay
 
+    # Sections of `head`, in a store that has channels
+    sections_from_bytes_per_s: float = 2000.0  # they are written while the log is at least this fast,
+    section_quiet_s: float = 60.0  # and for this long after. One shrinks after as long
+    section_keep_s: float = 6.0  # of entries, at least
+    section_moved_s: float = 10.0  # how long its old place points to the new
+    section_least_bytes: int = 2 << 10
+    section_body_bytes: int = 4 << 10  # larger changes stay in their frame, if they are over a quarter of it
+    sections_most_bytes: int = 8 << 20
+
     # Leases
     first_reprieve_s: float = 11.0  # a new runner ends no job's lease sooner: a holder's request may hang for 8 s
     max_ttl_s: float = 300.0  # also the wait after `recover`, so all members of a store must have the same

@@ -44,6 +44,8 @@ class Kind(enum.IntEnum):
     BACKUP = 11
     CLOSED = 12
     ANSWER = 13
+    DIRECTORY = 14
+    PLACES = 15
 
 
 class Envelope(msgspec.Struct, frozen=True):
@@ -127,7 +129,7 @@ def unpack(data: bytes, type: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(data, type=type)
     except (msgspec.MsgspecError, ValueError, RecursionError) as error:
-        raise Corrupt(f"malformed {type.__name__}: {error}") from error
+        raise Corrupt(f"malformed {getattr(type, '__name__', 'value')}: {error}") from error
 
 
 class _Picked(msgspec.Struct, array_like=True, gc=False):

@@ -1,4 +1,4 @@
-"""`head`, the one object that orders anything: a header, the index, the newest frames (oldest first), and a trailer.
+"""`head`, the one object that orders anything: a header, any sections, the index, the newest frames, and a trailer.
 
 Byte n of the log lies at byte n - origin of the object. So a poll asks for everything from its own offset, and gets
 just the rounds that it lacks, with a trailer that stands in for the header. The origin moves now and then, to drop
@@ -25,7 +25,7 @@ from bucketlog.tuning import Tuning
 
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
-HEADER_ROOM: Final = 338  # for the longest header, in its envelope
+HEADER_ROOM: Final = 343  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
@@ -68,6 +68,7 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     origins: Origins | None  # None in an older format, whose `head` is always read whole
     attached_bytes: int = 0  # the index's, so that a poll shows when upkeep may be due
     mirror: MirrorInfo | None = None
+    index_at: int = 0  # the index's offset, if sections lie before it
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
@@ -83,11 +84,22 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
 
         A poll meets no envelope, so the checksum covers the format too.
         """
-        fields, seed = astuple(self)[1:], format
+        fields, seed = astuple(self)[1 : None if self.index_at else -1], format
         if format == 2:
             fields, seed = (astuple(self.combining)[:6], *fields[1:5]), 0
         payload, at = pack(fields), self.position
         return payload + xxh3_64_digest(at.store_id + at.chain + payload, seed) + bytes([len(payload)])
+
+
+class _Trailer(Struct, frozen=True, array_like=True, gc=False):
+    combining: CombinerInfo
+    pace_ms: int
+    history_round: int
+    frames_bytes: int
+    origins: Origins
+    attached_bytes: int
+    mirror: MirrorInfo | None
+    index_at: int = 0
 
 
 class Head(Struct, frozen=True):
@@ -101,6 +113,16 @@ class Head(Struct, frozen=True):
     origins: Origins | None = None  # unless everything fits with these, the object is laid out afresh
     format: int = FORMAT_VERSION  # in which it was found
     mirror: MirrorInfo | None = None
+    index_at: int = 0  # if it has sections,
+    sections: bytes = b""  # and all from `HEADER_ROOM` to there, if that was read
+
+    @property
+    def lacks_sections(self) -> bool:
+        """Only a round's builder and a mirror need them."""
+        return bool(self.index_at) and not self.sections
+
+    def without_sections(self) -> "Head":
+        return replace(self, origins=None, index_at=0, sections=b"") if self.index_at else self
 
     @property
     def names_spares_ahead(self) -> bool:
@@ -108,7 +130,7 @@ class Head(Struct, frozen=True):
         return self.format >= 3 and self.index.waits_for_spares
 
     def header(self) -> HeadHeader:
-        header = self._header(_front_bytes(pack(self.index)))
+        header = self._header(_front_bytes(pack(self.index), self.index_at))
         return header if self.format == FORMAT_VERSION else replace(header, origins=None)
 
     def _header(self, front_bytes: int) -> HeadHeader:
@@ -117,15 +139,17 @@ class Head(Struct, frozen=True):
         origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
         at, index = self.position, self.index
         layout = at.log_bytes - start, origins, index.attached_bytes
-        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror)
+        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror, self.index_at)
 
     def encode(self) -> bytes:
         """A copy of an older store must not pass for one that keeps this format's rules."""
         ids, index, format = (self.position.store_id, self.position.lineage), pack(self.index), max(3, self.format)
-        header = self._header(_front_bytes(index))
-        front = wrap(Kind.FRONT, *ids, pack(header), format) + wrap(Kind.INDEX, *ids, index, format)
+        header = self._header(_front_bytes(index, self.index_at))
+        front = [wrap(Kind.FRONT, *ids, pack(header), format), wrap(Kind.INDEX, *ids, index, format)]
+        if self.index_at:
+            front[1:1] = bytes(HEADER_ROOM - len(front[0])), self.sections or bytes(self.index_at - HEADER_ROOM)
         frames = (each.data for each in self.frames)
-        return b"".join([front.ljust(header.frames_at, b"\0"), *frames, header.trailer(format)])
+        return b"".join([*front, bytes(header.frames_at - sum(map(len, front))), *frames, header.trailer(format)])
 
     @property
     def recovered_end(self) -> Position | None:
@@ -160,8 +184,11 @@ class Head(Struct, frozen=True):
             starts[ref.key] = at = at - (ref.size - ENVELOPE_BYTES)
         return starts
 
-    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning) -> "Head":
-        """The head after one more round. Older rounds stay for as long as they fit above the origin."""
+    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning, index_at: int = 0) -> "Head":
+        """The head after one more round. Older rounds stay for as long as they fit above the origin.
+
+        It has no sections, but leaves room for them up to `index_at`.
+        """
         has_ended = self.combining.combiner and combining == CombinerInfo()
         if has_ended and self.header().frames_bytes > 8 * tuning.inline_min_bytes:  # the next racers all read it whole
             tuning = replace(tuning, inline_recent_s=0, inline_min_bytes=0)
@@ -179,7 +206,7 @@ class Head(Struct, frozen=True):
 
         uncollected = [old for old in self.frames if old.round > min(index.history_round, index.sealed_through)]
         *_, oldest = frame, *takewhile(is_needed, reversed(uncollected))
-        front_bytes = _front_bytes(pack(index))
+        front_bytes = _front_bytes(pack(index), index_at)
         highest = oldest.start - front_bytes - kept_bytes // 32  # which leaves the index room to grow
         step = max(least_step, (frame.log_bytes - oldest.start) * 3 // 4)
         origin, next_origin = self.origins or (frame.log_bytes, 0)
@@ -192,7 +219,9 @@ class Head(Struct, frozen=True):
             origin, next_origin = (next_origin, later) if least_step else (highest, highest)
         frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
         at = frame.position(self.position.store_id)
-        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), mirror=self.mirror)
+        return Head(
+            at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, index_at
+        )
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
@@ -223,7 +252,8 @@ class Head(Struct, frozen=True):
             hashes = (record_hash(key, value, draft.commit) for key, value in records if value)
             draft.digest = digest_bytes(int.from_bytes(draft.digest) + sum(hashes))
         frame = draft.frame(self.position, time, made_by, previous_delay_s)
-        return replace(self, mirror=None).then(frame, index, CombinerInfo(), tuning)  # its token is the old home's
+        head = replace(self.without_sections(), mirror=None)  # its token is the old home's
+        return head.then(frame, index, CombinerInfo(), tuning)
 
 
 def first_head(start: Position, home: Home | None = None) -> Head:
@@ -231,8 +261,8 @@ def first_head(start: Position, home: Home | None = None) -> Head:
     return Head(start, CombinerInfo(), [], index)
 
 
-def _front_bytes(packed_index: bytes) -> int:
-    return HEADER_ROOM + ENVELOPE_BYTES + len(packed_index)
+def _front_bytes(packed_index: bytes, index_at: int) -> int:
+    return (index_at or HEADER_ROOM) + ENVELOPE_BYTES + len(packed_index)
 
 
 class HeadBytes:
@@ -250,41 +280,50 @@ class HeadBytes:
 
             self.header = HeadHeader(old_position(self._front.payload), CombinerInfo(), 0, 0, 0, None)
 
+    @property
+    def _index_at(self) -> int:
+        return self.header.index_at or ENVELOPE_BYTES + len(self._front.payload)
+
     def whole(self) -> Head:
-        header, position, index_at = self.header, self.header.position, ENVELOPE_BYTES + len(self._front.payload)
-        if (format := self._front.version) == 1:
+        data, header, index_at, format = self._data, self.header, self._index_at, self._front.version
+        if format == 1:
             from bucketlog.protocol.format_1 import old_contents
 
-            head = Head(position, CombinerInfo(), *old_contents(self._front.payload, self._data[index_at:]), format=1)
+            head = Head(header.position, CombinerInfo(), *old_contents(self._front.payload, data[index_at:]), format=1)
             self.header = head.header()
-        else:
-            index, frames = self._contents(index_at)
-            head = Head(
-                position, header.combining, frames, index, header.pace_ms, header.origins, format, header.mirror
-            )
-        first_inline = head.frames[0].round if head.frames else position.round + 1
-        is_last = not head.frames or head.frames[-1].position(position.store_id) == position
-        if not (head.index.snapshots and is_last and head.index.history_round == self.header.history_round):
-            raise Corrupt("head's header, rounds and index do not agree")
-        if first_inline > head.index.sealed_through + 1:
-            raise Corrupt("head lacks rounds that no segment holds")
-        return head
+            return _checked(head, self.header)
+        stored = unpack(self._front.payload, HeadHeader)
+        end = (start := stored.frames_at) + stored.frames_bytes
+        if data[end:] != stored.trailer(format):
+            raise Corrupt("head's trailer is not that of its header")
+        frames = decode_frames(data[start:end]) if end > start else []
+        return _assembled(header, data[index_at:start], frames, format, data[HEADER_ROOM : header.index_at])
 
-    def without_frames(self) -> Head:
-        """Enough to tell what upkeep is due, and for nothing else."""
-        index = unwrap_first(Kind.INDEX, self._data[ENVELOPE_BYTES + len(self._front.payload) :])
+    def without_frames(self, index_bytes: bytes = b"") -> Head:
+        """Enough to tell what upkeep is due, and for nothing else. The index may come from another reply."""
+        index = unwrap_first(Kind.INDEX, index_bytes or self._data[self._index_at :])
+        if index.store_id != self.header.position.store_id:
+            raise Corrupt("the index belongs to another store")
         return Head(self.header.position, self.header.combining, [], _readable(index.payload))
 
-    def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
-        data, stored = self._data, unpack(self._front.payload, HeadHeader)
-        end = (start := stored.frames_at) + stored.frames_bytes
-        index = unwrap_first(Kind.INDEX, data[index_at:start])
-        padding = data[index_at + ENVELOPE_BYTES + len(index.payload) : start]
-        if index.store_id != self.header.position.store_id or padding.strip(b"\0"):
-            raise Corrupt("head has stray bytes before its rounds")
-        if data[end:] != stored.trailer(self._front.version):
-            raise Corrupt("head's trailer is not that of its header")
-        return _readable(index.payload), decode_frames(data[start:end]) if end > start else []
+
+def _assembled(header: HeadHeader, index_bytes: bytes, frames: list[Frame], format: int, sections: bytes) -> Head:
+    index = unwrap_first(Kind.INDEX, index_bytes)
+    if index.store_id != header.position.store_id or index_bytes[ENVELOPE_BYTES + len(index.payload) :].strip(b"\0"):
+        raise Corrupt("head has stray bytes before its rounds")
+    rest = header.pace_ms, header.origins, format, header.mirror, header.index_at, sections
+    return _checked(Head(header.position, header.combining, frames, _readable(index.payload), *rest), header)
+
+
+def _checked(head: Head, header: HeadHeader) -> Head:
+    position = head.position
+    first_inline = head.frames[0].round if head.frames else position.round + 1
+    is_last = not head.frames or head.frames[-1].position(position.store_id) == position
+    if not (head.index.snapshots and is_last and head.index.history_round == header.history_round):
+        raise Corrupt("head's header, rounds and index do not agree")
+    if first_inline > head.index.sealed_through + 1:
+        raise Corrupt("head lacks rounds that no segment holds")
+    return head
 
 
 def _readable(packed: bytes) -> Index:
@@ -299,13 +338,21 @@ class Tail:
         if not data or (end := len(data) - _TRAILER_END - data[-1]) < 0:
             raise Corrupt("head's trailer is cut short")
         self._data, self._start, self._end = data, object_size - len(data), end
-        self._fields = unpack(
-            data[end:-_TRAILER_END], tuple[CombinerInfo, int, int, int, Origins, int, MirrorInfo | None]
-        )
+        self._said = unpack(data[end:-_TRAILER_END], _Trailer)
+        self.index_at = self._said.index_at
+
+    def past_sections(self) -> tuple[HeadHeader, Head]:
+        """Raises `Corrupt` unless it has sections, and these bytes begin no later than its index."""
+        data, index_at, frames_at = self._data, self.index_at - self._start, self._end - self._said.frames_bytes
+        if not (self.index_at and 0 <= index_at < frames_at):
+            raise Corrupt("the reply does not hold head's index")
+        index_bytes, frames = data[index_at:frames_at], decode_frames(data[frames_at : self._end])
+        header = self._header(frames[-1].position(unwrap_first(Kind.INDEX, index_bytes).store_id))
+        return header, _assembled(header, index_bytes, frames, FORMAT_VERSION, b"")
 
     def offset_of(self, held: Position) -> int:
         """Where the rounds after that position begin. Raises `Corrupt` if they are not in the object."""
-        frames_bytes, (origin, _) = self._fields[3:5]
+        frames_bytes, (origin, _) = self._said.frames_bytes, self._said.origins
         if not 0 <= self._start + self._end - (offset := held.log_bytes - origin) <= frames_bytes or offset <= 0:
             raise Corrupt("head does not hold the rounds that the copy lacks")
         return offset
@@ -315,10 +362,12 @@ class Tail:
         if (at := self.offset_of(held) - self._start) < 0:
             return None
         frames = continuation(held, self._data[at : self._end])
-        header = HeadHeader(frames[-1].position(held.store_id) if frames else held, *self._fields)
-        if header.trailer() != self._data[self._end :]:
+        return self._header(frames[-1].position(held.store_id) if frames else held), frames
+
+    def _header(self, position: Position) -> HeadHeader:
+        if (header := HeadHeader(position, *astuple(self._said))).trailer() != self._data[self._end :]:
             raise Corrupt("head's trailer fails its checksum")
-        return header, frames
+        return header
 
 
 def continuation(held: Position, log: bytes) -> list[Frame]:

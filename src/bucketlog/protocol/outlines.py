@@ -8,7 +8,7 @@ from typing import Final
 from msgspec import Struct
 from xxhash import xxh3_128_intdigest
 
-from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
+from bucketlog.protocol.records import SYSTEM, Writes, is_setting, prefix_end
 
 FIRST_KEYS: Final = 10
 MOST_OUTLINED_KEYS: Final = 500  # by a filter in a note; a larger attachment holds its own
@@ -44,6 +44,7 @@ class AttachmentOutline(Struct, frozen=True, array_like=True):
     size: int  # of all its keys and values
     first: Writes  # the lowest users' keys, then the lowest system keys, with null for each value that is put
     index: bytes = b""  # a pointer to the index of its pages, if it has one
+    changes_settings: bool = True  # older formats do not say
 
     @property
     def unlisted(self) -> int:
@@ -57,7 +58,7 @@ class AttachmentOutline(Struct, frozen=True, array_like=True):
         first = [*_first(users), *_first(system)]
         values = [None if writes.values[writes.keys.index(key)] is None else b"null" for key in first]
         outline = Outline.of(users, most_prefixes=8, most_filtered=MOST_OUTLINED_KEYS)
-        return cls(outline, count, writes.size(), Writes(first, values), index)
+        return cls(outline, count, writes.size(), Writes(first, values), index, any(map(is_setting, system)))
 
 
 class SegmentOutline(Struct, frozen=True, array_like=True):

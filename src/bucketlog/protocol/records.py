@@ -10,6 +10,9 @@ from xxhash import xxh3_128_intdigest
 # No UTF-8 text holds the byte 0xFF, so leases and jobs keep their records beyond any user's key.
 SYSTEM: Final = b"\xff"
 END: Final = b"\xff\xff"  # above every key
+# The system records of jobs, leases and turns, which come and go all the time. The others are the store's settings.
+_WORK: Final = b"jobs/ lease-waiters/ leases/ right-of-way/ sweeper-beacon turn-renewals/ turns/"
+WORK_RECORDS: Final = tuple(SYSTEM + prefix for prefix in _WORK.split())
 DIGEST_MODULUS: Final = 1 << 128
 MAX_VALUE_BYTES: Final = 4 << 20
 MAX_NUMBER_BYTES: Final = 4300  # msgspec reads no longer integer, and counts its sign
@@ -89,6 +92,10 @@ def digest_bytes(total: int) -> bytes:
 def prefix_end(prefix: bytes) -> bytes:
     """The bound above the keys that start with `prefix`, given that text follows it."""
     return prefix + SYSTEM
+
+
+def is_setting(key: bytes) -> bool:
+    return key >= SYSTEM and not key.startswith(WORK_RECORDS)
 
 
 def shared_prefix(one: bytes, other: bytes) -> bytes:

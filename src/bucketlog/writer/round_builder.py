@@ -24,6 +24,7 @@ from bucketlog.writer.preparations import Preparations, Prepared
 from bucketlog.writer.read_ahead import ReadAhead
 from bucketlog.writer.right_of_way import RightOfWay
 from bucketlog.writer.sealing import Sealer
+from bucketlog.writer.section_keeper import SectionKeeper
 from bucketlog.writer.timing import is_calm
 
 _MOST_PROPOSALS = 2000
@@ -67,6 +68,7 @@ class RoundBuilder:
         self._offered: Sequence[Proposal] = ()
         self._rounds_waited: dict[bytes, int] = {}  # by writer, since it was last served
         self.sealer = Sealer(client)
+        self.sections = SectionKeeper(self._tuning)
 
     def select(self, proposals: Sequence[Proposal], floor: int) -> Agenda:
         """Those that are not ready, or do not fit, wait for a later round. Whoever has waited longest goes first."""
@@ -167,7 +169,9 @@ class RoundBuilder:
             tuning = replace(tuning, inline_max_bytes=int(batch_bytes))
             if head.origins and head.origins[1] - head.origins[0] > batch_bytes:  # its next move is too far off
                 head = replace(head, origins=None)
-        return head.then(frame, index, combining, tuning), payloads
+        layout = self.sections.after(head, frame, draft.changes, index, view)
+        head = head.then(frame, index, combining, tuning, layout.index_at)
+        return replace(head, sections=layout.encode(head.header())) if layout.index_at else head, payloads
 
     def read_ahead(self, post: Post) -> None:
         for entry in post.entries[:_MOST_AHEAD]:

@@ -1,0 +1,283 @@
+"""Keeps the sections of `head` from round to round: what each holds, and where it lies. There is no I/O here.
+
+A follower polls a fixed offset, so a section stays where it is while it fits. The frames lie behind all sections, and
+each change of their total size costs every other follower a request, so that size changes in large steps.
+
+No answer depends on any of this. A section that is misplaced, short or missing only sends its followers elsewhere.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
+from typing import Final, NamedTuple
+
+from msgspec import Struct
+
+from bucketlog.errors import Corrupt
+from bucketlog.protocol.channels import Channels
+from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, pack, unpack, unwrap_first, wrap
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadHeader
+from bucketlog.protocol.index import Index
+from bucketlog.protocol.records import Changes
+from bucketlog.protocol.sections import (
+    LABEL_BYTES,
+    MARK_BYTES,
+    RECENT_KEYS,
+    SECTION_HEADER_ROOM,
+    Row,
+    SectionHeader,
+    bodies_of,
+    directory_bytes,
+    entries_in,
+    entry_of,
+    read_directory,
+    stored_section,
+)
+from bucketlog.tuning import Tuning
+
+_FRONT_BYTES: Final = LABEL_BYTES + SECTION_HEADER_ROOM  # of a section, and all that stays where one has left
+_KEPT_POLLS: Final = 4
+_LONGEST_KEEP_S: Final = 60.0
+_MOST_ROUNDS_PER_S: Final = 32  # a faster log keeps fewer seconds
+_TICKS: Final = 6  # in the time for which entries are kept
+_MOST_FORMER_PLACES: Final = 3
+_NOTES_BYTES, _PLACE_BYTES = ENVELOPE_BYTES + 32 + 19 * (_TICKS + 3), 16 + 15 * _MOST_FORMER_PLACES  # at most
+
+Tick = tuple[int, float]  # a round, and its time
+FormerPlace = tuple[int, float]  # a header's offset, and until when it stays
+
+
+class _Notes(Struct, frozen=True, array_like=True):
+    """What only the next builder needs."""
+
+    busy_at: float
+    ticks: list[Tick]
+    places: list[tuple[int, float, tuple[FormerPlace, ...]]]  # as in `_Section`, in the directory's order
+
+
+class _Section(Struct, gc=False):
+    id: bytes
+    offset: int = 0  # of its header; 0 until it is placed
+    room: int = 0  # for entries
+    filled_at: float = 0.0  # when it last needed over a quarter of that
+    former: tuple[FormerPlace, ...] = ()
+    entries: bytes = b""
+    totals: tuple[int, ...] = (0,)  # its `channel_bytes` before each entry, oldest first, and then now
+    need: int = 0  # the size of the entries that it should hold
+
+    def after(self, entry: bytes, needed_rounds: int, most_rounds: int) -> "_Section":
+        totals = (*self.totals, self.totals[-1] + len(entry))[-most_rounds - 1 :]
+        need = totals[-1] - totals[max(0, len(totals) - 1 - needed_rounds)]
+        place = self.id, self.offset, self.room, self.filled_at, self.former
+        return _Section(*place, entry + self.entries, totals, need)
+
+    def trim(self) -> None:
+        """Older entries stay as far as they fit, since zeros would cost as much."""
+        self.totals = totals = self.totals[bisect_left(self.totals, self.totals[-1] - self.room) :]
+        self.entries = self.entries[: totals[-1] - totals[0]]
+
+    @property
+    def end(self) -> int:
+        return self.offset + SECTION_HEADER_ROOM + self.room
+
+    def spans(self) -> Iterator[tuple[int, int]]:
+        if self.offset:
+            yield self.offset - LABEL_BYTES, self.end
+        for offset, _ in self.former:
+            yield offset - LABEL_BYTES, offset + SECTION_HEADER_ROOM
+
+
+class Layout(NamedTuple):
+    """The sections of one version of `head`. It never changes, so a swap that fails leaves nothing to undo."""
+
+    sections: Sequence[_Section] = ()
+    ticks: Sequence[Tick] = ()
+    busy_at: float = 0.0
+    index_at: int = 0  # 0 if there are none
+
+    @classmethod
+    def inherited(cls, head: Head, channels: Channels, unchecked: Sequence[Frame], tuning: Tuning) -> "Layout":
+        """Raises `Corrupt` unless its entries are sound, and are what `unchecked`, which are its last frames, give."""
+        data, sections = bytes(HEADER_ROOM) + head.sections, []
+        rows = read_directory(head.sections).values()
+        notes = unpack(unwrap_first(Kind.PLACES, head.sections[directory_bytes(len(rows)) :]).payload, _Notes)
+        bodies = [bodies_of(frame, channels, tuning.section_body_bytes) for frame in reversed(unchecked)]
+        due = dict(zip(_ids(channels), zip(*bodies, strict=True), strict=False))
+        for row, (room, *place) in zip(rows, notes.places, strict=False):
+            header, entries = stored_section(data[row.offset : row.offset + SECTION_HEADER_ROOM + room], row.id)
+            found = list(entries_in(entries, row.id, head.position.chain[:MARK_BYTES], header.rounds))
+            if header.head.position != head.position or len(found) != header.rounds:
+                raise Corrupt("a section does not end at head's round")
+            if any(entry[1] != body for entry, body in zip(found, due.get(row.id, ()), strict=False)):
+                raise Corrupt("a section does not say what its rounds do")
+            totals = accumulate((size for *_, size in reversed(found)), initial=header.channel_bytes - header.size)
+            sections.append(_Section(row.id, row.offset, room, *place, entries, tuple(totals)))  # type: ignore[arg-type,call-arg]
+        return cls(sections, notes.ticks, notes.busy_at, head.index_at)
+
+    def then(
+        self,
+        frame: Frame,
+        changes: Changes | None,
+        channels: Channels,
+        index: Index,
+        pace_ms: int,
+        is_busy: bool,
+        tuning: Tuning,
+    ) -> "Layout":
+        """After one more round. A log that has been quiet for a while has none: everyone can afford all of it."""
+        now = frame.time
+        busy_at = now if is_busy else self.busy_at
+        if not (channels.scopes and (is_busy or (self.sections and now < busy_at + tuning.section_quiet_s))):
+            return Layout()
+        keep_s = min(_LONGEST_KEEP_S, max(tuning.section_keep_s, _KEPT_POLLS * pace_ms / 1000))
+        ticks = _ticked(self.ticks, frame, keep_s)
+        needed_rounds = min(frame.round + 1 - ticks[0][0], 1 + int(keep_s * _MOST_ROUNDS_PER_S))
+        since_snapshots = frame.round - index.snapshots[-2:][0].position.round
+        most_rounds, old = frame.round - index.history_round, {each.id: each for each in self.sections}
+        bodies = bodies_of(frame, channels, tuning.section_body_bytes, changes)
+        sections = [
+            (old.get(id) or _Section(id)).after(
+                entry_of(id, frame, body), since_snapshots if id == RECENT_KEYS else needed_rounds, most_rounds
+            )
+            for id, body in zip(_ids(channels), bodies, strict=True)
+        ]
+        end = _Placer(sections, now, tuning).place()
+        for section in sections:
+            section.trim()
+        ample = min(end + end // 4, max(end, tuning.sections_most_bytes))
+        is_kept = end <= self.index_at <= ample + ample // 4
+        return Layout(sections, ticks, busy_at, self.index_at if is_kept else ample)
+
+    def encode(self, header: HeadHeader) -> bytes:
+        """The bytes of `head` from `HEADER_ROOM` to its index."""
+        data, packed = bytearray(self.index_at), pack(header)
+        ids, seconds = (header.position.store_id, header.position.lineage), header.position.time - self.ticks[0][1]
+
+        def put(at: int, part: bytes) -> None:
+            data[at : at + len(part)] = part
+
+        rows = [Row(each.id, each.offset, int(each.need / max(1.0, seconds))) for each in self.sections]
+        notes = _Notes(self.busy_at, list(self.ticks), [(it.room, it.filled_at, it.former) for it in self.sections])
+        put(HEADER_ROOM, wrap(Kind.DIRECTORY, *ids, pack(rows)))
+        put(HEADER_ROOM + directory_bytes(len(rows)), wrap(Kind.PLACES, *ids, pack(notes)))
+        for each in self.sections:
+            own = SectionHeader(each.id, each.totals[-1], len(each.entries), len(each.totals) - 1, 0, header)
+            put(each.offset, own.encode(packed) + each.entries)
+            for offset, _ in each.former:
+                put(offset, SectionHeader(each.id, 0, 0, 0, each.offset, header).encode(packed))
+        return bytes(memoryview(data)[HEADER_ROOM:])
+
+
+def is_busy(head: Head, tuning: Tuning) -> bool:
+    """Whether the log comes so fast that some follower may soon do better with a section. A lone writer's never is."""
+    if not head.combining.combiner:
+        return False
+    since = head.position.time - tuning.inline_recent_s
+    start = next((frame.start for frame in head.frames if frame.time >= since), head.position.log_bytes)
+    return head.position.log_bytes - start >= tuning.sections_from_bytes_per_s * tuning.inline_recent_s
+
+
+def _ids(channels: Channels) -> list[bytes]:
+    return [*(scope.id for scope in channels.scopes), RECENT_KEYS]
+
+
+def _ticked(ticks: Sequence[Tick], frame: Frame, keep_s: float) -> Sequence[Tick]:
+    """The first is the newest that is at least that old, if any is."""
+    if not ticks or frame.time - ticks[-1][1] >= keep_s / _TICKS:
+        ticks = [*ticks[-_TICKS - 2 :], (frame.round, frame.time)]
+    return ticks[max(0, sum(time <= frame.time - keep_s for _, time in ticks) - 1) :]
+
+
+class _Placer:
+    """Gives one round's sections their rooms and offsets."""
+
+    def __init__(self, sections: list[_Section], now: float, tuning: Tuning) -> None:
+        self._sections, self._now, self._tuning = sections, now, tuning
+        count = len(sections)
+        self._start = HEADER_ROOM + directory_bytes(count) + _NOTES_BYTES + _PLACE_BYTES * count
+
+    def place(self) -> int:
+        """Gives where the last of them ends."""
+        sections = self._sections
+        for each in sections:
+            if each.former:
+                each.former = tuple(it for it in each.former if it[1] > self._now and self._is_clear(it[0]))
+            if not self._is_clear(each.offset):  # the directory has grown
+                each.offset = 0
+        rooms = self._rooms()
+        moving = [each for each, room in zip(sections, rooms, strict=True) if room > each.room or not each.offset]
+        for each in moving:
+            self._leave(each)
+        for each, room in zip(sections, rooms, strict=True):
+            each.room = room
+        if moving:
+            gaps = self._gaps()
+            for each in moving:
+                each.offset = _take(gaps, each.room)
+        else:
+            self._lower_last()
+        end = max(each.end for each in sections)
+        if end > self._tuning.sections_most_bytes and moving:  # the gaps have taken what was left
+            gaps = [[self._start, end]]
+            for each in sections:
+                each.offset, each.former = _take(gaps, each.room), ()
+            end = sections[-1].end
+        return max([end, *(offset + SECTION_HEADER_ROOM for each in sections for offset, _ in each.former)])
+
+    def _is_clear(self, offset: int) -> bool:
+        return offset - LABEL_BYTES >= self._start
+
+    def _rooms(self) -> list[int]:
+        tuning, rooms = self._tuning, []
+        for each in self._sections:
+            is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + tuning.section_quiet_s
+            if is_refitted or 4 * each.need > each.room:
+                each.filled_at = self._now
+            room = max(tuning.section_least_bytes, 2 * each.need) if is_refitted else each.room
+            rooms.append(room if each.need > each.room or not each.room else min(room, each.room))
+        rooms[-1] = min(rooms[-1], tuning.sections_most_bytes // 8)  # the recent keys'
+        budget = tuning.sections_most_bytes * 3 // 4 - self._start - _FRONT_BYTES * len(rooms)
+        if sum(rooms) > budget:  # the largest lose their oldest entries, and do not move for a little more room
+            level = _level(rooms, budget)
+            olds = (each.room for each in self._sections)
+            pairs = zip((min(room, level) for room in rooms), olds, strict=True)
+            rooms = [room if 2 * room > 3 * old else min(room, old) for room, old in pairs]
+        return rooms
+
+    def _leave(self, section: _Section) -> None:
+        if section.offset:
+            place = section.offset, self._now + self._tuning.section_moved_s
+            section.former, section.offset = (*section.former, place)[-_MOST_FORMER_PLACES:], 0
+
+    def _lower_last(self) -> None:
+        """Once a peak has passed, sections shrink where they lie, and the gaps between them are filled."""
+        last = max(self._sections, key=lambda each: each.offset)
+        is_sparse = 2 * (last.end - self._start) > 3 * sum(_FRONT_BYTES + each.room for each in self._sections)
+        if is_sparse and (offset := _take(self._gaps(), last.room)) < last.offset:
+            self._leave(last)
+            last.offset = offset
+
+    def _gaps(self) -> list[list[int]]:
+        gaps, at = [], self._start
+        for start, end in sorted(span for each in self._sections for span in each.spans()):
+            if start - at > _FRONT_BYTES:
+                gaps.append([at, start])
+            at = end
+        return [*gaps, [at, at]]
+
+
+def _take(gaps: list[list[int]], room: int) -> int:
+    """The offset for a header in the first gap that is large enough. The last has no end."""
+    gap = next((gap for gap in gaps if gap[1] - gap[0] >= _FRONT_BYTES + room), gaps[-1])
+    gap[0] += _FRONT_BYTES + room
+    return gap[0] - room - SECTION_HEADER_ROOM
+
+
+def _level(rooms: list[int], budget: int) -> int:
+    """The size to which the largest must be cut, for all to fit."""
+    for done, room in enumerate(sorted(rooms)):
+        if room * (len(rooms) - done) > budget:
+            return max(0, budget // (len(rooms) - done))
+        budget -= room
+    return max(rooms)

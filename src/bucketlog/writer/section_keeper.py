@@ -1,0 +1,45 @@
+"""Carries the sections of `head` into each round that this process builds."""
+
+from bucketlog.bucket.client import logger
+from bucketlog.errors import Corrupt
+from bucketlog.protocol.channels import Channels
+from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Index
+from bucketlog.protocol.records import Changes, State
+from bucketlog.protocol.section_layout import Layout, is_busy
+from bucketlog.tuning import Tuning
+
+_NONE = Layout()
+
+
+class SectionKeeper:
+    def __init__(self, tuning: Tuning) -> None:
+        self._tuning = tuning
+        self._layouts: dict[bytes, Layout] = {}  # by chain: those before and after the last round that it built
+
+    def can_follow(self, head: Head) -> bool:
+        return not head.lacks_sections or head.position.chain in self._layouts
+
+    def after(self, head: Head, frame: Frame, changes: Changes, index: Index, state: State) -> Layout:
+        """`state` is at `head`, so a change of the channels holds from the round after it."""
+        may_begin = int(frame.time) != int(head.position.time)  # a store with no channels looks once a second
+        if not (head.index_at or (may_begin and is_busy(head, self._tuning))):
+            self._layouts.clear()
+            return _NONE
+        channels = Channels.of(state)
+        before = self._layouts.get(head.position.chain) or self._inherited(head, channels)
+        after = before.then(frame, changes, channels, index, head.pace_ms, is_busy(head, self._tuning), self._tuning)
+        self._layouts = {head.position.chain: before, frame.chain: after}
+        return after
+
+    def _inherited(self, head: Head, channels: Channels) -> Layout:
+        """No digest shows that a builder filtered correctly, so each checks what it has not seen before."""
+        if not head.sections:
+            return _NONE
+        seen = (at + 1 for at, frame in enumerate(head.frames) if frame.chain in self._layouts)
+        try:
+            return Layout.inherited(head, channels, head.frames[max(seen, default=0) :], self._tuning)
+        except Corrupt as error:
+            logger.warning("The sections of round %d are begun again: %s.", head.position.round, error.problem)
+            return _NONE
