@@ -281,7 +281,7 @@ def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
     offsets = {id: row.offset for id, row in log.rows.items()}
     assert len(set(calm[100:])) == 1
     peak = [busy_round(log, 80).index_at for _ in range(20)]
-    assert peak[-1] > 3 * calm[-1] and len(set(peak)) <= 7
+    assert peak[-1] > 3 * calm[-1] and all(8 * new >= 9 * old - 8 for old, new in pairwise(sorted(set(peak))))
     moved = [id for id in offsets if log.rows[id].offset != offsets[id]]
     assert moved and all(
         read_section(log.head.encode()[offsets[id] :], id, log.head.position) == Moved(log.rows[id].offset)

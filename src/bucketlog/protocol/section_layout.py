@@ -31,6 +31,7 @@ from bucketlog.protocol.sections import (
     directory_bytes,
     entries_in,
     entry_of,
+    plain,
     read_directory,
     stored_section,
 )
@@ -60,7 +61,7 @@ class _Section(Struct, gc=False):
     id: bytes
     offset: int = 0  # of its header; 0 until it is placed
     room: int = 0  # for entries
-    filled_at: float = 0.0  # when it last needed over a quarter of that
+    filled_at: float = 0.0  # when it last needed over half of that
     former: tuple[FormerPlace, ...] = ()
     entries: bytes = b""
     totals: tuple[int, ...] = (0,)  # its `channel_bytes` before each entry, oldest first, and then now
@@ -109,7 +110,8 @@ class Layout(NamedTuple):
             found = list(entries_in(entries, row.id, head.position.chain[:MARK_BYTES], header.rounds))
             if header.head.position != head.position or len(found) != header.rounds:
                 raise Corrupt("a section does not end at head's round")
-            if any(entry[1] != body for entry, body in zip(found, due.get(row.id, ()), strict=False)):
+            pairs = zip((body for _, body, _ in found), due.get(row.id, ()), strict=False)
+            if any(stored != body and plain(stored) != plain(body) for stored, body in pairs):  # zstd may vary
                 raise Corrupt("a section does not say what its rounds do")
             totals = accumulate((size for *_, size in reversed(found)), initial=header.channel_bytes - header.size)
             sections.append(_Section(row.id, row.offset, room, *place, entries, tuple(totals)))  # type: ignore[arg-type,call-arg]
@@ -145,7 +147,7 @@ class Layout(NamedTuple):
         end = _Placer(sections, now, tuning).place()
         for section in sections:
             section.trim()
-        ample = min(end + end // 4, max(end, tuning.sections_most_bytes))
+        ample = min(end + end // 8, max(end, tuning.sections_most_bytes))
         is_kept = end <= self.index_at <= ample + ample // 4
         return Layout(sections, ticks, busy_at, self.index_at if is_kept else ample)
 
@@ -232,9 +234,9 @@ class _Placer:
         tuning, rooms = self._tuning, []
         for each in self._sections:
             is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + tuning.section_quiet_s
-            if is_refitted or 4 * each.need > each.room:
+            if is_refitted or 2 * each.need > each.room:
                 each.filled_at = self._now
-            room = max(tuning.section_least_bytes, 2 * each.need) if is_refitted else each.room
+            room = max(tuning.section_least_bytes, each.need * 3 // 2) if is_refitted else each.room
             rooms.append(room if each.need > each.room or not each.room else min(room, each.room))
         rooms[-1] = min(rooms[-1], tuning.sections_most_bytes // 8)  # the recent keys'
         budget = tuning.sections_most_bytes * 3 // 4 - self._start - _FRONT_BYTES * len(rooms)

@@ -24,6 +24,8 @@ from bucketlog.protocol.encoding import (
     ENVELOPE_BYTES,
     FORMAT_VERSION,
     Kind,
+    compress,
+    expand,
     pack,
     unpack,
     unwrap_first,
@@ -43,6 +45,8 @@ _FIELDS: Final = struct.Struct("<8sQIIIH")  # id, channel bytes, size, rounds, m
 SECTION_HEADER_ROOM: Final = _CHECKSUM_BYTES + _FIELDS.size + HEADER_ROOM - ENVELOPE_BYTES
 _SIZE_AT: Final = _CHECKSUM_BYTES + MARK_BYTES  # in an entry
 _LONG: Final = 255  # as an entry's size: four more bytes give it
+_LEAST_COMPRESSED_BYTES: Final = 200
+_COMPRESSED: Final = b"\x28"  # zstd's first byte
 _ROW_BYTES: Final = 21  # at most, in the directory
 
 
@@ -178,7 +182,7 @@ def read_section(data: bytes, id: bytes, held: Position, held_bytes: int | None 
     count, end, mark = min(header.rounds, at.round - held.round), start, at.chain[:MARK_BYTES]
     try:
         for previous, packed, size in entries_in(memoryview(data)[start:], id, mark, count):
-            body = unpack(packed, cast(type[Listed], Listed | InFrame | Hashed | _Reset)) if packed else None
+            body = unpack(plain(packed), cast(type[Listed], Listed | InFrame | Hashed | _Reset)) if packed else None
             if isinstance(body, _Reset):
                 return Lacking.HEAD
             rounds.append(ThinRound(at.round - len(rounds), mark, previous, body))
@@ -302,7 +306,7 @@ def bodies_of(frame: Frame, channels: Channels, most_bytes: int, changes: Change
     keys, values, versions = changes.keys, changes.values, changes.versions
     notes: list[tuple[int, Note]] = frame.commit_notes() if frame.has_attachments else []
     attached = [Attached(commit, note.attachment, note.outline) for commit, note in notes if note.attachment]
-    most_bytes = max(most_bytes, frame.size // 4)  # or a crowd's round would send a team's laptops to the whole of it
+    most_bytes = max(most_bytes, frame.expanded_bytes // 4)  # or every laptop would fetch all of a crowd's round
     bodies, packed = [], dict[tuple[int, ...], bytes]()  # a shared prefix gives many scopes the same
     for scope, places in zip(channels.scopes, channels.route(keys), strict=True):
         reaching = [each for each in attached if scope.is_reached_by(each.outline)] if attached else attached
@@ -313,10 +317,14 @@ def bodies_of(frame: Frame, channels: Channels, most_bytes: int, changes: Change
             own = Changes([keys[at] for at in places], [values[at] for at in places], [versions[at] for at in places])
             if len(body := pack(Listed(frame.commit, own, reaching))) > most_bytes:
                 body = pack(InFrame(frame.start, frame.size))
-            packed[what] = body
+            packed[what] = body = min(body, compress(body), key=len) if len(body) >= _LEAST_COMPRESSED_BYTES else body
         bodies.append(body)
     hashes = b"".join([key_hash(key) for key in dict.fromkeys(keys)])
     return [*bodies, pack(Hashed(frame.start, frame.size, hashes, attached))]
+
+
+def plain(body: bytes) -> bytes:
+    return expand(body) if body.startswith(_COMPRESSED) else body
 
 
 def entry_of(id: bytes, frame: Frame, body: bytes) -> bytes:
