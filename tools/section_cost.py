@@ -74,7 +74,8 @@ def measure(name: str, rates: list[int], settings: Settings) -> None:
         if at.round == len(rates) * ROUNDS_PER_S * 2 // 3:
             first, costs, sizes, shifts, hops = head, [], [], 0, 0
     line = f"{name:24} {1000 * statistics.mean(costs):6.3f} ms a round; head {statistics.mean(sizes) / 1000:5.0f} kB"
-    line += f" (at most {max(sizes) / 1000:.0f}); log {per_s(first, head, head.position.log_bytes - first.position.log_bytes)}"
+    logged = head.position.log_bytes - first.position.log_bytes
+    line += f" (at most {max(sizes) / 1000:.0f}); log {per_s(first, head, logged)}"
     if head.index_at:
         line += f"; {hops} sections moved, and the frames {shifts} times"
         scopes = [
@@ -85,7 +86,8 @@ def measure(name: str, rates: list[int], settings: Settings) -> None:
         line += f"; a laptop {per_s(first, head, statistics.mean(gained[it[0].id] for it in scopes if it))}"
         began = time.process_time()
         SectionKeeper(tuning)._inherited(head, Channels.of(settings))
-        line += f"; keys {per_s(first, head, gained[RECENT_KEYS])}; inheriting {1000 * (time.process_time() - began):.0f} ms"
+        line += f"; inheriting {1000 * (time.process_time() - began):.0f} ms"
+        line += f"; recent keys {per_s(first, head, gained[RECENT_KEYS])}"
     print(line)
 
 

@@ -42,7 +42,7 @@ _KEPT_POLLS: Final = 4
 _LONGEST_KEEP_S: Final = 60.0
 _MOST_ROUNDS_PER_S: Final = 32  # a faster log keeps fewer seconds
 _TICKS: Final = 6  # in the time for which entries are kept
-_MOST_FORMER_PLACES: Final = 3
+_MOST_FORMER_PLACES: Final = 8
 _NOTES_BYTES, _PLACE_BYTES = ENVELOPE_BYTES + 32 + 19 * (_TICKS + 3), 16 + 15 * _MOST_FORMER_PLACES  # at most
 
 Tick = tuple[int, float]  # a round, and its time
