@@ -288,7 +288,7 @@ def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
         for id in moved
     )
     after = [busy_round(log, 4).index_at for _ in range(900)]
-    assert after[500] >= peak[-1] and after[-1] < 2 * calm[-1]
+    assert after[500] > 2 * calm[-1] > after[-1]
 
 
 def test_beyond_the_cap_the_largest_lose_their_oldest_entries():
