@@ -55,6 +55,19 @@ def children(file, pointers):
         yield file[offset : offset + size]
 
 
+def manifest_tables(data):
+    def follow(pointer):
+        return decode(decompress(next(children(data, pointer))))
+
+    body = payload(MANIFEST, data)
+    manifest, pointers, _ = follow(body[-20:]) if body[0] == 0 else (decode(decompress(body)), None, None)
+    _, parts, layers = filled(manifest, None, [], [])
+    lists = [parts, *(layer[0] for layer in layers)]
+    if pointers:
+        lists = [follow(pointer) if pointer else tables for pointer, tables in zip(pointers, lists, strict=True)]
+    return [ref for tables in lists for ref in tables]
+
+
 def part_rows(get, ref, reset_commit):
     checksum, _, root, _, _, _, _, _, imported_at, key, *_ = ref
     file = get(key)
@@ -93,8 +106,7 @@ def read_store(get):
     assert rest[11][0] == [], "it needs a feature that this reader lacks"
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)
 
-    _, parts, layers = filled(decode(decompress(payload(MANIFEST, get(manifest)))) if manifest else [], None, [], [])
-    tables = parts + [ref for layer in layers for ref in layer[0]]
+    tables = manifest_tables(get(manifest)) if manifest else []
     rows = [row for ref in tables for row in part_rows(get, ref, reset_commit)]
     sealed = [frame for key, _, last, *_ in segments if last > round for frame in frames(payload(SEGMENT, get(key)))]
     for frame in [*sealed, *frames(inline)]:

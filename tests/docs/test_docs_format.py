@@ -21,6 +21,7 @@ SMALL = Tuning(
     tail_changes=70,
     import_commit_bytes=200,
     import_commit_share=0,
+    inline_list_bytes=400,
 )
 
 

@@ -19,7 +19,6 @@ from bucketlog.local.table import Table
 from bucketlog.local.table_set import SHELVES, TableSet, open_table_set, sweep
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
-from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
 
 if TYPE_CHECKING:
@@ -72,13 +71,11 @@ class Files:
         holding = Holding(state.keep, state.snapshot, state.base.round, self.piece_cache(state), self.waiting)
         if state.manifest is None:
             return Tables(parts, runs, holding=holding)
-        from bucketlog.local.split_tables import RemoteManifest, SplitTables
+        from bucketlog.local.remote_manifest import RemoteManifest
+        from bucketlog.local.split_tables import SplitTables
 
-        snapshot = SnapshotRef(
-            state.snapshot, state.base, state.manifest.tables_bytes, checksum=state.manifest.checksum
-        )
-        part_set = TableSet(self.folder / SHELVES / state.parts, self.env)
-        return SplitTables(parts, runs, holding, RemoteManifest(snapshot, part_set, holding.cache))
+        manifest = RemoteManifest(state.manifest.snapshot(state.snapshot, state.base), holding.cache)
+        return SplitTables(parts, runs, holding, manifest, TableSet(self.folder / SHELVES / state.parts, self.env))
 
     def _open_set(self, state: CopyState, name: str) -> list[Table]:
         if state.keep is None:

@@ -63,7 +63,7 @@ def move_by_tail(files: Files, index: Index) -> bool:
             return False
         older = [run for run in tables.runs if reaches_kept(run.ref, keep)]
         made = _write(table_set := files.new_table_set(), tables.parts, older, _kept_changes(rounds, keep))
-        moved = replace(state, snapshot=snapshot.key, manifest=ManifestRef(snapshot.checksum, snapshot.size))
+        moved = replace(state, snapshot=snapshot.key, manifest=ManifestRef.of(snapshot))
         files.move_base(state, replace(moved, runs=seal_on_demand(table_set, [*older, *made], goal)), rounds)
         return files.state().snapshot != state.snapshot
 

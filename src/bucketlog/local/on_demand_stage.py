@@ -11,6 +11,7 @@ from bucketlog.local.folder import keep_from_git
 from bucketlog.local.holding import Keep, Need, kept_ranges
 from bucketlog.local.kept_runs import can_add_runs, reaches_kept
 from bucketlog.local.pieces import PieceCache
+from bucketlog.local.remote_manifest import RemoteManifest
 from bucketlog.local.remote_table import KeptTable, link_pieces
 from bucketlog.local.staging import bad_snapshot
 from bucketlog.local.state import Confirmation, CopyState, ManifestRef
@@ -20,6 +21,7 @@ from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
 from bucketlog.protocol.frames import require_chained
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import JOB_RECORDS, Manifest, PartRef, reaching, total_digest
 from bucketlog.protocol.records import SYSTEM
 
@@ -58,6 +60,16 @@ class OnDemandStage:
             rounds = Rounds.joined(files.tail(after, self._head.position))
             self.held_rounds = rounds if rounds.suffice_for(self._keep) else Rounds()
 
+    @property
+    def may_build_on_copy(self) -> bool:
+        return self._extensible is not None
+
+    def remote_manifest(self, snapshot: SnapshotRef) -> RemoteManifest:
+        round = self._extensible[0].folded_round if self._extensible else self._folded_round
+        return RemoteManifest(
+            snapshot, PieceCache(self._local.env, self._local.folder, snapshot.position.store_id, round)
+        )
+
     def tables_to_fetch(self, manifest: Manifest) -> list[KeptTable]:
         """Those that reach into what is kept, unless the live copy already has that of them."""
         snapshot, wanted = self.snapshot, []
@@ -92,7 +104,8 @@ class OnDemandStage:
         has_reset = any(each.reset_commit and each.position.round >= state.base.round for each in snapshots)
         if has_reset or not layers or layers[0].after_round > state.base.round:
             return None
-        self._folded_round, self._manifest = state.folded_round, ManifestRef(self.snapshot.checksum, self.snapshot.size)
+        self._folded_round = state.folded_round
+        self._manifest = ManifestRef(self.snapshot.checksum, self.snapshot.size, self.snapshot.root)
         runs = [*(run.ref for run in tables.runs), *(ref for layer in layers for ref in layer.tables)]
         return [part.ref for part in tables.parts], [ref for ref in runs if reaches_kept(ref, self._keep)]
 

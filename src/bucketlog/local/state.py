@@ -9,6 +9,7 @@ from bucketlog.environment import Environment, Moment
 from bucketlog.local.holding import Keep
 from bucketlog.protocol.features import Features
 from bucketlog.protocol.head import HeadHeader, Origins
+from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
 
 _DIVERGED_IN = "diverged in "  # before a boot's id, so that no release takes the time beside it for a stamp
@@ -62,6 +63,14 @@ class ManifestRef(Struct, frozen=True, array_like=True, gc=False):
 
     checksum: bytes
     tables_bytes: int
+    root: bytes = b""
+
+    @classmethod
+    def of(cls, snapshot: SnapshotRef) -> "ManifestRef":
+        return cls(snapshot.checksum, snapshot.size, snapshot.root)
+
+    def snapshot(self, key: str, position: Position) -> SnapshotRef:
+        return SnapshotRef(key, position, self.tables_bytes, checksum=self.checksum, root=self.root)
 
 
 class CopyState(Struct, frozen=True, array_like=True, gc=False):

@@ -55,10 +55,9 @@ from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.rot import with_way_out
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import live_objects
 from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog.stored_log.trail import Stretch, extend_trail
-from bucketlog.tasks import run_each
 
 _OWN_PROBE = re.compile(r"probe/[0-9a-f]{24}(/\d)?")  # a store at a bucket's root may share the folder
 _PROBE_LIFETIME_S = 600.0
@@ -389,13 +388,8 @@ def ends_sparing(checkout: Checkout, head: Head, history_s: float) -> bool:
 async def garbage_test(client: BucketClient, head: Head, spared_below: int) -> Callable[[str], bool]:
     """Raises unless every manifest was read."""
     index = head.index
-    needed = {segment.key for segment in index.segments} | {snapshot.key for snapshot in index.snapshots}
+    needed = {segment.key for segment in index.segments} | await live_objects(client, index.snapshots)
     needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
-
-    async def add_parts(snapshot: SnapshotRef) -> None:
-        needed.update([part.key for part in (await read_manifest(client, snapshot)).objects])
-
-    await run_each(index.snapshots, add_parts)
     is_unused = await unused_test(client, head)
 
     def is_garbage(key: str) -> bool:

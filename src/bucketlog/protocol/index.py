@@ -14,7 +14,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.features import Features
-from bucketlog.protocol.manifest import Manifest, decode_manifest
+from bucketlog.protocol.manifest import Manifest, decode_manifest, root_pointer
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef
@@ -49,6 +49,7 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
     time: float = 0.0  # when it was published, by the bucket's clock
     layer_bytes: int = 0
     checksum: bytes = b""  # of the manifest; older formats have none
+    root: bytes = b""  # points to the manifest's root, if it is in pieces
 
     @property
     def commit(self) -> int:
@@ -67,7 +68,8 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
 
     def decode_manifest(self, data: bytes) -> Manifest:
         manifest = decode_manifest(self.position.store_id, data)
-        if self.checksum not in (b"", checksum_of(data)):
+        is_rooted = not self.root or self.root == root_pointer(self.position.store_id, data)
+        if self.checksum not in (b"", checksum_of(data)) or not is_rooted:
             raise Corrupt("the manifest is not the one that head refers to")
         return manifest
 

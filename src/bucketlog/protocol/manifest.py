@@ -1,19 +1,25 @@
-"""A manifest lists the tables of one snapshot: the parts of a base, and the layers of changes over them."""
+"""A manifest lists the tables of one snapshot: the parts of a base, and the layers of changes over them.
 
-from collections.abc import Iterable
+Its long lists seldom change, so each is a piece of the object by itself. A reader that has them needs only the root.
+"""
+
+from collections.abc import Callable, Iterable
 from itertools import pairwise
 from typing import Final
 
 from msgspec import Struct
 from msgspec.structs import replace
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import PAYLOAD_AT, Kind, compress, expand, pack, unpack, unwrap, wrap
 from bucketlog.protocol.features import require_readable
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, SYSTEM, digest_bytes, prefix_end
+from bucketlog.protocol.tables import POINTER
+from bucketlog.tuning import Tuning
 
+_IN_PIECES: Final = b"\0"  # no compressed payload starts so
 JOB_RECORDS: Final = SYSTEM + b"jobs/id/"  # the only system records that pile up
 LIVE_RANGES: Final = [(SYSTEM, JOB_RECORDS), (prefix_end(JOB_RECORDS), END)]  # the rest: settings, leases and queues
 
@@ -93,7 +99,7 @@ class Manifest(Struct, frozen=True, array_like=True):
 
     @property
     def objects(self) -> list[PartRef]:
-        """All that it refers to."""
+        """All that it keeps alive. Whatever collects, copies or checks a snapshot asks here."""
         return self.tables + (self.live or [])
 
     @property
@@ -109,16 +115,79 @@ class Manifest(Struct, frozen=True, array_like=True):
         layers = [replace(layer, tables=[ref.at_version(version) for ref in layer.tables]) for layer in self.layers]
         return replace(self, parts=[ref.at_version(version) for ref in self.parts], layers=layers)
 
-    def encode(self) -> bytes:
-        return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, compress(pack(self)))
+    def encode(self, inline_bytes: int = Tuning().inline_list_bytes) -> bytes:
+        payload = bytearray(_IN_PIECES)
+
+        def add(piece: bytes) -> bytes:
+            payload.extend(piece)
+            return POINTER.pack(PAYLOAD_AT + len(payload) - len(piece), len(piece), xxh3_64_intdigest(piece))
+
+        def add_if_long(piece: bytes) -> bytes:
+            return add(piece) if len(piece) > inline_bytes else b""
+
+        live_file = add_if_long(self.live_file)
+        pointers = [add_if_long(compress(pack(tables))) if tables else b"" for tables in self._lists]
+        if not (live_file or any(pointers)):
+            return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, compress(pack(self)))
+        short = self._with_lists([[] if at else tables for at, tables in zip(pointers, self._lists, strict=True)])
+        root = ManifestRoot(replace(short, live_file=b"") if live_file else short, pointers, live_file)
+        payload.extend(add(compress(pack(root))))
+        return wrap(Kind.MANIFEST, self.position.store_id, self.position.lineage, bytes(payload))
+
+    @property
+    def _lists(self) -> list[list[PartRef]]:
+        return [self.parts, *(layer.tables for layer in self.layers)]
+
+    def _with_lists(self, lists: list[list[PartRef]]) -> "Manifest":
+        layers = [replace(layer, tables=tables) for layer, tables in zip(self.layers, lists[1:], strict=True)]
+        return replace(self, parts=lists[0], layers=layers)
+
+
+class ManifestRoot(Struct, frozen=True, array_like=True):
+    """A list that it points to is unknown until it is read, so take its manifest only from `filled`."""
+
+    short: Manifest  # with those lists left out
+    lists: list[bytes]  # a pointer for the parts, and one for each layer; empty where the list is in `short`
+    live_file: bytes
+
+    def __post_init__(self) -> None:
+        sizes = {len(pointer) for pointer in (*self.lists, self.live_file)}
+        if len(self.lists) != 1 + len(self.short.layers) or not sizes <= {0, POINTER.size}:
+            raise ValueError("a manifest's root must have a pointer for each list")
+
+    def filled(self, follow: Callable[[bytes], bytes]) -> Manifest:
+        """Without a long `live_file`. `follow` gives the verified piece for a pointer, or raises."""
+        pairs = zip(self.lists, self.short._lists, strict=True)
+        lists = [unpack(expand(follow(pointer)), list[PartRef]) if pointer else tables for pointer, tables in pairs]
+        return _checked(self.short._with_lists(lists))
+
+
+def decode_root(piece: bytes) -> ManifestRoot:
+    return unpack(expand(piece), ManifestRoot)
+
+
+def root_pointer(store_id: bytes, data: bytes) -> bytes:
+    """Empty for a manifest that is not in pieces."""
+    payload = unwrap(Kind.MANIFEST, store_id, data)
+    return payload[-POINTER.size :].rjust(POINTER.size, b"\0") if payload.startswith(_IN_PIECES) else b""
 
 
 def decode_manifest(store_id: bytes, data: bytes) -> Manifest:
-    manifest = unpack(expand(unwrap(Kind.MANIFEST, store_id, data)), Manifest)
+    def follow(pointer: bytes) -> bytes:
+        offset, size, checksum = POINTER.unpack(pointer)
+        if xxh3_64_intdigest(piece := data[offset : offset + size]) != checksum:
+            raise Corrupt("a piece of the manifest fails its checksum")
+        return piece
+
+    if not (pointer := root_pointer(store_id, data)):
+        return _checked(unpack(expand(unwrap(Kind.MANIFEST, store_id, data)), Manifest))
+    manifest = (root := decode_root(follow(pointer))).filled(follow)
+    return replace(manifest, live_file=follow(root.live_file)) if root.live_file else manifest
+
+
+def _checked(manifest: Manifest) -> Manifest:
     require_readable(manifest.uses)
-    in_order = all(
-        map(_is_in_order, [manifest.parts, manifest.live or [], *(layer.tables for layer in manifest.layers)])
-    )
+    in_order = all(map(_is_in_order, [*manifest._lists, manifest.live or []]))
     if not in_order or any(part.first < SYSTEM <= part.last for part in manifest.parts):
         raise Corrupt("the manifest's parts overlap")
     return manifest

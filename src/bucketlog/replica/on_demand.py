@@ -5,10 +5,12 @@ from functools import partial
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.local.copy import Confirmation, LocalCopy
-from bucketlog.local.holding import Keep
+from bucketlog.local.holding import Keep, Need
 from bucketlog.local.on_demand_stage import OnDemandStage
 from bucketlog.local.remote_table import KeptTable
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import SnapshotRef
+from bucketlog.protocol.manifest import Manifest
 from bucketlog.replica.restore import Pacer, switch
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.rounds import list_rounds, read_attachments
@@ -34,8 +36,19 @@ async def restore_on_demand(
     stage = await offload(partial(OnDemandStage, local, head, keep, repair=repair))
     rounds, ranges = stage.held_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
 
+    async def fetch_manifest(snapshot: SnapshotRef) -> Manifest:
+        """A new copy needs every piece, and gets them in one request."""
+        if snapshot.reset_commit or not snapshot.root:
+            return await read_manifest(client, snapshot)
+        remote = stage.remote_manifest(snapshot)
+        if stage.may_build_on_copy:
+            await ranges.fetch([remote], Need())
+        else:
+            remote.store(0, await client.read(snapshot.key, remote.verified))
+        return remote.read()
+
     async def fetch_kept() -> None:
-        tables = await offload(partial(stage.tables_to_fetch, await read_manifest(client, stage.snapshot)))
+        tables = await offload(partial(stage.tables_to_fetch, await fetch_manifest(stage.snapshot)))
         done_bytes, total_bytes = 0, sum(table.ref.size for table in tables)
 
         async def fetch(table: KeptTable) -> None:

@@ -13,9 +13,9 @@ from bucketlog.local.table import Table
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.index import AddSnapshot, Index, SnapshotRef
-from bucketlog.protocol.manifest import Manifest, PartRef
+from bucketlog.protocol.manifest import Manifest, PartRef, root_pointer
 from bucketlog.protocol.position import Position
-from bucketlog.stored_log.snapshots import read_manifest
+from bucketlog.stored_log.snapshots import live_objects, read_manifest
 from bucketlog.tasks import Progress, run_each, unreported
 
 
@@ -25,10 +25,11 @@ class Uploaded(Struct, frozen=True):
     oldest_upload: int
     borrows_from: list[str]
     checksum: bytes
+    root: bytes
 
     def edit(self, position: Position, index: Index, time: float, reset_commit: int = 0) -> AddSnapshot:
         snapshot = SnapshotRef(self.key, position, self.manifest.size, reset_commit, index.attached_bytes, time)
-        snapshot = replace(snapshot, layer_bytes=self.manifest.layer_bytes, checksum=self.checksum)
+        snapshot = replace(snapshot, layer_bytes=self.manifest.layer_bytes, checksum=self.checksum, root=self.root)
         return AddSnapshot(snapshot, self.oldest_upload, self.borrows_from)
 
     def is_safe_from_collection(self, index: Index) -> bool:
@@ -53,8 +54,7 @@ class Uploader:
         unused = {key for key in self._sent if not names.named_from(key, index.floor)}
         self._sent -= unused
         with suppress(Unavailable, Corrupt):  # the next collection takes them
-            for snapshot in index.snapshots if unused else ():
-                unused -= {snapshot.key, *(part.key for part in (await read_manifest(self._client, snapshot)).objects)}
+            unused -= await live_objects(self._client, index.snapshots if unused else [])
             await self._client.delete(sorted(unused))
 
     async def upload(
@@ -98,11 +98,12 @@ class Uploader:
         self, manifest: Manifest, at: Position, own: Sequence[PartRef], borrows_from: list[str]
     ) -> Uploaded:
         """Its tables are its `own`, or else those of the manifests that it `borrows_from`."""
-        key, data = names.new_object("snapshots", at, self._client.env.random), manifest.encode()
+        env = self._client.env
+        key, data = names.new_object("snapshots", at, env.random), manifest.encode(env.tuning.inline_list_bytes)
         await self._client.create(key, data)
         self._sent.add(key)
         oldest = min([at.round, *(names.round_of(ref.key) or 0 for ref in own)])
-        return Uploaded(manifest, key, oldest, borrows_from, checksum_of(data))
+        return Uploaded(manifest, key, oldest, borrows_from, checksum_of(data), root_pointer(at.store_id, data))
 
     async def _offers(self, lenders: Sequence[SnapshotRef]) -> dict[tuple[bytes, int], tuple[str, PartRef]]:
         offers = {}

@@ -54,9 +54,9 @@ class LostSnapshots:
         return replace(head, index=replace(head.index, snapshots=snapshots)) if is_near else None
 
     async def _needs(self, snapshot: SnapshotRef, key: str) -> bool:
-        from bucketlog.stored_log.snapshots import read_manifest  # most commands never need it
+        from bucketlog.stored_log.snapshots import live_objects  # most commands never need it
 
         try:
-            return any(ref.key == key for ref in (await read_manifest(self._client, snapshot)).objects)
+            return key in await live_objects(self._client, [snapshot])
         except (Missing, DamagedObject):
             return True

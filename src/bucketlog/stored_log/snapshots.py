@@ -1,8 +1,11 @@
 """Reads a snapshot's manifest and parts."""
 
+from collections.abc import Iterable
+
 from bucketlog.bucket.client import BucketClient
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest, PartRef
+from bucketlog.tasks import run_each
 
 
 async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
@@ -14,6 +17,17 @@ async def read_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest
 async def read_numbered_manifest(client: BucketClient, snapshot: SnapshotRef) -> Manifest:
     """A reset's tables are uploaded before its commit has a number. This gives them that number as their version."""
     return (await read_manifest(client, snapshot)).at_version(snapshot.reset_commit)
+
+
+async def live_objects(client: BucketClient, snapshots: Iterable[SnapshotRef]) -> set[str]:
+    """The keys of their manifests, and of all that those refer to. Raises unless every manifest was read whole."""
+    keys = set[str]()
+
+    async def add(snapshot: SnapshotRef) -> None:
+        keys.update([snapshot.key, *(ref.key for ref in (await read_manifest(client, snapshot)).objects)])
+
+    await run_each(snapshots, add)
+    return keys
 
 
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:

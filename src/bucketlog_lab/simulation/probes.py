@@ -15,8 +15,8 @@ from bucketlog.local import kept_runs, on_demand_stage
 from bucketlog.local import staging as stage
 from bucketlog.local.on_demand_stage import OnDemandStage
 from bucketlog.local.remote_attachments import RemoteAttachment
+from bucketlog.local.remote_manifest import RemoteManifest
 from bucketlog.local.shared_tables import SharedTables
-from bucketlog.local.split_tables import RemoteManifest
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead

@@ -188,7 +188,7 @@ class Witness:
         for key in manifests:
             if key not in self._parts and key in objects:
                 self._parts[key] = [
-                    part.key for part in decode_manifest(head.position.store_id, objects[key].body).tables
+                    part.key for part in decode_manifest(head.position.store_id, objects[key].body).objects
                 ]
         needed = {
             *manifests,

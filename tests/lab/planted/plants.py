@@ -72,6 +72,7 @@ from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
 from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.writer import naming
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.listener import Listener
@@ -826,9 +827,10 @@ def a_layer_drops_its_deletions(write_layer, table_set, stream, digest):
     return write_layer(table_set, without_deletions(stream), digest)
 
 
-@plant(collection, "read_manifest", breaks=["live object deleted"], needs=SNAPSHOTS, collect_every_s=2.0, **LAYERING)
-async def collection_overlooks_layers(read_manifest, client, snapshot):
-    return replace(await read_manifest(client, snapshot), layers=[])
+@plant(collection, "live_objects", breaks=["live object deleted"], needs=SNAPSHOTS, collect_every_s=2.0, **LAYERING)
+async def collection_overlooks_layers(live_objects, client, snapshots):
+    layered = {ref.key for each in snapshots for ref in (await read_manifest(client, each)).layer_tables}
+    return await live_objects(client, snapshots) - layered
 
 
 @plant(collection, "lacks_base", breaks=["erased value kept"], needs=[*SNAPSHOTS, "collect"], **LAYERING)
