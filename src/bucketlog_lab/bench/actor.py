@@ -78,6 +78,11 @@ class Actor:
         self._floor = 0
         self._serials = itertools.count()
         self._errands: list[asyncio.Task[None]] = []
+        self._probes = None
+        if role.options.get("timeline"):
+            from bucketlog_lab.bench.timeline.probes import Probes  # an older product may lack what they wrap
+
+            self._probes = Probes(role.member)
 
     def now(self) -> float:
         return time.monotonic() + self.clock.offset_s
@@ -241,6 +246,8 @@ class Actor:
     def _note_showings(self) -> None:
         self.trace.shown_commits = [commit for commit, _ in self._shown]
         self.trace.shown_ms = [round(1000 * (moment - self.start)) for _, moment in self._shown]
+        if self._probes:
+            self.trace.timeline = self._probes.timeline(self.start, self.clock.offset_s)
 
     async def _act(self) -> None:
         try:
@@ -284,6 +291,8 @@ class Actor:
             self._shown.append((commit, now))
             self._floor = max(self._floor, commit)
             self._advanced.set()
+            if self._probes:
+                self._probes.note_advance()
         return now
 
     async def _wait_to_show(self, commit: int) -> None:

@@ -10,6 +10,7 @@ from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.harness import add_arguments as add_harness_arguments
 from bucketlog_lab.bench.layout import Layout
 from bucketlog_lab.bench.records import Results, load_runs
+from bucketlog_lab.bench.timeline.tables import tables
 from bucketlog_lab.bench.workloads import WORKLOADS
 from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.fleet.harness import explaining_failure
@@ -52,6 +53,8 @@ def measure(name: str, workload: ModuleType, args: argparse.Namespace) -> int:
 
 def show(results: Results, as_json: bool, workload: ModuleType | None = None) -> int:
     report = (workload or _module(results.lead.workload)).report(results)
+    if results.options.get("timeline") and not as_json:
+        print(tables(report), end="\n\n")
     print(report.json() if as_json else report.text())
     return 1 if report.problems else 0
 

@@ -44,6 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser, *, many_hosts: bool = True) -
     group.add_argument("--no-sharing", action="store_true", help="give every checkout a machine of its own")
     group.add_argument("--mirror", action="store_true", help="give the store a mirror, whose latency is assumed")
     group.add_argument("--warm-up-s", type=float, default=0, help="at least this long open before the start")
+    group.add_argument("--timeline", action="store_true", help="also print tables of where the commits' time went")
     group.add_argument("--json", action="store_true", help="print the figures as one line of JSON")
     if many_hosts:
         group.add_argument("--out", help="write this host's records here, for `bench report`")

@@ -11,6 +11,7 @@ from msgspec import Struct, field, msgpack
 
 from bucketlog_lab.bench.dataset import Checksum, Seed
 from bucketlog_lab.bench.layout import Layout
+from bucketlog_lab.bench.timeline.events import Timeline
 from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.store.stats import Row, Stats
 
@@ -73,6 +74,7 @@ class Trace(Struct):
     peak_mb: float = 0.0  # resident, with the pages that it shares
     late_s: float = 0.0  # after the start, when it began to act
     notes: dict[str, Any] = {}
+    timeline: Timeline | None = None
 
     def shown_s(self, commit: int) -> float:
         """When it first showed that commit or a later one, from the start. Infinite if it never did."""

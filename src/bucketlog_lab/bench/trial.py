@@ -22,6 +22,7 @@ Members = dict[int, Member]  # this host's, by their number in the whole fleet
 ANSWER_TIMEOUT_S = 180.0
 AGREEMENT_ATTEMPTS = 10
 SETTLE_S = 30.0
+PROBES = "bucketlog_lab.bench.timeline.probes"
 
 
 class Scenario(msgspec.Struct, kw_only=True):
@@ -58,7 +59,8 @@ def run_trial(harness: BenchHarness, scenario: Scenario) -> None:
                 f"{notes}/{index}",
             )
             role.give_up_s, role.settle_s = scenario.give_up_s, scenario.settle_s
-            members[index] = harness.fleet.spawn(perform, role, harness.member_environ(index), [role.prepare, role.act])
+            modules = [role.prepare, role.act, *[PROBES] * harness.args.timeline]
+            members[index] = harness.fleet.spawn(perform, role, harness.member_environ(index), modules)
         harness.fleet.hear(members.values(), SET_UP_TIMEOUT_S)
         if harness.hosts.leads:
             harness.store.reset_stats()

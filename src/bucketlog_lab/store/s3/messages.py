@@ -61,6 +61,8 @@ class Reply(Struct):
     body: bytes | FileSlice = b""
     announced_bytes: int | None = None  # Content-Length, where it is not the body's
     listed_keys: int = 0
+    effect_at: float = 0.0  # by the monotonic clock
+    latency_s: float = 0.0  # that was drawn for it, with its link's round trip and no transfer
 
     def whole_body(self) -> bytes:
         return self.body if isinstance(self.body, bytes) else self.body.read()

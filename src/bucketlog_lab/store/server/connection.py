@@ -23,9 +23,9 @@ MAX_HEADER_BYTES: Final = 1 << 20
 COPIED_BYTES: Final = 64 * 1024  # up to here, a copy costs less than a second send
 PACING_STEP_S: Final = 0.0125
 STATUS_LINES: Final = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
-# S3 sends these with every reply. They are about half of an idle poll's bytes, so the counts need them.
 _SERVER: Final = "MinIO" if IS_LIKE_MINIO else "bucketlog-lab"
-S3_HEADERS: Final = f"x-amz-id-2: {'0' * 76}\r\nx-amz-request-id: {'0' * 16}\r\nServer: {_SERVER}\r\n"
+# S3 sends ids this long with every reply. They are about half of an idle poll's bytes, so the counts need them.
+S3_HEADERS: Final = f"x-amz-id-2: %076d\r\nx-amz-request-id: %016d\r\nServer: {_SERVER}\r\n"
 
 
 class Connection(asyncio.Protocol):
@@ -198,7 +198,8 @@ class Connection(asyncio.Protocol):
         length = len(reply.body) if reply.announced_bytes is None else reply.announced_bytes
         length_line = "" if reply.status in (204, 304) else f"Content-Length: {length}\r\n"
         date = http_date(int(self._now()))
-        head = f"{STATUS_LINES[reply.status]}Date: {date}\r\n{S3_HEADERS}{reply.headers}{length_line}\r\n"
+        ids = S3_HEADERS % (1e6 * reply.effect_at, 1e6 * reply.latency_s)
+        head = f"{STATUS_LINES[reply.status]}Date: {date}\r\n{ids}{reply.headers}{length_line}\r\n"
         return head.encode("latin-1")
 
     def _refuse(self, error: S3Error) -> None:

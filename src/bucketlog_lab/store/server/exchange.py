@@ -217,8 +217,10 @@ class Exchange:
         damage = self._strike(BODY_FAULTS) if self._faults and reply.status < 300 and reply.body else None
         if damage:
             self._damage(reply, damage)
+        listing_s = reply.listed_keys * self._profile.listed_key_s if self._profile else 0.0
+        reply.effect_at, reply.latency_s = self._effect_at, 2 * self._way_out_s + listing_s
         if self._profile:
-            self._way_out_s += reply.listed_keys * self._profile.listed_key_s
+            self._way_out_s += listing_s
             if not damage and len(reply.body) <= COPIED_BYTES:
                 self._way_out_s += len(reply.body) / self._profile.connection_bytes_per_s
                 self._bytes_per_s = None
