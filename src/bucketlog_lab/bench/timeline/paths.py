@@ -207,13 +207,13 @@ def _rounds_of(member: int, timeline: Timeline) -> Iterator[Round]:
     spares = {
         request.round: request
         for request in reversed(timeline.requests)
-        if request.kind is Kind.PUT_OF_A_SPARE_OR_SEGMENT and request.status == 200 and request.size
+        if request.kind is Kind.PUT_OF_A_SPARE_OR_SEGMENT and request.status == 200
     }
     for swap in timeline.requests:
-        if swap.kind is Kind.SWAP and swap.status == 200:
-            if place := bisect_right(timeline.builds, swap.began, key=attrgetter("ended")):
-                build = timeline.builds[place - 1]
-                yield Round(member, build, swap, spares.get(build.round))
+        is_swap = swap.kind is Kind.SWAP and swap.status == 200
+        if is_swap and (place := bisect_right(timeline.builds, swap.began, key=attrgetter("ended"))):
+            build = timeline.builds[place - 1]
+            yield Round(member, build, swap, spares.get(build.round))
 
 
 def _usage_at(timeline: Timeline, moment: int) -> tuple[int, int]:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 from statistics import mean
 
+from bucketlog_lab.bench.layout import FAR
 from bucketlog_lab.bench.report import Report, quantile
 from bucketlog_lab.bench.timeline.events import Kind, Request
 from bucketlog_lab.bench.timeline.paths import Path, Paths, Step, Use
@@ -14,6 +15,7 @@ from bucketlog_lab.bench.timeline.paths import Path, Paths, Step, Use
 Row = Sequence[object]
 FRACTIONS = {"50%": 0.5, "90%": 0.9, "99%": 0.99, "Last": 1.0}
 MACHINE_FRACTIONS = {"half": 0.5, "90%": 0.9, "the last": 1.0}
+TAIL_SHARES = 1, 0.1, 0.01
 COMMITS_FOLLOWED = 200  # to every machine
 BACK_TO_BACK_US = 50_000  # from a spare to the next round, in a busy log
 
@@ -152,62 +154,59 @@ def _processes(paths: Paths) -> Iterator[Row]:
         uses = Counter[Use]()
         for member in filter(paths.timelines.__contains__, paths.layout.members(site)):
             uses.update(paths.uses_of(member, 0, until))
-        yield f"A checkout, {site}", *_shares(uses)
+        if uses:
+            yield f"A checkout, {site}", *_shares(uses)
 
 
 def _cycle(paths: Paths) -> Iterator[Row]:
-    cycles = [
-        (round.build, round.swap, round.spare, following.build)
-        for number, round in paths.rounds.items()
-        if (following := paths.rounds.get(number + 1)) and following.maker == round.maker and round.spare
-        if following.build.began < round.spare.ended + BACK_TO_BACK_US
-    ]
+    cycles, moments = [], []
+    for number, round in paths.rounds.items():
+        if (following := paths.rounds.get(number + 1)) and following.maker == round.maker:
+            spare_ended = min(following.build.began, (round.spare or round.swap).ended)
+            if following.build.began < spare_ended + BACK_TO_BACK_US:
+                cycles.append(round)
+                moments.append(
+                    (round.build.began, round.swap.began, round.swap.ended, spare_ended, following.build.began)
+                )
     if not cycles:
         return
-    moments = [
-        (build.began, swap.began, swap.ended, spare.began, spare.ended, following.began)
-        for build, swap, spare, following in cycles
-    ]
     yield "Their share of all rounds", f"{len(cycles) / len(paths.rounds):.0%}"
-    names = "Building", "The swap", "Until the spare is sent", "The spare", "Until the next is begun"
-    for place, name in enumerate(names):
+    for place, name in enumerate(["Building", "The swap", "Waiting for the spare", "Until the next is begun"]):
         yield f"{name}, ms", _ms(mean(each[place + 1] - each[place] for each in moments))
     yield "**In all**, ms", _ms(mean(each[-1] - each[0] for each in moments))
-    yield "The bucket's part of that", _ms(mean(swap.latency + spare.latency for _, swap, spare, _ in cycles))
-    yield "Proposals", f"{mean(build.proposals for build, *_ in cycles):,.0f}"
-    yield "`head`, kB", f"{mean(swap.size for _, swap, *_ in cycles) / 1e3:,.0f}"
+    yield "Proposals", f"{mean(round.build.proposals for round in cycles):,.0f}"
+    yield "`head`, kB", f"{mean(round.swap.size for round in cycles) / 1e3:,.0f}"
 
 
 def _tail(paths: Paths) -> Iterator[Row]:
-    host_of = {trace.member: host.index for host in paths.results.hosts for trace in host.traces}
-    for name, chosen in ("Saved", paths.saved), ("Shown", paths.shown):
-        if not chosen:
-            continue
-        groups, far = _slowest(chosen), paths.layout.sites[-1]
-        slow_host = Counter(host_of[path.watcher] for path in groups[1]).most_common(1)[0][0]
-        tests: dict[str, Callable[[Path], bool]] = {
-            f"written at {far}": lambda path: paths.site_of[path.write.member] == far,  # noqa: B023
-            f"ended at {far}": lambda path: paths.site_of[path.watcher] == far,  # noqa: B023
-            "a request failed in its longest step": paths.met_a_failure,
-            "ended on the host with most of the slowest": lambda path: host_of[path.watcher] == slow_host,  # noqa: B023
-        }
-        if name == "Saved":
-            del tests[f"ended at {far}"]
-        for fact, test in tests.items():
-            yield f"{name}: {fact}", *(f"{mean(map(test, own)):.0%}" for own in groups)
+    yield from _tail_of(paths, "Saved", paths.saved)
+    if paths.shown:
+        yield from _tail_of(paths, "Shown", paths.shown)
+        yield "Shown: at far", *_shares_of(_slowest(paths.shown), lambda path: paths.site_of[path.watcher] == FAR)
     if "commits" in paths.results.options:
         writers = sorted((t for t in paths.results.traces if t.writes), key=lambda trace: trace.writes[-1].returned)
-        ends = [writers[-math.ceil(share * len(writers)) :] for share in (1, 0.1, 0.01)]
-        far = paths.layout.sites[-1]
-        yield f"Writers: at {far}", *(f"{mean(paths.site_of[t.member] == far for t in own):.0%}" for own in ends)
+        ends = [writers[-math.ceil(share * len(writers)) :] for share in TAIL_SHARES]
+        yield "Writers: at far", *(f"{mean(paths.site_of[t.member] == FAR for t in own):.0%}" for own in ends)
         yield "Writers: calls, with refused ones", *(f"{mean(len(t.writes) for t in own):.1f}" for own in ends)
         yield "Writers: first call, ms", *(_ms(mean(paths.at(t.writes[0].called) for t in own)) for own in ends)
+
+
+def _tail_of(paths: Paths, name: str, chosen: list[Path]) -> Iterator[Row]:
+    groups, host_of = _slowest(chosen), {t.member: host.index for host in paths.results.hosts for t in host.traces}
+    worst_host = Counter(host_of[path.watcher] for path in groups[1]).most_common(1)[0][0]
+    yield f"{name}: written at far", *_shares_of(groups, lambda path: paths.site_of[path.write.member] == FAR)
+    yield f"{name}: a request failed in its longest step", *_shares_of(groups, paths.met_a_failure)
+    yield f"{name}: ended on the worst host", *_shares_of(groups, lambda path: host_of[path.watcher] == worst_host)
+
+
+def _shares_of(groups: list[list[Path]], holds: Callable[[Path], bool]) -> list[str]:
+    return [f"{mean(map(holds, own)):.0%}" for own in groups]
 
 
 def _slowest(chosen: list[Path]) -> list[list[Path]]:
     """All, the slowest tenth and the slowest hundredth."""
     ordered = sorted(chosen, key=lambda path: path.took)
-    return [ordered[-math.ceil(share * len(ordered)) :] for share in (1, 0.1, 0.01)]
+    return [ordered[-math.ceil(share * len(ordered)) :] for share in TAIL_SHARES]
 
 
 def _by_site(paths: Paths, chosen: list[Path]) -> dict[str, list[Path]]:

@@ -106,7 +106,23 @@ def measure(harness: BenchHarness) -> None:
 
 
 def _count_traffic(harness: BenchHarness, plan: Plan) -> None:
-    """A checkout that lists is combining or sweeping. A fleet of any size has few, so it stands only for itself."""
+    store, start, serving = harness.store, harness.record.start, list[Row]()
+    if plan.share < 1:
+        serving = _weigh_reads(harness, plan)
+    else:  # asking for each of 10,000 clients' counts would stall the store
+        harness.mark("timed", start + plan.begins)
+        harness.mark("billed", start + plan.peak_at)
+        harness.hosts.sleep_until(start + plan.leaves)
+    newest = HeadBytes(store.read(f"{harness.url}/head") or b"").whole().index.snapshots[-1]
+    manifest_bytes = len(store.read(f"{harness.url}/{newest.key}") or b"")
+    harness.record.notes |= {"serving": Stats(serving).rows, "manifest_bytes": manifest_bytes}
+
+
+def _weigh_reads(harness: BenchHarness, plan: Plan) -> list[Row]:
+    """A checkout that lists is combining or sweeping. A fleet of any size has few, so it stands only for itself.
+
+    Returns the traffic of such checkouts in the time that is billed.
+    """
     store, start, serving = harness.store, harness.record.start, list[Row]()
     before = store.stats_by_client()
     store.set_read_weights(plan.read_weights)
@@ -122,9 +138,7 @@ def _count_traffic(harness: BenchHarness, plan: Plan) -> None:
             serving += [row for own in listers.values() for row in own.rows]
         before = after
     store.set_read_weights({})
-    newest = HeadBytes(store.read(f"{harness.url}/head") or b"").whole().index.snapshots[-1]
-    manifest_bytes = len(store.read(f"{harness.url}/{newest.key}") or b"")
-    harness.record.notes |= {"serving": Stats(serving).rows, "manifest_bytes": manifest_bytes}
+    return serving
 
 
 async def _join_laptop(_: Link, task: tuple[str, str, list[str]]) -> int:
