@@ -10,8 +10,8 @@ import zstandard
 from msgspec import Struct, field, msgpack
 
 from bucketlog_lab.bench.dataset import Checksum, Seed
+from bucketlog_lab.bench.events import Timeline
 from bucketlog_lab.bench.layout import Layout
-from bucketlog_lab.bench.timeline.events import Timeline
 from bucketlog_lab.fleet import FleetError
 from bucketlog_lab.store.stats import Row, Stats
 

@@ -2,8 +2,8 @@
 
 from bench_runs import lab
 
+from bucketlog_lab.bench.events import Kind
 from bucketlog_lab.bench.records import load_runs
-from bucketlog_lab.bench.timeline.events import Kind
 from bucketlog_lab.bench.timeline.paths import Paths, Step, Use
 
 

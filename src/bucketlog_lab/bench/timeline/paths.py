@@ -10,8 +10,8 @@ from functools import cached_property
 from operator import attrgetter
 from typing import NamedTuple
 
+from bucketlog_lab.bench.events import CLOSELY_WATCHED_EVERY, Build, Kind, Request, Timeline
 from bucketlog_lab.bench.records import Results, Trace, Write
-from bucketlog_lab.bench.timeline.events import CLOSELY_WATCHED_EVERY, Build, Kind, Request, Timeline
 
 MOST_SIGHTINGS = 60_000
 

@@ -15,7 +15,7 @@ from bucketlog.replica.replica import Replica
 from bucketlog.writer.commit import Committer
 from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.waiting_room import WaitingRoom
-from bucketlog_lab.bench.timeline.events import CLOSELY_WATCHED_EVERY, Build, Kind, Request, Timeline, Usage, Verdict
+from bucketlog_lab.bench.events import CLOSELY_WATCHED_EVERY, Build, Kind, Request, Timeline, Usage, Verdict
 
 USAGE_EVERY_S = 0.5  # when nothing else calls for it
 KINDS = {  # by a request's head. The first that fits counts

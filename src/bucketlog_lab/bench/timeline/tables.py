@@ -7,9 +7,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 from statistics import mean
 
+from bucketlog_lab.bench.events import Kind, Request
 from bucketlog_lab.bench.layout import FAR
 from bucketlog_lab.bench.report import Report, quantile
-from bucketlog_lab.bench.timeline.events import Kind, Request
 from bucketlog_lab.bench.timeline.paths import Path, Paths, Step, Use
 
 Row = Sequence[object]
