@@ -151,3 +151,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Finished jobs](finished-jobs.md) | How a job whose end is unsaved waits for its runner | |
 | [The rules of recovery](rules-of-recovery.md) | What a recovery takes for proof, and when it counts | |
 | [What a call holds, and what it costs](cost-of-a-call.md) | One object for a commit, its timeout, and what each cut of its CPU gained | |
+| [Retiring a place](retiring-a-place.md) | How a failover differs from a rehearsal, and how its old place is closed | |

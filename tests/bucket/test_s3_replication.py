@@ -79,7 +79,7 @@ def test_a_source_can_be_vouched_for_and_its_replica_only_once_that_has_ended(si
         sites.put("after", 2)
     with pytest.raises(bucketlog.NotLive, match="may still be live"):
         bucketlog.recover(sites.folder, to=(new := f"{URL}-recovered"))
-    bucketlog.recover(sites.folder, to=new, force=True)
+    bucketlog.recover(sites.folder, to=new, force=True, failover=True)
     sites.put("after", 2)
     sites.use(sites.second)
     bucketlog.join(new, fresh := tmp_path_factory.mktemp("fresh"))

@@ -260,7 +260,7 @@ def test_a_copy_takes_an_encryption_that_the_checkout_has_not_met(store, url, fo
     [path] = checkouts(f"{url}/first", folders, 1)
     store.write(f"{url}/first/traits", b'{"sse":"AES256"}')
     if command == "recover":
-        bucketlog.recover(path, to=f"{url}/copy", force=True)
+        bucketlog.recover(path, to=f"{url}/copy", force=True, rehearsal=True)
     else:
         store.set_faults([Fault("internal", method="GET", prefix=f"{url}/first/traits", count=3)])
         with bucketlog.open(path, follow=False) as db:
@@ -578,5 +578,5 @@ def test_a_former_place_that_lost_its_head_too_does_not_bring_back_its_key(store
         db.backup(f"{url}/copy")
     for place in "first", "second":
         store.delete(f"{url}/{place}/head")
-    recover_when_asked(idle, f"{url}/new", KEY, output_from=f"{url}/copy", force=True, discard=True)
+    recover_when_asked(idle, f"{url}/new", KEY, output_from=f"{url}/copy", force=True, failover=True, discard=True)
     assert encryption_after_a_write(store, f"{url}/new", folders) == KEY

@@ -7,7 +7,7 @@ import pytest
 from bucketlog_lab.store import Fault, LocalStore
 
 
-@pytest.mark.parametrize("command", ["move", "recover --force --to"])
+@pytest.mark.parametrize("command", ["move", "recover --force --failover --to"])
 def test_an_interrupted_command_names_the_other_server_again(cli, tmp_path, command):
     with LocalStore(tmp_path / "other") as other:
         other.set_faults([Fault("hold", method="PUT")])

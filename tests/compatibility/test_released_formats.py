@@ -39,7 +39,7 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, u
         assert not db.verify().repaired
         with pytest.raises(bucketlog.NotLive, match="is a copy"):  # it was made at another server
             db.commit(add={"count": 1})
-    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True)
+    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True, rehearsal=True)
     with bucketlog.open(tmp_path / "checkout", follow=False) as db:
         assert describe(db)["records"] == expected["bucket"]["records"]
         assert db.commit(add={"count": 1}).totals == {"count": 31}
@@ -50,7 +50,7 @@ def test_the_checkout_opens_offline_then_catches_up_and_is_made_live(expected, u
 )
 def test_a_recovery_takes_the_writes_that_only_spares_hold(expected, store, url, tmp_path):
     store.delete(expected["url"] + "/head")
-    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True)
+    bucketlog.recover(tmp_path / "checkout", to=f"{url}-recovered", force=True, rehearsal=True)
     with bucketlog.open(tmp_path / "checkout", follow=False) as db:
         assert describe(db)["records"] == expected["bucket"]["records"] != expected["checkout"]["records"]
 

@@ -18,7 +18,9 @@ async def start_at(world, name, url, endpoint=None, **options):
 
 
 def recover_to(node, url, **options):
+    """A forced one is a rehearsal, unless it is said to be a failover."""
     helper = node.machine.new_node()
+    options.setdefault("rehearsal", options.get("force", False) and not options.get("failover"))
     return helper.run(aio.recover(node.machine.path, to=url, environment=helper.env, bucket=node.bucket, **options))
 
 

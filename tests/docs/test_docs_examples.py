@@ -12,6 +12,7 @@ import pytest
 from manual import blocks_of, text_of
 
 import bucketlog
+from bucketlog_lab.store import Fault
 from bucketlog_lab.store.server.ports import reserved_port
 
 REAL_URL = "s3://my-bucket/team/log"
@@ -173,6 +174,26 @@ def test_the_recipe_for_being_on_call(db, url):
     with pytest.raises(bucketlog.LeaseLost), db.lease("deploy"), db.unfenced():  # the shell is an operator's
         printed = run_shell(recipe("On call", url))
     assert "oldest lease" in printed and [lease.state for lease in db.leases()] == ["broken"]
+
+
+def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):
+    section = text_of("docs/recipes.md").partition("## A lost region\n")[2].partition("\n## ")[0]
+    section = section.replace(REAL_URL, url).replace("s3://my-standby", f"{url}-standby")
+    failing_over, retiring = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+    db.put("backed up", 1)
+    run_shell(re.search(r"`(bucketlog backup .*?)`", section)[1])
+    db.put("stranded", 2)
+    monkeypatch.setenv("BUCKETLOG_TIMEOUT", "3")
+    store.set_faults([Fault("outage", prefix=f"{url.split('/', 3)[3]}/")])
+    assert f"bucketlog retire {url}" in run_shell(failing_over).rpartition("Recovered from")[2]
+    assert "may be open" in run_shell("bucketlog -C rescue doctor")
+    with subprocess.Popen(["bash", "-euc", retiring], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as waiting:
+        assert b"keep trying" in waiting.stderr.readline()
+        store.set_faults([])
+        assert b'"key":"stranded","value":2' in waiting.communicate(timeout=120)[0] and waiting.returncode == 0
+    assert "may be open" not in run_shell("bucketlog -C rescue status; bucketlog -C rescue doctor")
+    with pytest.raises(bucketlog.Diverged):
+        db.put("too late", 3)
 
 
 def test_the_recipe_for_upgrading(db, url):

@@ -187,7 +187,7 @@ async def test_a_rehearsed_recovery_leaves_the_originals_mirror_alone():
         await owner.run(owner.db.backup(ELSEWHERE))
         drill = await checkout_at(world, ELSEWHERE, "drill")
         where = {"environment": drill.env, "bucket": drill.bucket}
-        await drill.run(aio.recover(drill.machine.path, to=f"{ELSEWHERE}-drill", force=True, **where))
+        await drill.run(aio.recover(drill.machine.path, to=f"{ELSEWHERE}-drill", force=True, rehearsal=True, **where))
         drill.bucket = world.bucket.place(f"{ELSEWHERE}-drill").client("drill")
         await drill.run(drill.open())
         await drill.run(drill.db.put("key", 1))

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Callable, Sequence
 from contextlib import aclosing
+from pathlib import Path
 from typing import TYPE_CHECKING, cast
 
 from msgspec.structs import replace
@@ -32,7 +34,7 @@ from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
-from bucketlog.snapshots.reports import Backup, Collection, Move, Snapshot, Verification
+from bucketlog.snapshots.reports import Backup, Collection, Move, Retirement, Snapshot, Verification
 from bucketlog.tasks import Progress
 
 if TYPE_CHECKING:
@@ -207,6 +209,36 @@ class AsyncAdministration(AsyncWrites):
         message = require_message(message)
         async with client_at(self._checkout.client, url, endpoint, profile) as to:
             return await move(self._checkout, to, message, ambient_fences(self._checkout), progress)
+
+    async def retire(
+        self,
+        url: str,
+        *,
+        endpoint: str | None = None,
+        profile: str | None = None,
+        output: str | os.PathLike[str] | None = None,
+        wait: bool = False,
+        force: bool = False,
+        dry_run: bool = False,
+        message: str = "",
+    ) -> Retirement:
+        """Close the home that a failover left open, and write the commits that only it holds to the file `output`.
+
+        `endpoint` and `profile` are as in `backup`. With `wait` it keeps trying through an outage. With `force`, a
+        place that does not answer, or holds no live store, is forgotten. After `Unfinished`, call it again.
+        """
+        from bucketlog.copies.retirement import retire
+
+        if not isinstance(output, str | os.PathLike | None) or output == "":
+            raise InvalidInput("`output` must be the name of a file.")
+        if not isinstance(wait, bool) or (wait and force):
+            raise InvalidInput("`wait` is True or False. It keeps trying, so it does not go with `force`.")
+        checkout, message, path = self._checkout, require_message(message), Path(output).absolute() if output else None
+        async with client_at(checkout.client, url, endpoint, profile) as old:
+            fences = ambient_fences(checkout)
+            return await retire(
+                checkout, old, path, dry_run=dry_run, force=force, waits=wait, message=message, fences=fences
+            )
 
     async def endpoints(self, *, add: Sequence[str] = (), remove: Sequence[str] = (), force: bool = False) -> list[str]:
         """The endpoints at which the store takes writes, after one commit of any changes. "AWS" is Amazon S3.

@@ -272,6 +272,7 @@ class Database(Writes, _StoreWrites):
     verify = _blocking(AsyncDatabase.verify)
     backup = _blocking(AsyncDatabase.backup)
     move = _blocking(AsyncDatabase.move)
+    retire = _blocking(AsyncDatabase.retire)
     endpoints = _blocking(AsyncDatabase.endpoints)
     upgrade = _blocking(AsyncDatabase.upgrade)
     keep_up = _blocking(AsyncDatabase.keep_up)

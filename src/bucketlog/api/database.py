@@ -288,6 +288,7 @@ class AsyncDatabase(AsyncAdministration):
         from bucketlog.jobs.ledger import pruning
         from bucketlog.maintenance.lateness import is_late
         from bucketlog.maintenance.mirror import examine_mirror
+        from bucketlog.places.failovers import unretired
 
         checkout, is_expiry_late = self._checkout, False
         state: SyncState = "offline"
@@ -322,6 +323,7 @@ class AsyncDatabase(AsyncAdministration):
             on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep),
             second_pass_at=await checkout.read_as_is(last_due_at),
             is_expiry_late=is_expiry_late,
+            unretired=await checkout.read_as_is(partial(unretired, own_endpoint=checkout.bucket.endpoint)),
             **ages._asdict(),
         )
 

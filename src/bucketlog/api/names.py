@@ -45,6 +45,7 @@ from bucketlog.snapshots.reports import Backup as Backup
 from bucketlog.snapshots.reports import Collection as Collection
 from bucketlog.snapshots.reports import Move as Move
 from bucketlog.snapshots.reports import Recovery as Recovery
+from bucketlog.snapshots.reports import Retirement as Retirement
 from bucketlog.snapshots.reports import Snapshot as Snapshot
 from bucketlog.snapshots.reports import Verification as Verification
 

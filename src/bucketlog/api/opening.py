@@ -129,6 +129,8 @@ async def recover_async(
     endpoint: str | None = None,
     profile: str | None = None,
     force: bool = False,
+    failover: bool = False,
+    rehearsal: bool = False,
     discard: bool = False,
     set_aside: bool = False,
     without: Sequence[str] = (),
@@ -154,7 +156,8 @@ async def recover_async(
 
     `to` starts it at another URL, with `endpoint` and `profile` as in `backup`. That must be empty, unless a move or a
     recovery there was interrupted. The old place is closed. If it cannot be checked, that raises `NotLive`. `force`
-    goes on even then, or if the old place is live, and does not close it. `output_from` is a backup on the new place's
+    goes on even then, or if the old place is live, and does not close it. It needs `failover`, after which the store
+    warns of the old place until `retire` has closed it, or `rehearsal`. `output_from` is a backup on the new place's
     server, from which jobs' shared output is taken too. `sse` and `sse_kms_key_id` are as in `init`, or "none". They
     are needed only if the settings of encryption that it finds disagree.
     """
@@ -170,6 +173,11 @@ async def recover_async(
         raise InvalidInput(
             "An endpoint, a profile, sse and force are for a recovery at another place. Give --to URL, or to=."
         )
+    if bool(failover) + bool(rehearsal) != bool(force):
+        raise InvalidInput(
+            "--force, or force=, goes with exactly one of --failover, if the new store takes the old one's place, "
+            "and --rehearsal, if the old one stays the real store."
+        )
     if output_from is not None and (to is None or not isinstance(output_from, str)):
         raise InvalidInput("--output-from, or output_from=, takes a backup's URL, and needs --to URL, or to=.")
     if not (isinstance(without, list | tuple) and all(isinstance(name, str) for name in without)):
@@ -178,7 +186,8 @@ async def recover_async(
         raise InvalidInput("`plan` must be the result of a dry run. It takes the place of `discard`.")
     is_chosen = sse is not None or sse_kms_key_id is not None
     encryption = Traits(None if sse == "none" else sse, sse_kms_key_id) if is_chosen else None
-    waivers, outputs = Waivers(force, discard, without, plan, set_aside), JobOutputs(shared_in, late_in, pruned_in)
+    waivers = Waivers(force, discard, without, plan, set_aside, is_failover=bool(failover))
+    outputs = JobOutputs(shared_in, late_in, pruned_in)
     async with open_async(path, None, follow=False, timeout=timeout, environment=environment, bucket=bucket) as db:
         checkout = checkout_of(db)
         async with nullcontext() if to is None else client_at(checkout.client, to, endpoint, profile) as target:

@@ -256,6 +256,7 @@ class Status(Struct, frozen=True):
     on_demand: OnDemandStatus | None = None  # None if it holds every record
     second_pass_at: float | None = None  # when upkeep is to look again for erased values, if it still must
     is_expiry_late: bool = False  # old records, history or jobs stay, since no machine has counted their age
+    unretired: dict[str, str] = {}  # each URL that a failover may have left open, with the command that closes it
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

@@ -18,11 +18,18 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Missing, Retry, logger
 from bucketlog.bucket.interface import CREATE
-from bucketlog.checkout import Checkout, Fence, LargeWrite
+from bucketlog.checkout import Checkout, Fence
 from bucketlog.copies.backup import Copier
+from bucketlog.copies.closing import (
+    HEARTBEATS_AT_ONCE,
+    RACES_BEFORE_A_TURN,
+    RACING_TIMEOUTS,
+    take_a_turn,
+    was_collected_beyond,
+)
 from bucketlog.copies.restocking import find_gone, restock
 from bucketlog.copies.unlisted import shared_in
-from bucketlog.errors import Conflict, Error, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
+from bucketlog.errors import Conflict, Error, LeaseLost, Unavailable, Unfinished
 from bucketlog.jobs.ledger import keys
 from bucketlog.jobs.output import output
 from bucketlog.leases import expiry
@@ -36,14 +43,13 @@ from bucketlog.places.departures import Departure, recording
 from bucketlog.places.residence import new_home, not_home, require_format
 from bucketlog.places.whereabouts import original_of
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Draft, Note
+from bucketlog.protocol.frames import Note
 from bucketlog.protocol.head import Head, HeadBytes
-from bucketlog.protocol.index import Configure, Index
-from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.index import Index
 from bucketlog.protocol.places import STOP_NOTICE, Forward, Handover, Home, closed_head, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
-from bucketlog.protocol.proposals import Proposal, Request, new_id
-from bucketlog.protocol.records import Changes, prefix_end, show_key, version_of
+from bucketlog.protocol.proposals import new_id
+from bucketlog.protocol.records import prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.erased import delete_left_behind, kept_by_move, rounds_below
 from bucketlog.resets.handovers import has_opened, shed_handover
@@ -58,16 +64,12 @@ from bucketlog.resets.head_status import (
 )
 from bucketlog.resets.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
-from bucketlog.stored_log.anchor import Reached, raise_anchor, read_anchor
+from bucketlog.stored_log.anchor import Reached, raise_anchor
 from bucketlog.stored_log.end_marks import read_end_mark
 from bucketlog.stored_log.put_back import predates_a_collection
-from bucketlog.stored_log.trail import read_collected_rounds
 from bucketlog.tasks import Progress, run_all, run_each
 
 _PAUSED_BYTES = 2 << 20  # the most that is left to copy while writes are paused
-_RACING_TIMEOUTS = 4  # losing races is no outage, and the copying was costly
-_RACES_BEFORE_A_TURN = 3
-_HEARTBEATS_AT_ONCE = 192
 _RESTOCKING_TRIES = 3
 _LATE = b'"is_output_late":true'  # writes are paused, so no job is decoded
 
@@ -101,11 +103,6 @@ async def _closed_last(client: BucketClient) -> str | None:
     return url if forward else None
 
 
-async def _collected_to(client: BucketClient, store_id: bytes) -> Reached:
-    """Without the anchor it asks the trail, and lists no spares, since an end mark is named like one."""
-    return await read_anchor(client, store_id) or Reached(max(await read_collected_rounds(client, store_id), default=0))
-
-
 async def _drop_collected(checkout: Checkout, new: BucketClient, last: Head) -> None:
     """What the old place let go after it had been copied may hold erased values. An earlier `head` there needs it."""
     try:
@@ -135,18 +132,6 @@ class _Finished(Exception):
 
     def __init__(self, at: Position) -> None:
         self.at = at
-
-
-class _Lull(LargeWrite):
-    """A round that changes nothing, after which other writers hold off for one more swap."""
-
-    keeps_turn = True
-
-    async def carry(self, changes: Changes) -> None:
-        pass
-
-    def draft(self, proposal: Proposal, view: LocalView, recent: RecentRounds, index: Index) -> tuple[Draft, Index]:
-        return Judge(view, view.position).build([proposal], recent, index, {})
 
 
 class _Mover:
@@ -321,11 +306,11 @@ class _Mover:
 
     async def _close(self, fences: Sequence[Fence]) -> Handover:
         checkout, old, retry = self._checkout, self._old, Retry(self._env)
-        patience = partial(self._env.patience, checkout.timeout_s * _RACING_TIMEOUTS)
+        patience = partial(self._env.patience, checkout.timeout_s * RACING_TIMEOUTS)
         left_s, lost_races = patience(), 0
         while left_s():
-            if is_own_turn := lost_races >= _RACES_BEFORE_A_TURN:
-                await run_all([turn := asyncio.create_task(self._take_a_turn()), self._list_heartbeats()])
+            if is_own_turn := lost_races >= RACES_BEFORE_A_TURN:
+                await run_all([turn := asyncio.create_task(take_a_turn(checkout)), self._list_heartbeats()])
                 lost_races, is_current = 0, turn.result()
             else:
                 is_current = await checkout.poller.poll(whole=True)
@@ -338,7 +323,7 @@ class _Mover:
                     left_s = patience()
             elif self._copier.has_found(names.spare_after(head.position)):
                 # A rehearsal's end mark, which would stop the store. After one more round the opening has another name.
-                lost_races = _RACES_BEFORE_A_TURN
+                lost_races = RACES_BEFORE_A_TURN
             elif stranded := self._stranded_jobs(view):
                 await self._require_stopped(stranded)
                 left_s = patience()
@@ -384,13 +369,6 @@ class _Mover:
                         "Pause the queues or drain the runners, and move it once those jobs have ended."
                     )
             await asyncio.sleep(1)
-
-    async def _take_a_turn(self) -> bool:
-        """Far from a busy store, a swap never wins a race."""
-        with suppress(Conflict, Unavailable, OutcomeUnknown):
-            await self._checkout.commit(Request(edit=Configure()), large=_Lull(self._checkout.position))
-            return True
-        return False
 
     async def _open(self, last: Head, handover: Handover, home: Home) -> None:
         """Writes are paused meanwhile, so it takes as few round trips as it can."""
@@ -447,7 +425,7 @@ class _Mover:
             found.append(await self._require_waiting(round))
 
         async def mark_all() -> None:
-            marks = partial(run_each, [(at, key) for key in heartbeats for at in markers], mark, _HEARTBEATS_AT_ONCE)
+            marks = partial(run_each, [(at, key) for key in heartbeats for at in markers], mark, HEARTBEATS_AT_ONCE)
             if self._are_etags_early or not heartbeats:
                 return await run_all([look(), marks()])
             await self._list_heartbeats()
@@ -479,7 +457,7 @@ class _Mover:
             raise _overtaken((forward or old.bucket).url)
         is_passed = is_taken and not other
         # The anchor is read last: a collection replaces it before it deletes any spare.
-        if is_passed or (await _collected_to(old, at.store_id)).is_beyond(last):
+        if is_passed or await was_collected_beyond(old, last):
             await self._require_waiting(at.round)
             self._may_be_closed = False  # running it again cannot help
             raise Unfinished(

@@ -23,6 +23,7 @@ from bucketlog.history.second_passes import SECOND_PASSES
 from bucketlog.history.setting import HISTORY_KEY
 from bucketlog.local.merge import cut
 from bucketlog.places.departures import DEPARTURES, OLDER_MOVES
+from bucketlog.places.failovers import FORMER_HOMES
 from bucketlog.protocol.dates import DATES_KEY
 from bucketlog.protocol.expiry import RULES_KEY
 from bucketlog.protocol.frames import Frame, Note
@@ -38,7 +39,7 @@ _JOB_QUEUE = SYSTEM + b"jobs/wait/"  # an index with packed keys, which says not
 
 
 def _is_setting(key: bytes) -> bool:
-    return key in _SETTINGS or key.startswith((DEPARTURES, OLDER_MOVES, SECOND_PASSES))
+    return key in _SETTINGS or key.startswith((DEPARTURES, FORMER_HOMES, OLDER_MOVES, SECOND_PASSES))
 
 
 class Query(Struct, kw_only=True):

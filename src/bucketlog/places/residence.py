@@ -54,7 +54,7 @@ def describe_copy(bucket: Bucket, home: Home) -> tuple[str, str]:
             f"{home.shown_endpoints}, and takes no write, lease or job",
             f"Work in the original. If this is another name for its server, run `bucketlog endpoints --add {here}` "
             "there, or here with --force if the old names are gone. If it is a copy and the original is lost, "
-            "`bucketlog recover --to EMPTY-PREFIX --force` starts the store again from it.",
+            "`bucketlog recover --to EMPTY-PREFIX --force --failover` starts the store again from it.",
         )
     server = "" if home.lists(bucket.endpoint) else f" on {home.shown_endpoints}"
     return (

@@ -102,6 +102,7 @@ class Handover(Struct, frozen=True, array_like=True):
 
     head: bytes = b""  # the last at this place
     heartbeats: list[str] = []  # of the grants that were open then
+    last: bytes = b""  # a retired place's last `head`, which no move may finish, until its commits are exported
 
 
 class Closed(Corrupt):

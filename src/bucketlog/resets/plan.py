@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.local.view import LocalView
 from bucketlog.places.departures import forgetting, recording
+from bucketlog.places.failovers import FormerHome, dropping, former_homes, noting_open
 from bucketlog.protocol.frames import Draft, Frame, Note
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, Lineage
@@ -46,6 +47,7 @@ class Plan:
         )
         self.commit, self.id = self.start.commit + 1, new_id(self.start.round, 1, random)
         self._writes = [recovery_writes(view), self._leaving_mirrors(), self._noting_places(is_copy)]
+        self._writes.append(self._noting_former_homes())
 
     def _leaving_mirrors(self) -> Writes:
         if not (self._survey.is_elsewhere and (mirroring := Mirroring.of(self._view)).urls):
@@ -61,6 +63,13 @@ class Plan:
             return Writes()
         # A live original keeps all its earlier places. One that is silent may still be at its own.
         return forgetting(view, None if any(place.is_live for place in earlier.places) else earlier.unread)
+
+    def _noting_former_homes(self) -> Writes:
+        waivers, start = self._survey.waivers, self.start
+        if waivers.is_failover:
+            homes = self._survey.predecessors.open_homes()
+            return noting_open(FormerHome(home, self.held, start.lineage, start.round) for home in homes)
+        return dropping(former_homes(self._view) if waivers.force else ())  # a rehearsal leaves those to its original
 
     def head(
         self,

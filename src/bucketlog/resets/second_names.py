@@ -23,7 +23,7 @@ async def note_own_alias(checkout: Checkout, to: BucketClient | None, force: boo
                 raise alias_untested(
                     bucket,
                     f"Try again, or recover through {home.shown_endpoints}. If that is gone for good, keep every "
-                    "writer away from there, and use `--to EMPTY-PREFIX --force`.",
+                    "writer away from there, and use `--to EMPTY-PREFIX --force --failover`.",
                 )
     elif home and to and is_same_address(to.bucket, bucket):
         with suppress(Unavailable):
@@ -47,7 +47,7 @@ async def require_another_server(client: BucketClient, to: BucketClient, force: 
 def may_be_live(places: list[str]) -> NotLive:
     return NotLive(
         f"The store may still be live at {' or '.join(places)}, so nothing was changed",
-        advice="If it is lost for good, keep every writer away from there, and add --force.",
+        advice="If it is lost for good, keep every writer away from there, and add --force --failover.",
     )
 
 

@@ -5,6 +5,7 @@ from contextlib import aclosing, suppress
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, Deadline, Retry
 from bucketlog.checkout import Checkout, Fence
@@ -105,6 +106,7 @@ class Predecessors:
         self.places: list[Place] = []  # other than the new one
         self.unchecked: list[str] = []  # where the store may still be live, and why that is not known
         self.unread: list[str] = []  # those of them that gave no answer
+        self._unanswered: list[tuple[str, str]] = []  # the URL and endpoint of those, and of any that were not asked
         self.left_unread: list[str] = []  # places that the store has left, and that gave no answer
         self.gone_on: list[str] = []  # live places that it once left, and that have made later rounds
         self.has_met_target = False
@@ -193,12 +195,14 @@ class Predecessors:
         self._seen[url, endpoint] = None
         if (server := self._servers.get(endpoint)) is None:
             self.unchecked.append(f"{url} on {endpoint or 'AWS'} (another server)")
+            self._unanswered.append((url, endpoint))
             return
         try:
             place = await self._look_at(url, server, remembered)
         except Unavailable as error:
             self.unchecked.append(f"{url} ({error.problem})")
             self.unread.append(url)
+            self._unanswered.append((url, endpoint))
             with suppress(Unavailable):  # if only `head` has rotted, the other objects still hold commits
                 async with aclosing(server.at(url)) as client:
                     if entry := await client.listed(names.HEAD):
@@ -232,6 +236,21 @@ class Predecessors:
     @property
     def to_close(self) -> list[Place]:
         return [place for place in self.places if place.must_be_closed]
+
+    def open_homes(self) -> list[Home]:
+        """Every other place at which the store may take writes, as far as anything has shown."""
+        own, to, remembered = self._origin.bucket, self._to.bucket, self._remembered
+        addresses = [place.address for place in self.to_close if not place.unread] + self._unanswered
+        if (own.url, own.endpoint) in self._unanswered and remembered:  # which says whether that is only a copy
+            addresses.remove((own.url, own.endpoint))
+            addresses.append((remembered.url, remembered.endpoints[0]))
+        known = [home for home in (*(place.found.home for place in self.places), remembered) if home]
+        homes = [
+            next((home for home in known if home.url == url and home.lists(endpoint)), Home(url, endpoint, 0))
+            for url, endpoint in addresses
+        ]
+        others = (home for home in homes if not (home.url == to.url and home.lists(to.endpoint)))
+        return list(dict.fromkeys(replace(home, is_backup=False) for home in others))
 
     def departures(self, held: Position, round: int) -> list[Departure]:
         """Of every place that is closed, or will be by a recovery that starts at that round."""

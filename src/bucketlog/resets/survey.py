@@ -16,6 +16,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Diverged, NotLive, Unavailable
 from bucketlog.history import setting
 from bucketlog.history.erasures import erased_through
+from bucketlog.places.failovers import retiring
 from bucketlog.places.residence import not_home
 from bucketlog.places.whereabouts import listed_name, original_of, recall_whereabouts
 from bucketlog.protocol import divergence, names
@@ -98,7 +99,7 @@ class RecoverySurvey:
         if not (found.head or remembered):
             raise NotLive(
                 f"This checkout never noted whether {bucket.url} is the store or a copy, so nothing was changed",
-                advice=f"Recover in another checkout. If it is the store, add `--to {bucket.url} --force`.",
+                advice=f"Recover in another checkout. If it is the store, add `--to {bucket.url} --force --failover`.",
             )
         if found.head:
             await self.require_unhealthy(found.head)
@@ -173,11 +174,18 @@ class RecoverySurvey:
             self._findings.append(f"It will not use the mirror {mirror}.")
         await self._plan_purge(target)
         if force:
-            self._findings.append("Its old place is NOT checked or closed: if it takes a write, two stores are live.")
+            self._findings += self._on_forcing(to)
             self._findings += [f"Commits that only the unread head of {url} holds are LOST." for url in earlier.unread]
             if not is_own and to.bucket.endpoint == self._origin.bucket.endpoint:
                 self._findings.append("This checkout goes to the new one.")
         return found
+
+    def _on_forcing(self, to: BucketClient) -> list[str]:
+        if not self.waivers.is_failover:
+            return ["It is a REHEARSAL: the original is NOT checked or closed, and this store can never retire it."]
+        commands = (retiring(home, to.bucket.endpoint) for home in self.predecessors.open_homes())
+        warning = "Its old place is NOT checked or closed: if it takes a write, two stores are live."
+        return [warning, *(f"Close it with `{command}`." for command in commands)]
 
     async def _sources(self, target: Place) -> list[Place]:
         """The places to take commits from. Raises if the store may be sound at one."""
@@ -407,7 +415,8 @@ class RecoverySurvey:
                 f"The store had left {url}, which takes writes again and has gone on since. It may be a healthy "
                 "original that has moved back, a rehearsal, or a place that was rolled back, so nothing was changed",
                 advice="If that is the real store, work there. To recover this one all the same, keep its writers "
-                f"away from there, and use `recover --to {self._target_url} --force`, which leaves that place alone.",
+                f"away from there, and use `recover --to {self._target_url} --force --failover`, which leaves that "
+                "place alone.",
             )
         if silent := [url for url in self.predecessors.left_unread if not self.waivers.gives_up(url)]:
             raise NotLive(
@@ -483,5 +492,5 @@ def late_write_message(url: str) -> str:
 def _damaged_forward(url: str) -> NotLive:
     return NotLive(
         f"The store has left {url}, whose forwarding address is damaged or gone, so nothing was changed",
-        advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force`.",
+        advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force --failover`.",
     )

@@ -19,6 +19,7 @@ class Waivers(Struct, frozen=True):
     without: Sequence[str] = ()  # objects, places and endpoints that need not answer
     plan: Recovery | None = None  # a dry run's report, whose effects are agreed to, and no others
     set_aside: bool = False  # the local copy, for a later snapshot that is not proven to descend from it
+    is_failover: bool = False  # with `force`: the earlier places are the store's to retire, and not an original's
 
     def gives_up(self, place_or_endpoint: str) -> bool:
         return place_or_endpoint in [each.rstrip("/") for each in self.without]

@@ -89,6 +89,18 @@ class Move(Struct, frozen=True):
     bytes: int
 
 
+class Retirement(Struct, frozen=True):
+    """What became of a home that a failover had left open, or in a dry run, what would."""
+
+    url: str
+    outcome: Literal["closed", "retired", "forgotten"]  # "retired" if that had been done already
+    stranded_commits: int = 0  # that it holds and the store lacks, those of leases and jobs included
+    newest_age_s: float | None = None  # of those
+    file: str | None = None  # that holds them
+    commit: int | None = None  # that recorded it
+    dry_run: bool = False
+
+
 def spell_span(seconds: float) -> str:
     """Exactly, and as `--keep-history` takes it."""
     for unit, length_s in SECONDS_IN.items():

@@ -4,7 +4,8 @@ It tells a checkout that is merely old from one that holds writes which a rolled
 of those rounds it also has receipts, which tell a writer that was held up how its write ended.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import accumulate
 from typing import Final
 
@@ -57,7 +58,12 @@ async def is_on_trail(client: BucketClient, head: Head, held: Position) -> bool 
 
 
 async def trail_has(client: BucketClient, head: Head, round: int, chain: bytes) -> bool | None:
-    return _has(_proven(await _read(client, head.position.store_id), head), round, chain)
+    return (await read_proven_rounds(client, head))(round, chain)
+
+
+async def read_proven_rounds(client: BucketClient, head: Head) -> Callable[[int, bytes], bool | None]:
+    """As `trail_has`, for many rounds."""
+    return partial(_has, _proven(await _read(client, head.position.store_id), head))
 
 
 async def read_receipts(client: BucketClient, head: Head) -> dict[int, Receipt]:

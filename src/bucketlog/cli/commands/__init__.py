@@ -84,6 +84,7 @@ GROUPS = {
         Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
         Command("backup", "copies.backup", "Copy the store, with its history and jobs, to a place that takes no write"),
         Command("move", "copies.move", "Move the store to another place, and close this one"),
+        Command("retire", "copies.retire", "Close the place that a failover left, and export what only it holds"),
         Command("endpoints", "copies.endpoints", "List or change the endpoints at which the store takes writes"),
         Command("recover", "copies.recover", "Restart the log from this checkout, after the bucket lost it"),
         Command("upgrade", "upgrade.upgrade", "Take the store to this release's format; older releases then stop"),

@@ -113,6 +113,8 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
     yield "store", status.url
     if status.copy_of:
         yield "copy of", f"{status.copy_of}, so it takes no writes"
+    for url, command in status.unretired.items():
+        yield "old place", f"{url} may be open. Run `{command}`."
     yield "checkout", status.path
     yield "state", states[status.state]
     yield "commit", status.commit

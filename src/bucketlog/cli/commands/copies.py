@@ -1,4 +1,4 @@
-"""`backup`, `move`, `endpoints` and `recover`."""
+"""`backup`, `move`, `retire`, `endpoints` and `recover`."""
 
 import shlex
 from argparse import Namespace
@@ -10,6 +10,7 @@ from bucketlog.bucket.settings import parse_location
 from bucketlog.cli import text
 from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, takes
 from bucketlog.cli.session import Session
+from bucketlog.snapshots.reports import Retirement
 
 _URL = Option("URL", "s3://bucket/prefix")
 _SERVER = (
@@ -55,6 +56,53 @@ async def move(session: Session) -> None:
 
 
 @takes(
+    Option("OLD_URL", "the place that `recover --failover` left"),
+    Option("--endpoint URL", "its server, if that is not this checkout's"),
+    Option("--profile NAME", "the AWS profile for it, if it needs other credentials"),
+    Option("-o --output FILE", "where to export the stranded commits; stranded-*.jsonl in the workspace"),
+    Option("--wait", "keep trying until it answers", excludes="silence"),
+    Option("--force", "forget it if it does not answer, or holds no live store", excludes="silence"),
+    DRY_RUN,
+    MESSAGE,
+    YES,
+)
+async def retire(session: Session) -> None:
+    args = session.args
+    async with session.open() as db:
+        run = partial(
+            db.retire,
+            args.old_url,
+            endpoint=args.endpoint,
+            profile=args.profile,
+            output=args.output,
+            wait=args.wait,
+            force=args.force,
+            message=args.message,
+        )
+        if args.dry_run or not args.yes:
+            plan = await run(dry_run=True)
+            if args.dry_run:
+                return session.console.result(plan, _retirement(plan))
+            if plan.outcome != "retired":
+                session.require_consent("Retire", _retirement(plan))
+        session.advice = "Run it again: the old place may be closed, and its commits not yet exported."
+        done = await run(force=args.force and (args.yes or plan.outcome == "forgotten"))
+        session.console.done(done, _retirement(done))
+
+
+def _retirement(it: Retirement) -> str:
+    if it.outcome == "retired":
+        return f"{it.url} is closed already."
+    if it.outcome == "forgotten":
+        return f"{it.url} {'would be' if it.dry_run else 'is'} forgotten, and NOT closed. Keep writers away from it."
+    age = "" if it.newest_age_s is None else f", the newest from {text.duration(it.newest_age_s)} ago"
+    stranded = f"{text.counted(it.stranded_commits, 'commit')} that this store lacks{age}"
+    if it.dry_run:
+        return f"{it.url} holds {stranded}. This closes it for good, ends its leases, and exports them to {it.file}."
+    return f"{it.url} is closed. It held {stranded}; they are in {it.file}."
+
+
+@takes(
     Option("--add URL", "another name for the store's server, or AWS", action="append"),
     Option("--remove URL", "a name that no longer leads there", action="append"),
     Option("--force", "add one that cannot be tested, as after the server was renamed, or remove one while jobs run"),
@@ -71,6 +119,8 @@ async def endpoints(session: Session) -> None:
     Option("--to URL", "start again at this empty place, or finish a move or a recovery there"),
     *_SERVER,
     Option("--force", "with --to, go on though the old place is live or cannot be checked, and do not close it"),
+    Option("--failover", "with --force: this takes the old store's place, and `retire` will close that"),
+    Option("--rehearsal", "with --force: the old store stays the real one"),
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
     Option("--set-aside", "start from the bucket's later snapshot, and keep this checkout's records in a folder"),
     Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
@@ -84,7 +134,7 @@ async def endpoints(session: Session) -> None:
 async def recover(session: Session) -> None:
     args = session.args
     place = {"to": args.to, "endpoint": args.endpoint, "profile": args.profile, "force": args.force}
-    place["set_aside"] = args.set_aside
+    place |= {"set_aside": args.set_aside, "failover": args.failover, "rehearsal": args.rehearsal}
     place |= {"output_from": args.output_from, "sse": args.sse, "sse_kms_key_id": args.sse_kms_key_id}
     without, plan = args.without or (), None
     run = partial(
@@ -96,7 +146,7 @@ async def recover(session: Session) -> None:
             session.console.result(plan, *plan.finding.splitlines())
             return
         session.require_consent("Recover", plan.finding)
-    again = _again(args, "recover", *["--force"] * args.force)
+    again = _again(args, "recover", *(f"--{flag}" for flag in ("force", "failover", "rehearsal") if place[flag]))
     session.advice = f"You can run `{again}` again: it refuses if the store is healthy."
     done = await (run(discard=True) if args.discard else run(plan=plan))
     if plan is None or done.effects != plan.effects:  # nobody has been told yet what may be lost

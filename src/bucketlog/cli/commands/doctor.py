@@ -114,7 +114,11 @@ async def _examine_checkout(session: Session) -> list[Diagnosis]:
         return [Diagnosis("checkout", Severity.ERROR, status.problem)]
     summary = f"Current at commit {status.commit}, in {text.size(status.disk_bytes)}."
     mirror = status.mirror and await diagnose_mirror(status.url, status.mirror.url, Environment(), session.timeout_s)
-    return [Diagnosis("checkout", Severity.OK, summary), *(mirror or ()), *jobs]
+    left_open = [
+        Diagnosis("failover", Severity.WARNING, f"The old place, {url}, may be open.", f"Run `{command}`.")
+        for url, command in status.unretired.items()
+    ]
+    return [Diagnosis("checkout", Severity.OK, summary), *left_open, *(mirror or ()), *jobs]
 
 
 async def _examine_jobs(checkout: Checkout) -> list[Diagnosis]:

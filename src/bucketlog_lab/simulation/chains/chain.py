@@ -112,7 +112,7 @@ class _Chain:
         """A forced recovery beside the healthy store, which takes a write of its own."""
         team = self._team
         machine = await team.join(team.home)
-        if await self._operator.run(machine, to=self._operator.new_prefix(), force=True) is None:
+        if await self._operator.run(machine, to=self._operator.new_prefix(), force=True, rehearsal=True) is None:
             async with await team.process_on(machine).open(follow=False) as db:
                 await db.put("rehearsed", 1)
 

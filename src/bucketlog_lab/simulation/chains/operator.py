@@ -87,7 +87,7 @@ class Operator:
         if force and isinstance(await self.run(machine, to=to, dry_run=True), Conflict):
             force = False  # a writer has brought `head` back, so this would be a rehearsal
             self._let_writers_in(kept_away)
-        options: dict[str, Any] = {"to": to, "force": force, "discard": discard}
+        options: dict[str, Any] = {"to": to, "force": force, "failover": force, "discard": discard}
         if rng.random() < 0.3:
             await self.run(machine, killed_after_s=rng.uniform(0, 4), **options)
         elif not (force or discard) and rng.random() < 0.2:
