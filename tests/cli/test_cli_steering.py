@@ -146,3 +146,41 @@ def test_a_yes_covers_only_the_removals_that_were_shown(cli, teammate):
     terminal.type("y\n")
     terminal.finish()
     assert [line["action"] for line in cli.json_lines("apply", "--dry-run")] == ["removed", "removed"]
+
+
+@pytest.mark.parametrize(
+    "code", [{"command": ["./job.py"]}, {"command": [sys.executable, "-u", "job.py"]}, {"function": "job:main"}]
+)
+def test_a_job_has_its_variables_and_a_fresh_folder_that_is_removed(cli, teammate, code):
+    (script := cli.folder / "job.py").write_text(f"""#!{sys.executable}
+import json, os
+def main(job=None):
+    seen = {{"folder": os.getcwd(), "files": os.listdir(), "level": os.environ["LEVEL"]}}
+    os.makedirs("cache/inner")
+    os.chmod("cache", 0o500)
+    print(os.environ["CI_TOKEN"])
+    json.dump({{"put": {{os.environ["BUCKETLOG_JOB_ID"]: seen}}}}, open(os.environ["BUCKETLOG_RESULT"], "w"))
+if __name__ == "__main__":
+    main()
+""")
+    script.chmod(0o755)
+    define(cli.folder, **code, fresh_folder=True, **{"env.LEVEL": "2", "env.CI_TOKEN": "not-to-be-shown"})
+    teammate.commit(submit=[{"name": "deploy", "id": id} for id in "ab"])
+    assert "not-to-be-shown" not in cli("work", "--until-idle").err
+    seen = [record.value for record in teammate.get_many(["a", "b"])]
+    assert [(it["files"], it["level"], Path(it["folder"]).exists()) for it in seen] == [([], "2", False)] * 2
+
+
+def test_a_paused_machine_starts_nothing_until_it_is_resumed(cli, teammate):
+    define(cli.folder, command=["false"])
+    teammate.jobs.submit("deploy", "a")
+    work, env = ("work", "--idle-timeout", "0.2s"), {"BUCKETLOG_AUTHOR": "ci/7"}
+    assert "No runner of 'ci/7' is up" in cli("runner", "pause", "ci/7/0123abcd", "-m", "its disk").err
+    assert "paused it: its disk" in cli("runners").err
+    assert "paused it: its disk" in cli(*work, env=env).err and teammate.jobs.show("a").state == "pending"
+    assert cli.json("runner", "resume", "ci/7") == {"name": "ci/7", "is_paused": False, "changed": True}
+    assert cli.json(*work, env=env)["failed"] == 1
+    assert cli.json("job", "list", "--runner", "ci/7")["id"] == "a"
+    assert cli.json("job", "retry", "--runner", "ci/7")["state"] == "pending"
+    cli("runner", "reload")
+    cli("runner", "reload", "nobody", code=3)

@@ -516,3 +516,11 @@ async def test_a_status_that_waits_its_turn_reports_an_outage(client, node, othe
     node.machine.world.bucket.inject("outage")
     for _ in [client.send("status") for _ in range(3)]:
         assert (await client.lines.get())["result"]["state"] == "unreachable"
+
+
+@with_a_client
+async def test_runners_can_be_steered(client, node, other):
+    assert await client.call("runners.pause", name="ci", message="its disk") is True
+    assert [(it["machine"], it["by"]) for it in await client.call("runners.aside")] == [("ci", "server")]
+    assert await client.call("runners.resume", name="ci") is await client.call("runners.reload") is True
+    assert await client.call("runners.list") == await client.call("jobs.retry_many", runner="ci") == []

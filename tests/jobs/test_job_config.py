@@ -31,7 +31,7 @@ def test_a_byte_order_mark_and_crlf_change_nothing(tmp_path):
         (b"[jobs.a]\nfunction = 'tools/a.py'", "package.module:name"),
         (b"[jobs.a]\ncommand = ['x']\natempts = 1", "no setting 'atempts'"),
         (b"[jobs.a]\ncommand = ['x']\nattempts = 0", r"\[jobs.a\]: `attempts`"),
-        (b"[jobs.a]\ncommand = ['x']\ntimeout = '5m'", "`timeout` must be a number"),
+        (b"[jobs.a]\ncommand = ['x']\ntimeout = '5 minutes'", "`timeout` must be a number"),
         (b"[jobs.a]\ncommand = ['x']\nschedule = '0 25 * * *'", "not a cron schedule"),
         *(
             (b"[jobs.a]\ncommand = ['x']\nschedule = '%b'" % schedule, r"\[jobs.a\].*five or six fields")

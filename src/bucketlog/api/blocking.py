@@ -186,6 +186,10 @@ class JobLedger(_Blocking):
 class Runners(_Blocking):
     list = _blocking(AsyncRunners.list)
     drain = _blocking(AsyncRunners.drain)
+    reload = _blocking(AsyncRunners.reload)
+    aside = _blocking(AsyncRunners.aside)
+    pause = _blocking(AsyncRunners.pause)
+    resume = _blocking(AsyncRunners.resume)
 
 
 @_documented_as(AsyncQueues)

@@ -570,6 +570,7 @@ class AsyncDatabase(AsyncAdministration):
         concurrency: int = 1,
         ttl: float = DEFAULT_TTL_S,
         until_idle: bool = False,
+        idle_timeout: float | None = None,
         max_jobs: int | None = None,
         queues: Iterable[str] | None = None,
         config: str | os.PathLike[str] | None = None,
@@ -580,20 +581,22 @@ class AsyncDatabase(AsyncAdministration):
         """Run the jobs that `functions` and `config`, or the workspace's bucketlog.toml, define.
 
         It goes on until `control` ends it, or the `max_jobs` that it may claim have ended, or, with `until_idle`, no
-        job of its queues is running and none that it could do is pending.
+        job of its queues is running and none that it could do is pending; or it has had no job for `idle_timeout`.
         Functions and `on_event` run in threads, but `aio` runs async functions and `on_event` on its loop.
         """
         from bucketlog.jobs.definitions import find_definitions
         from bucketlog.jobs.runner.runner import work
 
+        config = None if config is None else os.path.abspath(config)  # a reload may come after a `chdir`
         return await work(
             self._checkout,
-            find_definitions(self._checkout.folder.parent, self._opened_at, config, functions),
+            partial(find_definitions, self._checkout.folder.parent, self._opened_at, config, functions),
             async_in_threads=self._owns_loop,
             lease_methods=self._lease_methods,
             concurrency=concurrency,
             ttl=ttl,
             until_idle=until_idle,
+            idle_timeout=idle_timeout,
             max_jobs=max_jobs,
             queues=queues,
             control=control,

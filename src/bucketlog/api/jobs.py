@@ -97,17 +97,22 @@ class AsyncJobLedger:
         id_prefix: str | None = None,
         since: float | datetime | None = None,
         queue: str | None = None,
+        runner: str | None = None,
     ) -> builtins.list[Job]:
-        """Oldest first. A limit keeps the newest, and `since` those that were submitted, started or ended since."""
+        """Oldest first. A limit keeps the newest, and `since` those that were submitted, started or ended since.
+
+        `runner` keeps those that the runner or machine of that name has made an attempt at.
+        """
         from bucketlog.jobs.ledger.listing import last_active_at, list_jobs
         from bucketlog.jobs.ledger.queues import Survey
-        from bucketlog.jobs.model import DEFAULT_QUEUE, require_id_prefix, require_label
+        from bucketlog.jobs.model import DEFAULT_QUEUE, require_id_prefix, require_label, require_runner
 
         checkout = self._database._checkout
         require_limit(limit)
         start, since_s = require_id_prefix(id_prefix), epoch_seconds(since, "since", -math.inf)
         if queue is not None:
             require_label(queue, "queue")
+        runner = None if runner is None else require_runner(runner)
 
         def listing(view: LocalView) -> builtins.list[Job]:
             survey = Survey(view, now := checkout.clock.time())
@@ -116,7 +121,7 @@ class AsyncJobLedger:
                 is_in_queue = queue is None or queue == (job.queue or survey.route_of(job.name) or DEFAULT_QUEUE)
                 return is_in_queue and (since is None or last_active_at(entry, job) >= since_s)
 
-            return [*map(survey.explained, list_jobs(view, state, name, limit, now, start, is_wanted))]
+            return [*map(survey.explained, list_jobs(view, state, name, limit, now, start, is_wanted, runner))]
 
         return await read_off_the_loop(checkout, listing, self._database._max_staleness)
 
@@ -244,12 +249,13 @@ class AsyncJobLedger:
         since: float | datetime | None = None,
         *,
         id_prefix: str | None = None,
+        runner: str | None = None,
         dry_run: bool = False,
     ) -> builtins.list[Job]:
         """Like `cancel_many`. With no `state`, it takes jobs that are failed, lost, or cancelled by a dependency."""
         from bucketlog.jobs.ledger.manage import retry
 
-        return await self._change_many(retry, state, name, since, id_prefix, dry_run)
+        return await self._change_many(retry, state, name, since, id_prefix, dry_run, runner)
 
     @ordered
     async def _change_many(
@@ -260,16 +266,18 @@ class AsyncJobLedger:
         since: float | datetime | None,
         id_prefix: str | None,
         dry_run: bool,
+        runner: str | None = None,
     ) -> builtins.list[Job]:
         from bucketlog.jobs.ledger.left_ties import undo_left_ties
         from bucketlog.jobs.ledger.manage import Selection, change_many, retry
-        from bucketlog.jobs.model import require_id_prefix
+        from bucketlog.jobs.model import require_id_prefix, require_runner
 
-        if (state, name, since, id_prefix) == (None,) * 4:
+        if (state, name, since, id_prefix, runner) == (None,) * 5:
             raise InvalidInput(
                 "Say which jobs: give a state, a name, an id prefix, or a time since which they were active."
             )
-        selection = Selection(state, name, epoch_seconds(since, "since", -math.inf), require_id_prefix(id_prefix))
+        since_s, runner = epoch_seconds(since, "since", -math.inf), None if runner is None else require_runner(runner)
+        selection = Selection(state, name, since_s, require_id_prefix(id_prefix), runner)
         checkout = self._database._checkout
         if not dry_run:
             await checkout.settle_abandoned_writes()

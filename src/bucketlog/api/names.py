@@ -51,6 +51,7 @@ from bucketlog.snapshots.reports import Verification as Verification
 
 if TYPE_CHECKING:
     from bucketlog.jobs.definitions import JobDefinition as JobDefinition
+    from bucketlog.jobs.model import Aside as Aside
     from bucketlog.jobs.model import Attempt as Attempt
     from bucketlog.jobs.model import Job as Job
     from bucketlog.jobs.model import Output as Output
@@ -69,6 +70,7 @@ else:
     __all__ = [name for name, value in globals().items() if getattr(value, "__module__", "").startswith("bucketlog.")]
     # Most programs and commands never use these, so they are imported when first asked for.
     LAZY = {
+        "Aside": "jobs.model",
         "Attempt": "jobs.model",
         "Job": "jobs.model",
         "Output": "jobs.model",

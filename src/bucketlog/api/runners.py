@@ -11,9 +11,12 @@ from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.leases.fences import ambient_fences
+from bucketlog.protocol.documents import require_message
 
 if TYPE_CHECKING:
-    from bucketlog.jobs.model import Queue, RunnerInfo
+    from bucketlog.jobs.model import Aside, Queue, RunnerInfo
+    from bucketlog.local.view import LocalView
+    from bucketlog.protocol.proposals import Request
 
 
 class AsyncRunners:
@@ -31,15 +34,73 @@ class AsyncRunners:
     @ordered
     async def drain(self, name: str) -> builtins.list[str]:
         """Tell a runner to finish its jobs and exit, or with USER@HOST all of those there. Gives their names."""
-        from bucketlog.jobs.model import MAX_ID_BYTES, require_label
-        from bucketlog.jobs.runner.roll_call import draining, to_drain
+        from bucketlog.jobs.ledger.keys import drain_key
+        from bucketlog.jobs.runner.roll_call import ordering
 
         checkout = self._database._checkout
-        name = require_label(name, "runner's name", MAX_ID_BYTES)
-        await checkout.settle_abandoned_writes()
-        if runners := await checkout.read(lambda view: to_drain(view, name), 0):
-            await checkout.commit(draining(runners, checkout.clock.latest()), ambient_fences(checkout))
+        if runners := await self._named(name):
+            order = ordering(map(drain_key, runners), checkout.clock.latest(), "drain runners")
+            await checkout.commit(order, ambient_fences(checkout))
         return runners
+
+    @ordered
+    async def reload(self, name: str | None = None) -> bool:
+        """Tell every runner to read its bucketlog.toml again, or that runner or machine. False if none has the name."""
+        from bucketlog.jobs.ledger.keys import reload_key
+        from bucketlog.jobs.runner.roll_call import ordering
+
+        checkout = self._database._checkout
+        if name is not None and not await self._named(name):
+            return False
+        order = ordering([reload_key(name or "")], checkout.clock.latest(), "reload runners")
+        await checkout.commit(order, ambient_fences(checkout))
+        return True
+
+    async def _named(self, name: str) -> builtins.list[str]:
+        from bucketlog.jobs.model import require_runner
+        from bucketlog.jobs.runner.roll_call import runners_named
+
+        checkout, name = self._database._checkout, require_runner(name)
+        await checkout.settle_abandoned_writes()
+        return await checkout.read(lambda view: runners_named(view, name), 0)
+
+    async def aside(self) -> builtins.list[Aside]:
+        """The machines that are paused, or keep failing at some jobs and leave those to others. It only reads."""
+        from bucketlog.jobs.ledger.queues import Survey
+
+        checkout, max_staleness = self._database._checkout, self._database._max_staleness
+        return await read_off_the_loop(
+            checkout, lambda view: Survey(view, checkout.clock.time()).asides(), max_staleness
+        )
+
+    @ordered
+    async def pause(self, name: str, message: str = "") -> bool:
+        """No runner of that machine, or of that runner's, starts a job from now on. False if that changes nothing."""
+        from bucketlog.jobs.ledger.queues import Halt, halting
+        from bucketlog.jobs.model import require_runner
+        from bucketlog.jobs.runner.roll_call import machine_named
+
+        checkout, machine, why = self._database._checkout, machine_named(require_runner(name)), require_message(message)
+
+        def plan(view: LocalView) -> Request | None:
+            return halting(machine, Halt(checkout.env.author(), round(checkout.clock.job_time(), 3), why), view)
+
+        return await checkout.update(plan, ambient_fences(checkout)) is not None
+
+    @ordered
+    async def resume(self, name: str) -> bool:
+        """End the machine's pause, and forget its failures. False if it had neither."""
+        from bucketlog.jobs.ledger.ledger import in_one_commit
+        from bucketlog.jobs.ledger.queues import forgiving, halting
+        from bucketlog.jobs.model import require_runner
+        from bucketlog.jobs.runner.roll_call import machine_named
+
+        checkout, machine = self._database._checkout, machine_named(require_runner(name))
+
+        def plan(view: LocalView) -> Request | None:
+            return in_one_commit([halting(machine, None, view), forgiving(machine, view)], f"resume runner {machine}")
+
+        return await checkout.update(plan, ambient_fences(checkout)) is not None
 
 
 class AsyncQueues:
@@ -81,3 +142,6 @@ class QueueWrites(Through):
 
 class RunnerWrites(Through):
     drain = tracked(AsyncRunners.drain)
+    reload = tracked(AsyncRunners.reload)
+    pause = tracked(AsyncRunners.pause)
+    resume = tracked(AsyncRunners.resume)

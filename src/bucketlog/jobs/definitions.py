@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Final, Literal
 
 import msgspec
+from msgspec.structs import asdict, force_setattr
 
 from bucketlog.config_file import CONFIG_NAME, read_tables
 from bucketlog.errors import InvalidInput
@@ -16,15 +17,19 @@ from bucketlog.jobs.model import (
     MAX_PRIORITY,
     MAX_WAIT_S,
     RunningJob,
+    in_units,
     require_label,
     require_number,
 )
+from bucketlog.protocol.documents import encode_text
 from bucketlog.protocol.numbers import ExactFloat, read_fraction
 
 MAX_TRIES: Final = 100
 MAX_LIMIT: Final = 1_000_000
 LONGEST_BACKOFF_S: Final = 3600.0
 _NAMES_IN_A_WARNING: Final = 5
+_DURATIONS: Final = {"backoff": 1, "timeout": 1, "keep_days": 86_400}  # with the seconds that a plain 1 means
+_MAX_VARIABLE_BYTES: Final = 100_000
 
 JobFunction = Callable[[RunningJob], Any]
 
@@ -50,6 +55,8 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     secrets: list[str] = []  # variables to mask there, besides those whose names suggest a secret
     limit: int | Literal["none"] | None = None  # how many run at once in the fleet
     limit_by: str | None = None  # an argument, each of whose values has that limit
+    env: dict[str, str] = {}  # variables for its process, over the runner's own
+    fresh_folder: bool = False  # each attempt runs in an empty temporary folder, and not in the workspace
 
     def __post_init__(self) -> None:
         if (self.command is None) == (self.function is None):
@@ -58,14 +65,20 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidInput('`command` must be a list of words, such as ["sh", "-c", "make test"].')
         if self.command is None and not (callable(self.function) or _names_a_function(self.function)):
             raise InvalidInput(f'`function` must be like "package.module:name", not {self.function!r}.')
+        for setting, unit_s in _DURATIONS.items():
+            force_setattr(self, setting, in_units(getattr(self, setting), setting, unit_s))
         require_number(self.attempts, "attempts", 1, MAX_TRIES, whole=True)
         require_number(self.retries, "retries", 0, MAX_TRIES, whole=True)
         require_number(self.backoff, "backoff", 0, MAX_WAIT_S)
         require_number(self.priority, "priority", -MAX_PRIORITY, MAX_PRIORITY, whole=True)
         require_number(self.keep_days, "keep_days", 0, MAX_WAIT_S / 86_400)
         require_label(self.queue, "queue")
-        if not isinstance(self.share_output, bool):
-            raise InvalidInput(f"`share_output` must be true or false, not {self.share_output!r}.")
+        for setting in "share_output", "fresh_folder":
+            if not isinstance(value := getattr(self, setting), bool):
+                raise InvalidInput(f"`{setting}` must be true or false, not {value!r}.")
+        _require_variables(self.env)
+        if callable(self.function) and (self.env or self.fresh_folder):
+            raise InvalidInput('`env` and `fresh_folder` need a process: give a command, or "module:name".')
         if self.timeout is not None:
             require_number(self.timeout, "timeout", 0.001, MAX_WAIT_S)
         if self.missed not in ("latest", "all", "skip"):
@@ -91,6 +104,17 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         return min(self.backoff * 2.0 ** (failures - 1), max(self.backoff, LONGEST_BACKOFF_S))
 
 
+def _require_variables(env: object) -> None:
+    if not isinstance(env, dict) or not all(isinstance(it, str) for pair in env.items() for it in pair):
+        raise InvalidInput('`env` must be a table of text, such as { CI = "1" }.')
+    for name, value in env.items():
+        if not name or "=" in name or "\0" in name + value:
+            raise InvalidInput(f"`env` cannot hold {name!r}: a name needs text with no =, and neither may have a NUL.")
+        if name.startswith("BUCKETLOG_"):
+            raise InvalidInput(f"`env` cannot set {name}, since a job's BUCKETLOG_ variables come from its runner.")
+        encode_text(name + value, "variable of `env`", _MAX_VARIABLE_BYTES)
+
+
 def find_definitions(
     workspace: Path,
     opened_at: Path,
@@ -103,8 +127,8 @@ def find_definitions(
     for label, given in (functions or {}).items():
         in_file = definitions.get(name := require_label(label, "job name"))
         if not isinstance(given, JobDefinition):
-            bare = JobDefinition(function=given)
-            given = msgspec.structs.replace(in_file, command=None, function=bare.function) if in_file else bare
+            settings: dict[str, Any] = (asdict(in_file) if in_file else {}) | {"command": None, "function": given}
+            given = JobDefinition(**settings)
         definitions[name] = given
     return definitions
 

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_text
+from bucketlog.snapshots.reports import read_span
 
 JobState = Literal["pending", "running", "done", "failed", "lost", "cancelled"]
 Outcome = Literal["running", "done", "failed", "timeout", "lost", "cancelled", "stopped"]
@@ -63,6 +64,10 @@ class Job(Struct, frozen=True):
     submitted_by: str | None = None  # an author. None for a schedule's job, and for one from before 0.5.0
     cancelled_by: str | None = None  # None if a dependency or a rewind cancelled it
 
+    def ran_on(self, runner: str) -> bool:
+        """Whether the runner or machine of that name made one of its attempts."""
+        return any(runner in (it.runner, it.runner.rpartition("/")[0]) for it in self.attempts)
+
     @property
     def has_ended(self) -> bool:
         """Whether it is neither pending nor running."""
@@ -116,17 +121,29 @@ class Queue(Struct, frozen=True):
     runners: int = 0
 
 
+class Aside(Struct, frozen=True):
+    """A machine whose runners take no jobs since a person paused it, or none of one name since those keep failing."""
+
+    machine: str  # its runners' names up to the last slash
+    job: str | None  # the name. None if it is paused
+    reason: str
+    since: float
+    until: float | None = None  # when it will try one job. None if it is paused
+    by: str | None = None  # who paused it
+
+
 class RunnerInfo(Struct, frozen=True):
     """A runner. One that is `silent` did not answer: it is dead or far behind."""
 
     name: str
-    state: Literal["up", "draining", "silent"]
+    state: Literal["up", "draining", "silent", "paused", "aside"]
     queues: list[str]
     definitions: list[str]  # the names of the jobs that it can start
     running: list[str]  # ids
     version: str | None = None
     concurrency: int | None = None
     lag_s: float | None = None  # how long it took to see a commit
+    aside: list[Aside] = []  # of its machine
 
 
 class WorkEvent(Struct, frozen=True):
@@ -163,6 +180,10 @@ def require_id(id: Any) -> str:
     return require_label(id, "job id", MAX_ID_BYTES)
 
 
+def require_runner(name: Any) -> str:
+    return require_label(name, "runner's name", MAX_ID_BYTES)
+
+
 def require_id_prefix(prefix: Any) -> str:
     """An empty one is refused, since an unset variable would select every job."""
     return "" if prefix is None else require_label(prefix, "job id's prefix", MAX_ID_BYTES)
@@ -172,6 +193,15 @@ def require_number(number: Any, what: str, least: float, most: float, *, whole: 
     if type(number) not in ((int,) if whole else (int, float)) or not least <= number <= most:
         kind = "a whole number" if whole else "a number"
         raise InvalidInput(f"`{what}` must be {kind} from {least:,.10g} to {most:,.10g}, not {number!r}.")
+
+
+def in_units(duration: Any, what: str, unit_s: int = 1) -> Any:
+    """A number for text such as "30m". Anything else is left for the caller to check."""
+    if not isinstance(duration, str):
+        return duration
+    if (seconds := read_span(duration)) is None:
+        raise InvalidInput(f'`{what}` must be a number, or a time such as "90s", "30m" or "2d", not {duration!r}.')
+    return seconds / unit_s
 
 
 class WorkControl:

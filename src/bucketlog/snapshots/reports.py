@@ -1,5 +1,6 @@
 """What upkeep commands return."""
 
+import re
 from typing import Final, Literal
 
 from msgspec import Struct
@@ -99,6 +100,12 @@ class Retirement(Struct, frozen=True):
     file: str | None = None  # that holds them
     commit: int | None = None  # that recorded it
     dry_run: bool = False
+
+
+def read_span(text: object) -> float | None:
+    """The seconds in a time such as "30m". None for anything else."""
+    found = isinstance(text, str) and re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?)([smhd])", text)
+    return float(found[1]) * SECONDS_IN[found[2]] if found else None
 
 
 def spell_span(seconds: float) -> str:

@@ -21,6 +21,7 @@ _STATE = Option("--state STATE", f"one of {', '.join(_JOB_STATES)}", choices=_JO
 _NAME = Option("--name NAME", "only the jobs of this name")
 _SINCE = Option("--since TIME", "only the jobs submitted, started or ended since then, such as 2h", type=moment)
 _ID_PREFIX = Option("--id-prefix PREFIX", "only the jobs whose ids start with this")
+_RUNNER = Option("--runner RUNNER", "only the jobs that this runner, or one on this machine, has tried")
 _WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _ID_PREFIX, _SINCE, DRY_RUN
 
 
@@ -72,6 +73,7 @@ def _warn_if_undefined(session: Session, workspace: Path, job: Job) -> None:
     _ID_PREFIX,
     _SINCE,
     Option("--queue QUEUE", "only the jobs in this queue"),
+    _RUNNER,
     Option("-n --limit N", "only the newest N", type=whole_number),
 )
 async def list_jobs(session: Session) -> None:
@@ -79,7 +81,13 @@ async def list_jobs(session: Session) -> None:
     async with session.open() as db:
         since = await dated(db, args.since)
         jobs = await db.jobs.list(
-            args.state, args.name, args.limit, id_prefix=args.id_prefix, since=since, queue=args.queue
+            args.state,
+            args.name,
+            args.limit,
+            id_prefix=args.id_prefix,
+            since=since,
+            queue=args.queue,
+            runner=args.runner,
         )
         heading = "ID", "NAME", "STATE", "ATTEMPTS", "SUBMITTED", "REASON" if any(job.reason for job in jobs) else ""
         session.listing(jobs, "job", db.position, heading, _row)
@@ -130,9 +138,9 @@ async def wait(session: Session) -> int:
     return 0 if job.state == "done" else 1
 
 
-@takes(*_WHICH_JOBS, example="bucketlog job retry --name test --since 2h")
+@takes(*_WHICH_JOBS, _RUNNER, example="bucketlog job retry --name test --since 2h")
 async def retry(session: Session) -> int:
-    return await _change(session, AsyncJobLedger.retry, AsyncJobLedger.retry_many)
+    return await _change(session, AsyncJobLedger.retry, AsyncJobLedger.retry_many, runner=session.args.runner)
 
 
 @takes(*_WHICH_JOBS, example="bucketlog job cancel --name test --state pending")
@@ -159,18 +167,22 @@ async def delete(session: Session) -> int:
 
 
 async def _change(
-    session: Session, one: Callable[..., Awaitable[Job | None]], many: Callable[..., Awaitable[list[Job]]]
+    session: Session,
+    one: Callable[..., Awaitable[Job | None]],
+    many: Callable[..., Awaitable[list[Job]]],
+    **filters: object,
 ) -> int:
     args, console = session.args, session.console
-    has_filter = (args.state, args.name, args.id_prefix, args.since) != (None,) * 4
+    filters |= {"id_prefix": args.id_prefix}
+    has_filter = any(it is not None for it in (args.state, args.name, args.since, *filters.values()))
     if has_filter == (args.id is not None) or (args.dry_run and not has_filter):
         raise InvalidInput(
-            "Give either a job's id, or any of --state, --name, --id-prefix and --since, which take --dry-run too."
+            "Give either a job's id, or filters such as --state, --name and --id-prefix, which take --dry-run too."
         )
     async with session.open_to_write() as db:
         if has_filter:
             since = await dated(db, args.since)
-            jobs = await many(db.jobs, args.state, args.name, since, id_prefix=args.id_prefix, dry_run=args.dry_run)
+            jobs = await many(db.jobs, args.state, args.name, since, dry_run=args.dry_run, **filters)
         elif job := await one(db.jobs, args.id):
             jobs = [job]
         else:

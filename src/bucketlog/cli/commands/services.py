@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Checkout
 from bucketlog.cli import logs
-from bucketlog.cli.options import CONFIG, TTL, Option, address, takes, whole_number
+from bucketlog.cli.options import CONFIG, TTL, Option, address, positive_seconds, takes, whole_number
 from bucketlog.cli.session import LAST_READ, Session
 from bucketlog.errors import Diverged, NotRestored
 from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
@@ -65,6 +65,7 @@ def _last_read_ns(checkout: Checkout) -> int | None:
 
 @takes(
     Option("--until-idle", "end when its queues have no job running, and none that it could start"),
+    Option("--idle-timeout SECONDS", "end once it has had no job for this long, such as 2m", type=positive_seconds),
     Option("--max-jobs N", "claim no more than N jobs, and end when they have", type=whole_number),
     TTL,
     Option("-j --concurrency N", "jobs at once; 1", type=whole_number, default=1),
@@ -101,6 +102,7 @@ async def work(session: Session) -> int:
                 concurrency=args.concurrency,
                 ttl=args.ttl,
                 until_idle=args.until_idle,
+                idle_timeout=args.idle_timeout,
                 max_jobs=args.max_jobs,
                 queues=args.queue,
                 config=args.config,

@@ -15,6 +15,7 @@ from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.results import Position
+from bucketlog.api.runners import AsyncRunners
 from bucketlog.cli.options import commit_or_moment, dated, moment, span
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
@@ -223,6 +224,10 @@ def _of_ledger(kind: Kind, *names: str) -> dict[str, Method]:
     return {f"jobs.{name}": Method(kind, getattr(AsyncJobLedger, name), "db.jobs") for name in names}
 
 
+def _of_runners(kind: Kind, *names: str) -> dict[str, Method]:
+    return {f"runners.{name}": Method(kind, getattr(AsyncRunners, name), "db.runners") for name in names}
+
+
 METHODS: Final = {
     **_of_database(Kind.READ, "get", "get_many", "get_at", "log", "show", "status", "leases"),
     "sync": Method(Kind.READ, _sync),
@@ -238,6 +243,8 @@ METHODS: Final = {
     "lease.release": Method(Kind.WRITE, ClientLeases.release, "leases"),
     **_of_ledger(Kind.READ, "list", "show"),
     "jobs.logs": Method(Kind.READ, lambda jobs, id: jobs.logs(id), "db.jobs"),
-    **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "delete"),
+    **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "retry_many", "delete"),
     "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
+    **_of_runners(Kind.READ, "aside"),
+    **_of_runners(Kind.WRITE, "list", "drain", "reload", "pause", "resume"),
 }

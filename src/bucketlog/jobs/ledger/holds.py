@@ -485,7 +485,7 @@ def released_by(completion: Request) -> Iterator[tuple[bytes, JobEntry]]:
     for key, value in written.items():
         if value and key.startswith(keys.WAITING) and keys.running_key(other := keys.waiting_id(key)) not in written:
             job = ledger.decode(written[keys.job_key(other)] or b"", JobRecord)
-            if job.due_at is None:
+            if job.due_at is None and not job.failed_on:
                 yield key, JobEntry(other, job, 0)
 
 

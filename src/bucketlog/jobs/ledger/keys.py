@@ -1,6 +1,7 @@
 """Where the ledger lives. Every runner applies every change, so only a job's own record is ever large."""
 
 from typing import Final
+from zlib import crc32
 
 from bucketlog.leases.grants import JOB_LEASES, STRAGGLER_LEASES, lease_key
 from bucketlog.protocol.records import SYSTEM
@@ -13,6 +14,7 @@ IDLE: Final = LEDGER + b"idle/"  # + slot: a place in the line of free runners
 CAPABILITIES: Final = LEDGER + b"skills/"  # + hash: what the runners with that hash can do
 MARK: Final = LEDGER + b"mark/"  # + name: the time up to which its slots have been submitted
 PRUNED: Final = MARK  # no job has the empty name
+TRACKS: Final = LEDGER + b"track/"  # + name and queue, NUL, machine: its failures; or nothing after NUL, for successes
 
 HOLDS: Final = LEDGER + b"hold/"  # all that keeps jobs from running
 TIES: Final = HOLDS + b"tie/"  # + id, NUL, a job that waits for it; or nothing after NUL, for its own permit
@@ -24,6 +26,8 @@ DELAYS: Final = HOLDS + b"delay/"  # + time, NUL, id: a job that will join a lin
 ORDERS: Final = HOLDS + b"order/"  # to the runners
 PAUSES: Final = ORDERS + b"pause/"  # + queue
 DRAINS: Final = ORDERS + b"drain/"  # + runner
+HALTS: Final = ORDERS + b"halt/"  # + machine, which is paused
+RELOADS: Final = ORDERS + b"reload/"  # + runner or machine; or nothing, for all
 ROLL_CALL: Final = ORDERS + b"roll-call"
 
 GRANTS: Final = lease_key(JOB_LEASES)
@@ -68,6 +72,30 @@ def slot_key(runner: str, number: int) -> bytes:
 
 def runner_of(slot: bytes) -> bytes:
     return slot.rpartition(b"/")[0]
+
+
+def machine_of(runner: str) -> str:
+    """The author that it runs as, which a restart keeps."""
+    return runner.rpartition("/")[0]
+
+
+def tags_of(runner: str) -> tuple[int, int]:
+    """Brief stand-ins for its machine's name and its own."""
+    return tag_of(machine_of(runner)), tag_of(runner)
+
+
+def tag_of(name: str) -> int:
+    return crc32(name.encode()) >> 8
+
+
+def track_key(work: tuple[str, str], machine: str) -> bytes:
+    return TRACKS + f"{work[0]}\x01{work[1]}\x00{machine}".encode()
+
+
+def parse_track(key: bytes) -> tuple[tuple[str, str], str]:
+    work, _, machine = key.removeprefix(TRACKS).decode().partition("\x00")
+    name, _, queue = work.partition("\x01")
+    return (name, queue), machine
 
 
 def tie_key(id: str, dependent: str) -> bytes:
@@ -116,6 +144,14 @@ def due_at_of(delay: bytes) -> float:
 
 def pause_key(queue: str) -> bytes:
     return PAUSES + queue.encode()
+
+
+def halt_key(machine: str) -> bytes:
+    return HALTS + machine.encode()
+
+
+def reload_key(name: str) -> bytes:
+    return RELOADS + name.encode()
 
 
 def drain_key(runner: str) -> bytes:

@@ -26,6 +26,7 @@ from bucketlog.protocol.records import Writes
 T = TypeVar("T")
 
 DAY_S: Final = 86_400.0
+_AVOIDED_RUNNERS: Final = 5
 _SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by"
 
 
@@ -63,6 +64,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     def delay_began_at(self) -> float:
         """0 for a retry that was stored before 0.2.0."""
         return self.delayed_at or (0 if self.attempts else self.submitted_at)
+
+    @property
+    def failed_on(self) -> list[str]:
+        """The last few runners that it failed on, which its next attempt avoids."""
+        return [it.runner for it in self.attempts if it.outcome in ("failed", "timeout")][-_AVOIDED_RUNNERS:]
 
     def delayed(self, now: float, delay_s: float) -> "JobRecord":
         return replace(self, delayed_at=round(now, 3), due_at=round(now + delay_s, 3))
@@ -235,8 +241,9 @@ def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | 
     """The writes that put an unclaimed job in the ledger. `sequence` orders the jobs of one commit."""
     changes: dict[bytes, bytes | None] = {keys.job_key(id): encode(stored)}
     if stored.state == "pending":
-        times = (stored.due_at, stored.delay_began_at) if stored.due_at else (0,)
-        changes[keys.waiting_key(stored.lane, id)] = encode((*times, sequence))
+        avoided = [tag for runner in stored.failed_on for tag in keys.tags_of(runner)]
+        times = (stored.due_at, stored.delay_began_at) if stored.due_at else (0, 0) if avoided else (0,)
+        changes[keys.waiting_key(stored.lane, id)] = encode((*times, *avoided, sequence))
     return changes
 
 

@@ -47,22 +47,23 @@ def list_jobs(
     now: float,
     id_prefix: str = "",
     is_wanted: Callable[[JobEntry, Job], bool] = lambda *_: True,
+    runner: str | None = None,
 ) -> list[Job]:
     """Oldest first. A limit keeps the newest."""
     require_state(state)
 
     def wanted(found: Iterable[JobEntry | None]) -> Iterator[Job]:
         named = ((entry, entry.show(now)) for entry in found if entry and name in (None, entry.stored.name))
+        named = (each for each in named if runner is None or each[1].ran_on(runner))
         return (job for entry, job in named if state in (None, job.state) and is_wanted(entry, job))
 
     if limit is None and state != "running":
-        return sorted(wanted(entries(view, id_prefix)), key=_age)
+        return sorted(wanted(entries(view, id_prefix, runner)), key=_age)
     # A claimed job's record does not tell its state, so those are all looked at.
-    claims = view.scan(start := keys.running_key(id_prefix), prefix_end(start))
-    claimed = {key.removeprefix(keys.RUNNING).decode() for key, _, _ in claims}
+    claimed = _claimed(view, id_prefix)
     newest = heapq.nlargest(len(claimed) if limit is None else limit, wanted(_load(view, claimed)), key=_age)
     if limit and state != "running":
-        search = _Search(view, name, state, limit, keys.job_key(id_prefix))
+        search = _Search(view, name, state, limit, keys.job_key(id_prefix), _text_of(runner))
         while ages := search.next_candidates():
             loaded = ((age, ledger.load(view, age[1])) for age in sorted(ages, reverse=True) if age[1] not in claimed)
             current = (entry for age, entry in loaded if entry and entry.stored.submitted_at == age[0])
@@ -113,7 +114,10 @@ def submissions(changes: Changes) -> Iterator[JobEntry]:
 class _Search:
     """Finds every job of a name and a stored state that is newer than a rising floor, and some that are outdated."""
 
-    def __init__(self, view: LocalView, name: str | None, state: str | None, limit: int, start: bytes) -> None:
+    def __init__(
+        self, view: LocalView, name: str | None, state: str | None, limit: int, start: bytes, text: bytes
+    ) -> None:
+        self._text = text
         self._name, self._state, self._limit = name, state, limit
         self._state_text = b"" if state in (None, "pending") else b'"state":' + ledger.encode(state)
         self._name_text = b"" if name is None else b'"name":' + ledger.encode(name)
@@ -122,7 +126,7 @@ class _Search:
         self._rows = view.search(start, prefix_end(start), self._may_hold_one)
 
     def _may_hold_one(self, data: bytes) -> object:
-        return self._state_text in data and self._name_text in data and self._is_recent(data)
+        return self._state_text in data and self._name_text in data and self._text in data and self._is_recent(data)
 
     def raise_floor(self, floor: Age) -> None:
         self._floor = floor
@@ -151,9 +155,25 @@ def _at_least(digits: str) -> str:
     return rf"{pattern}|\d{{{len(digits) + 1}}}"
 
 
-def entries(view: LocalView, id_prefix: str) -> Iterator[JobEntry]:
-    for key, value, version in view.scan(start := keys.job_key(id_prefix), prefix_end(start)):
+def entries(view: LocalView, id_prefix: str, runner: str | None = None) -> Iterator[JobEntry]:
+    """It may leave out those that `runner` has had nothing to do with."""
+    start, text = keys.job_key(id_prefix), _text_of(runner)
+    if text:
+        found = {_id(key) for key, _ in view.search(start, prefix_end(start), lambda data: text in data)}
+        yield from ledger.load_all(view, sorted(found | _claimed(view, id_prefix)))
+        return
+    for key, value, version in view.scan(start, prefix_end(start)):
         yield ledger.entry_of(view, _id(key), ledger.decode(value, JobRecord), version)
+
+
+def _text_of(runner: str | None) -> bytes:
+    """What the record of a job has, once that runner or machine has ended an attempt at it."""
+    return b'"runner":' + ledger.encode(runner)[:-1] if runner else b""
+
+
+def _claimed(view: LocalView, id_prefix: str) -> set[str]:
+    claims = view.scan(start := keys.running_key(id_prefix), prefix_end(start))
+    return {key.removeprefix(keys.RUNNING).decode() for key, _, _ in claims}
 
 
 def _load(view: LocalView, ids: Iterable[str]) -> Iterator[JobEntry | None]:

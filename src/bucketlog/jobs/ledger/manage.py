@@ -104,10 +104,13 @@ class Selection(Struct, frozen=True):
     name: str | None
     since: float
     id_prefix: str = ""
+    runner: str | None = None
 
     def holds(self, entry: JobEntry, change: JobEdit, now: float) -> bool:
         job = entry.show(now)
         if last_active_at(entry, job) < self.since or self.name not in (None, job.name):
+            return False
+        if self.runner and not job.ran_on(self.runner):
             return False
         if self.state:
             return job.state == self.state
@@ -174,7 +177,8 @@ def _in_order(view: LocalView, change: JobEdit, selection: Selection, now: float
     def turn(entry: JobEntry) -> tuple[bool, int, float, float]:
         return not entry.claim, -(entry.stored.priority or 0), places.get(entry.id, math.inf), entry.stored.submitted_at
 
-    chosen = (entry for entry in entries(view, selection.id_prefix) if selection.holds(entry, change, now))
+    found = entries(view, selection.id_prefix, selection.runner)
+    chosen = (entry for entry in found if selection.holds(entry, change, now))
     jobs = {entry.id: entry for entry in sorted(chosen, key=turn)}
     order: TopologicalSorter[str] = TopologicalSorter(dict.fromkeys(jobs, ()))
     for id, entry in jobs.items():

@@ -2,8 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 from msgspec import Struct
@@ -11,7 +10,7 @@ from msgspec import Struct
 from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.checkout.long_reads import read_off_the_loop
-from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger import keys, ledger, track_records
 from bucketlog.jobs.ledger.holds import ties_of
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS
 from bucketlog.local.view import LocalView
@@ -53,7 +52,11 @@ async def is_late(checkout: Checkout, head: Head) -> bool:
 async def prunable(checkout: Checkout, *, by_dates: bool = False) -> tuple[list[Expectation], bytes]:
     """The records to delete, and the lineage in which they are."""
     ages = Ages(checkout, head := await checkout.head(), by_dates=by_dates)
-    return await read_off_the_loop(checkout, partial(_expired, ages=ages), None), head.position.lineage
+
+    def found(view: LocalView) -> list[Expectation]:
+        return [*_expired(view, ages), *track_records.outdated(view, checkout.clock.time())]
+
+    return await read_off_the_loop(checkout, found, None), head.position.lineage
 
 
 async def prune(checkout: Checkout, found: list[Expectation], lineage: bytes, fences: Sequence[Fence] = ()) -> None:
@@ -77,7 +80,7 @@ def _expired(view: LocalView, ages: Ages) -> list[Expectation]:
     in_line = {keys.waiting_id(key) for key, _, _ in view.scan(keys.LINES, prefix_end(keys.LINES))}
     found: list[Expectation] = []
     found += [job for job, id in zip(old, ids, strict=True) if not (id in in_line or _is_entangled(view, id))]
-    counts, drains = (view.scan(prefix, prefix_end(prefix)) for prefix in (keys.PERMITS, keys.DRAINS))
+    counts, *orders = (view.scan(it, prefix_end(it)) for it in (keys.PERMITS, keys.DRAINS, keys.RELOADS))
     found += [(key, version) for key, count, version in counts if count == b"0"]
-    drained = ((key, ledger.decode(at, float), version) for key, at, version in drains)
-    return found + [(key, version) for key, at, version in drained if ages.is_over(_DEFAULT_KEEP_S, at, version)]
+    ordered = ((key, ledger.decode(at, float), version) for key, at, version in chain(*orders))
+    return found + [(key, version) for key, at, version in ordered if ages.is_over(_DEFAULT_KEEP_S, at, version)]

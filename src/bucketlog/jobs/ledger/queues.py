@@ -1,10 +1,11 @@
-"""Where pending jobs wait and why, and the order that pauses a queue."""
+"""Where pending jobs wait and why, which machines stand aside, and the orders that pause a queue or a machine."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Final
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.jobs.ledger import keys, ledger, routes
@@ -12,7 +13,8 @@ from bucketlog.jobs.ledger.holds import awaited_by, limit_of
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.ledger import Capabilities, JobClaim, JobEntry
 from bucketlog.jobs.ledger.listing import failures
-from bucketlog.jobs.model import DEFAULT_QUEUE, Job, Queue
+from bucketlog.jobs.ledger.track_records import STREAK, TrackRecords, Work, next_try_at
+from bucketlog.jobs.model import DEFAULT_QUEUE, Aside, Job, Queue
 from bucketlog.leases.grants import MAX_TTL_S, is_recovering
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
@@ -27,6 +29,27 @@ def pausing(queue: str, is_paused: bool, view: LocalView) -> Request | None:
         return None
     message = f"{'pause' if is_paused else 'resume'} queue {queue}"
     return Request(ledger.writes_of({key: b"null" if is_paused else None}), message=message)
+
+
+class Halt(Struct, frozen=True):
+    by: str
+    at: float
+    why: str
+
+
+def halting(machine: str, halt: Halt | None, view: LocalView) -> Request | None:
+    """None resumes it. A second pause may give another reason."""
+    stored = view.get(key := keys.halt_key(machine))
+    before = stored and ledger.decode(stored[0], Halt)
+    if bool(before) == bool(halt) and not (before and halt and halt.why not in ("", before.why)):
+        return None
+    message = f"{'pause' if halt else 'resume'} runner {machine}"
+    return Request(ledger.writes_of({key: ledger.encode(halt) if halt else None}), message=message)
+
+
+def forgiving(machine: str, view: LocalView) -> Request:
+    tracks = (key for key, _, _ in view.scan(keys.TRACKS, prefix_end(keys.TRACKS)))
+    return Request(ledger.writes_of({key: None for key in tracks if keys.parse_track(key)[1] == machine}))
 
 
 class Survey:
@@ -45,8 +68,15 @@ class Survey:
     @cached_property
     def runners(self) -> dict[str, str]:
         """The hash of each one's capabilities."""
-        idle = {keys.runner_of(slot).decode(): ledger.decode(hash, str) for slot, hash, _ in self._under(keys.IDLE)}
-        return {claim.runner: claim.capabilities for claim in self.claims.values()} | idle
+        return {claim.runner: claim.capabilities for claim in self.claims.values()} | self._idle
+
+    @cached_property
+    def _idle(self) -> dict[str, str]:
+        return {keys.runner_of(slot).decode(): ledger.decode(hash, str) for slot, hash, _ in self._under(keys.IDLE)}
+
+    @cached_property
+    def _tracks(self) -> TrackRecords:
+        return TrackRecords.of(self._view)
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:
@@ -95,6 +125,39 @@ class Survey:
         names = sorted(counts.keys() | paused)
         return [Queue(name, name in paused, waits[name], **counts[name]) for name in names]
 
+    def asides(self, machine: str | None = None) -> list[Aside]:
+        """Of that machine, or of all.
+
+        One that keeps failing stands aside only if as many machines are sound as are failing. So jobs that fail
+        everywhere bench nobody.
+        """
+        halts = ((key.decode(), ledger.decode(value, Halt)) for key, value, _ in self._under(keys.HALTS))
+        found = [
+            Aside(name, None, f"{it.by} paused it{f': {it.why}' if it.why else '.'}", it.at, by=it.by)
+            for name, it in halts
+            if machine in (None, name)
+        ]
+        evidence = cache(self._evidence)
+        for (work, suspect), streak in self._tracks.suspects(self._now, machine).items():
+            failing, unspoilt = evidence(work)
+            sound = (self._tracks.succeeded(work, self._now, streak[0]) | unspoilt) - failing - {suspect}
+            if len(sound) >= len(failing) + (suspect not in failing):
+                reason = f"Its last {STREAK} failed, and other machines' do not. It tries one now and then."
+                found.append(Aside(suspect, work[0], reason, streak[0], next_try_at(streak)))
+        return sorted(found, key=lambda it: (it.machine, it.job or ""))
+
+    def _evidence(self, work: Work) -> tuple[set[str], set[str]]:
+        """The machines that keep failing at it; and those that are doing it or free to, and have not just failed."""
+
+        def is_unspoilt(runner: str) -> bool:
+            return not self._tracks.streak(work, keys.machine_of(runner), self._now)
+
+        able = {hash for hash, it in self.capabilities.items() if it.can_do((*work, None))}
+        free = [runner for runner, hash in self._idle.items() if hash in able and is_unspoilt(runner)]
+        ids = (id for id, it in self.claims.items() if it.queue == work[1] and is_unspoilt(it.runner))
+        busy = [it.claim.runner for it in ledger.load_all(self._view, ids) if it.claim and it.stored.name == work[0]]
+        return self._tracks.failing(work, self._now), set(map(keys.machine_of, free + busy))
+
     def _reason(self, job: Job) -> str:
         view, lane = self._view, (job.name, job.queue, job.priority)
         if ids := job.after and awaited_by(view, job.id):
@@ -123,6 +186,9 @@ class Survey:
             return "It waits for a free runner."
         if any(lane[0] in each.jobs for each in present):
             return f"No runner that defines {lane[0]!r} serves the queue {queue!r}."
+        up = set(map(keys.machine_of, self.runners))
+        if aside := next((it for it in self.asides() if it.machine in up and it.job in (None, lane[0])), None):
+            return f"No runner takes {lane[0]!r} just now, and {aside.machine} stands aside. {aside.reason}"
         return f"No runner that is up can start {lane[0]!r}."
 
     def _queue_of(self, lane: Lane) -> str:

@@ -22,6 +22,7 @@ from bucketlog.jobs.model import (
     MAX_WAIT_S,
     Submission,
     When,
+    in_units,
     require_id,
     require_label,
     require_number,
@@ -214,7 +215,7 @@ def _new_job(submission: Any, clock: Timekeeper, author: str) -> JobRecord:
     queue, priority, delay = submission.get("queue"), submission.get("priority"), submission.get("delay", 0)
     if priority is not None:
         require_number(priority, "priority", -MAX_PRIORITY, MAX_PRIORITY, whole=True)
-    require_number(delay, "delay", 0, MAX_WAIT_S)
+    require_number(delay := in_units(delay, "delay"), "delay", 0, MAX_WAIT_S)
     if (when := submission.get("when", "done")) not in get_args(When):
         raise InvalidInput(f'`when` must be "done" or "ended", not {when!r}.')
     job = JobRecord(

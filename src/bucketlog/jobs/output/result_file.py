@@ -5,6 +5,7 @@ import errno
 import os
 import re
 import shutil
+import tempfile
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ from bucketlog.protocol.documents import MAX_COMMIT_BYTES, parse_json, require_t
 
 _SMALL_RESULT_BYTES: Final = 16 << 10  # quicker to read than to hand to a thread
 _ID: Final = "id"
+_FRESH: Final = "bucketlog-job-"
 _SHORTAGES: Final = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 _RETRY_S: Final = 0.1
 _ESCAPE_OR_HALF: Final = re.compile(
@@ -44,6 +46,7 @@ class ResultFile:
         self.exit = self.folder / "exit"  # from its keeper. While that is there, nothing else has been removed.
         self.bystander = self.folder / "bystander"  # the id of a process that only a signal to the whole service ends
         self.unstarted = self.folder / "unstarted"  # there until a function has been loaded
+        self._fresh = self.folder / "fresh"  # a link to the folder that it runs in, if that is not the workspace
 
     def prepare(self, id: str) -> None:
         self.remove()  # a recovery may give a generation again
@@ -62,9 +65,26 @@ class ResultFile:
         status = self.path.parent.stat()
         return f"{status.st_mtime_ns} {status.st_ctime_ns}"
 
+    def make_fresh_folder(self) -> Path:
+        """Outside the workspace, or git and the like would find that above it."""
+        self._fresh.symlink_to(folder := Path(tempfile.mkdtemp(prefix=_FRESH)))
+        return folder
+
+    def _remove_fresh_folder(self) -> None:
+        with suppress(OSError):
+            if (folder := self._fresh.readlink()).name.startswith(_FRESH) and not folder.is_symlink():
+                folder.chmod(0o700)
+                for parent, children, _ in os.walk(folder):  # some tools leave folders that are read-only
+                    for child in (Path(parent, name) for name in children):
+                        with suppress(OSError):
+                            if not child.is_symlink():
+                                child.chmod(0o700)
+                shutil.rmtree(folder, ignore_errors=True)
+
     def remove(self) -> None:
         with suppress(OSError):
             self.exit.unlink()
+        self._remove_fresh_folder()
         shutil.rmtree(self.folder, ignore_errors=True)
 
     async def read(self, stop: asyncio.Event) -> Any:

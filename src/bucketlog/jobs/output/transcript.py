@@ -5,7 +5,7 @@ import codecs
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from copy import copy
 from typing import Final
@@ -31,10 +31,12 @@ _NO_START: Final = "[any earlier output did not reach the bucket]\n"
 class Transcript:
     """Masks, bounds and uploads what one attempt prints. A slow bucket never holds the job up."""
 
-    def __init__(self, checkout: Checkout, id: str, secret_names: Collection[str], is_shared: bool) -> None:
+    def __init__(
+        self, checkout: Checkout, id: str, secret_names: Collection[str], is_shared: bool, env: Mapping[str, str] = {}
+    ) -> None:
         self._checkout, self._id = checkout, id
         self._is_shared = is_shared
-        self.secrets = Secrets(os.environ, secret_names)
+        self.secrets = Secrets({**os.environ, **env} if env else os.environ, secret_names)
         self._masker = self.secrets.masker()
         self._lock = threading.Lock()
         self._size = 0

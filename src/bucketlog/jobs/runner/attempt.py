@@ -9,7 +9,7 @@ import asyncio
 import enum
 import itertools
 import math
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import nullcontext, suppress
 from functools import cached_property, partial
 from typing import Any, Final, TypeVar
@@ -81,7 +81,7 @@ class RunnerParts(Struct, frozen=True):
 
     checkout: Checkout
     name: str
-    definitions: Mapping[str, JobDefinition]
+    definitions: dict[str, JobDefinition]  # a reload removes none, since work on it may be under way
     ttl_s: float
     control: WorkControl
     executor: Executor
@@ -102,7 +102,7 @@ class LiveAttempt:
     ) -> None:
         """`entry` is the job as it waited, and `expect` says that nothing holds it back."""
         self._expect = [(offer.job, offer.version), *expect]
-        self.id, self.slot = entry.id, offer.slot
+        self.id, self.name, self.slot = entry.id, entry.stored.name, offer.slot
         self.phase = Phase.CLAIMING
         self.is_last = False  # that its runner may claim, so its slot does not join the line again
         self.was_handed_back = False  # since this runner could not start it
@@ -120,7 +120,7 @@ class LiveAttempt:
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._custody.lacks_room = self._lacks_room
         self._seen_version = entry.version  # of the job's record
-        self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output)
+        self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output, job.env)
         self._ending = Ending(self._transcript, self._time_out_if_overrun)
         self._times_out_at = math.inf  # by its run clock
         self._stop = asyncio.Event()
@@ -208,8 +208,10 @@ class LiveAttempt:
 
     def _leave_slot(self) -> None:
         self._end_fences()
-        if self._ending.result_file:
-            self._ending.result_file.remove()
+        if (result_file := self._ending.result_file) and self._definition.fresh_folder:  # which may be large
+            self._runner.executor.tidy(result_file)
+        elif result_file:
+            result_file.remove()
         if straggler := self._marking or self._ending.straggler:
             self.phase = Phase.STRAGGLING
             straggler.add_done_callback(self._end)
@@ -254,8 +256,8 @@ class LiveAttempt:
         self._tell(attempt.outcome, attempt.exit_status, exception or attempt.error)
 
     async def _is_paused(self) -> bool:
-        """The claim saw its queue open, but a runner that was cut off may have got it back long afterwards."""
-        pauses = [key for key, _ in self._expect if key.startswith(keys.PAUSES)]
+        """The claim saw no pause, but a runner that was cut off may have got it back long afterwards."""
+        pauses = [key for key, _ in self._expect if key.startswith((keys.PAUSES, keys.HALTS))]
         return self._custody.was_regained and await self._checkout.read(lambda view: any(map(view.get, pauses)), None)
 
     async def _run(self) -> bool:
@@ -543,13 +545,20 @@ class LiveAttempt:
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
             may_have_ties, admits = board.may_have_ties(self.id, view), next(plans) == 0
             holds = consequences(self._checkout, view, job.entry, stored, jobs, may_have_ties, admits)
-            return stored, ledger.joined(saved, holds, self._freeing_slot(attempt.outcome))
+            return stored, ledger.joined(saved, holds, self._tracking(attempt), self._freeing_slot(attempt.outcome))
 
         stored = await custody.close(completion, has_result=result is not None)
         taken = custody.claim.attempt("lost", None, error="Its lease ended, and the job is no longer this runner's.")
         attempt = next(filter(custody.is_mine, stored.attempts if stored else ()), taken)
         self._ending.settle(was_held=attempt.outcome not in _LOSSES)
         return attempt
+
+    def _tracking(self, attempt: Attempt) -> Request:
+        tracks, now = self._runner.board.tracks, self._checkout.clock.fine_time()
+        work, machine = (self.name, attempt.queue or ""), keys.machine_of(attempt.runner)
+        if attempt.outcome != "done" and tracks.streak(work, machine, now):
+            self._find_next = None  # the runner first sees whether it should stand aside
+        return tracks.noting(work, machine, self.id, attempt.outcome, now)
 
     async def _hand_back(self) -> None:
         """It has not started, so it leaves no trace."""

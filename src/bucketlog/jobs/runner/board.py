@@ -6,7 +6,7 @@ It only guides: every claim carries preconditions, so a picture that is behind c
 import heapq
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import chain
+from itertools import chain, islice
 from typing import Final
 
 from bucketlog.checkout import Checkout
@@ -15,6 +15,7 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.ledger import Capabilities
+from bucketlog.jobs.ledger.track_records import TrackRecords
 from bucketlog.jobs.runner.delay_watch import Delay
 from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.local.view import LocalView
@@ -29,12 +30,16 @@ Slot = tuple[bytes, float]  # capabilities as stored, since when it has been idl
 
 _REMEMBERED_LANES: Final = 20_000
 _DESERTION_GAP_S, _DESERTION_SPELL_S = 2.0, 0.75
+_AVOIDING_S: Final = 300.0  # the longest that a retry waits for another machine that is up, but busy
+_BRIEF_AVOIDING_S: Final = 30.0  # for one that was there lately, or for another runner of the same machine
+_FLEET_KEPT_S: Final = 1.0
+_MOST_PASSED_RETRIES: Final = 1000
 _DUE_AT_ONCE: Final = b"[0,"
 _KIND_AT: Final = len(keys.LEDGER)
 _KIND_BYTES: Final = _KIND_AT + 3
-_WAITING, _RUNNING, _IDLE, _MARK, _CAPABILITIES, _GRANT, _HOLDS = (
-    prefix[:_KIND_BYTES]
-    for prefix in (keys.WAITING, keys.RUNNING, keys.IDLE, keys.MARK, keys.CAPABILITIES, keys.GRANTS, keys.HOLDS)
+_FOLLOWED: Final = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS, keys.TRACKS
+_WAITING, _GRANT, _IDLE, _RUNNING, _MARK, _CAPABILITIES, _HOLDS, _TRACKS = (
+    prefix[:_KIND_BYTES] for prefix in (keys.WAITING, keys.GRANTS, *_FOLLOWED)
 )
 
 
@@ -42,7 +47,7 @@ class Board:
     """Jobs and slots are in the order of the log. Jobs that this runner cannot do are left out."""
 
     def __init__(self, capabilities: Capabilities, definitions: Mapping[str, JobDefinition]) -> None:
-        self._priorities = {name: job.priority for name, job in definitions.items()}
+        self._definitions = definitions  # which change only along with the capabilities
         self.passed_over: Collection[str] = ()  # ids that are not for this runner to start just now
         self.deserted_at = -math.inf  # when slots last kept leaving the line with no claim, though jobs were due
         self._desertions = -math.inf, -math.inf  # the first and last of the latest spell
@@ -55,7 +60,7 @@ class Board:
         self.capabilities = capabilities
         self.position: Position | None = None
         self._places: dict[bytes, Place | None] = {}
-        for name in self._priorities:  # now, rather than when the whole fleet meets them at midnight
+        for name in capabilities.jobs:  # now, rather than when the whole fleet meets them at midnight
             self._place(keys.waiting_key((name, None, None), ""))
 
     def _clear(self) -> None:
@@ -65,6 +70,11 @@ class Board:
         self.marks: dict[bytes, Entry] = {}
         self.marks_changed = True
         self.holds = HoldBoard()
+        self.tracks = TrackRecords()
+        self.barred: dict[bytes, list[int]] = {}  # for the last `front`: the tags of those that a job is not for
+        self._failed_on: dict[bytes, list[int]] = {}  # by waiting job: a machine's tag, its runner's, and so on
+        self._able: dict[Lane, tuple[set[int], set[int]]] = {}  # the tags of machines and runners that are up
+        self._able_at = self._now = self._bucket_time = -math.inf
         self._stored_capabilities: dict[bytes, Entry] = {}
         self._known_capabilities: dict[bytes, Capabilities] = {}
         self._levels: dict[int, dict[bytes, Waiting]] = {}  # due jobs by priority
@@ -76,6 +86,51 @@ class Board:
     def due_jobs(self) -> Iterator[tuple[bytes, Waiting]]:
         due = chain.from_iterable(self._levels[level].items() for level in sorted(self._levels, reverse=True))
         return (job for job in due if keys.waiting_id(job[0]) not in self.passed_over) if self.passed_over else due
+
+    def front(self) -> list[tuple[bytes, Waiting]]:
+        """The due jobs that the slots in line can reach. Those that some slots must pass over do not count."""
+        self.barred = {}
+        if not self._failed_on:
+            return list(islice(self.due_jobs(), len(self.slots)))
+        jobs: list[tuple[bytes, Waiting]] = []
+        for key, waiting in self.due_jobs():
+            if len(jobs) >= len(self.slots) + min(len(self.barred), _MOST_PASSED_RETRIES):
+                break
+            jobs.append((key, waiting))
+            if key in self._failed_on and (tags := self._avoided_by(key, waiting)):
+                self.barred[key] = tags
+        return jobs
+
+    def _avoided_by(self, key: bytes, waiting: Waiting) -> list[int]:
+        """A retry keeps off the machines that it failed on if another can do it, and else off those runners."""
+        (lane, _, due_since), tags = waiting, self._failed_on[key]
+        machines, runners, waited_s = tags[::2], tags[1::2], self._now - due_since
+        able_machines, able_runners = self._able_to_do(lane)
+        if waited_s < _AVOIDING_S and not able_machines.issubset(machines):
+            return machines
+        if waited_s >= _BRIEF_AVOIDING_S:
+            return []
+        lately = self.tracks.succeeded((lane[0], self.capabilities.queue_of(lane)), self._bucket_time)
+        if not set(map(keys.tag_of, lately)).issubset(machines):
+            return machines
+        return [] if able_runners.issubset(runners) else runners
+
+    def _able_to_do(self, lane: Lane) -> tuple[set[int], set[int]]:
+        if self._now >= self._able_at + _FLEET_KEPT_S:
+            self._able, self._able_at = {}, self._now
+        if lane not in self._able:
+            able = (slot for slot, hash in self.places() if (it := self.capabilities_of(hash)) and it.can_do(lane))
+            tags = list(map(tags_of_slot, able))
+            self._able[lane] = {machine for machine, _ in tags}, {runner for _, runner in tags}
+        return self._able[lane]
+
+    def places(self) -> Iterator[tuple[bytes, bytes]]:
+        """The slots in line, and then one for each claim, with their capabilities as stored."""
+        for slot, (hash, _) in self.slots.items():
+            yield slot, hash
+        for stored in self.running.values():
+            claim = ledger.decode(stored, ledger.JobClaim)
+            yield keys.slot_key(claim.runner, 0), ledger.encode(claim.capabilities)
 
     @property
     def due_count(self) -> int:
@@ -154,6 +209,7 @@ class Board:
         return True
 
     def release_due(self, bucket_time: float, now: float) -> None:
+        self._bucket_time, self._now = bucket_time, now
         self._levels = {priority: level for priority, level in self._levels.items() if level}
         while self.next_due_at <= bucket_time:
             _, version, key = heapq.heappop(self._due_times)
@@ -163,8 +219,7 @@ class Board:
 
     def _load(self, view: LocalView, now: float) -> None:
         self._clear()
-        prefixes = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS
-        rows = [row for prefix in prefixes for row in view.scan(prefix, prefix_end(prefix))]
+        rows = [row for prefix in _FOLLOWED for row in view.scan(prefix, prefix_end(prefix))]
         self._apply(sorted(rows, key=lambda row: row[2]), now)
         self.holds.suspect_all()
         self.holds.settle(lambda: view, now)
@@ -182,11 +237,15 @@ class Board:
     def _apply(self, changes: Iterable[LedgerChange], now: float) -> None:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
         slots, running, orphans, ties = self.slots, self.running, self.orphans, self.holds.ties
-        kind_bytes, grant_bytes, claimed_in = _KIND_BYTES, len(keys.GRANTS), 0
+        kind_bytes, grant_bytes, claimed_in, failed_on = _KIND_BYTES, len(keys.GRANTS), 0, self._failed_on
         for key, value, version in changes:
             kind = key[:kind_bytes]
             if kind == _WAITING:
                 claimed_in = version
+                if failed_on:
+                    failed_on.pop(key, None)
+                if value and value.count(b",") > 2:
+                    failed_on[key] = list(map(int, value.split(b",")[2:-1]))
                 if value is not None or self._busiest_level.pop(key, None) is None:
                     self._apply_waiting(key, value, version, now)
             elif kind == _GRANT:
@@ -209,6 +268,8 @@ class Board:
                 self.holds.note_job(key, value)
             elif kind == _HOLDS:
                 self.holds.apply(key, value, version)
+            elif kind == _TRACKS:
+                self.tracks.apply(key, value)
             elif kind in (_MARK, _CAPABILITIES):
                 self.marks_changed |= kind == _MARK
                 kept = self.marks if kind == _MARK else self._stored_capabilities
@@ -240,7 +301,7 @@ class Board:
                 self._delayed[key] = version
                 due_at, *began_at, _ = ledger.decode(value, list[float])  # 0.1.0 did not say when it began
                 heapq.heappush(self._due_times, (due_at, version, key))
-                self.holds.watch.note(key, Delay(max(began_at, default=0), due_at, now))
+                self.holds.watch.note(key, Delay(began_at[0] if began_at else 0, due_at, now))
 
     def _drop_delay(self, key: bytes) -> None:
         if self._delayed.pop(key, None):
@@ -263,8 +324,12 @@ class Board:
             lane = name, _, priority = keys.parse_lane(start)
             self._places[start] = None
             if self.is_open(lane):
-                self._places[start] = lane, self._priorities[name] if priority is None else priority
+                self._places[start] = lane, self._definitions[name].priority if priority is None else priority
         return self._places[start]
+
+
+def tags_of_slot(slot: bytes) -> tuple[int, int]:
+    return keys.tags_of(keys.runner_of(slot).removeprefix(keys.IDLE).decode())
 
 
 def _attaches_to_ledger(frame: Frame) -> bool:

@@ -63,7 +63,12 @@ class Chores:
         self._started_at = checkout.env.now()
         self._turns = MissedTurns(board, keys.runner_of(keys.slot_key(name, 0)))
         self._late_slots: list[bytes] = []
-        self._scheduler = Scheduler(checkout, board, definitions, reporter)
+        self._reporter = reporter
+        self.define(definitions)
+
+    def define(self, definitions: Mapping[str, JobDefinition]) -> None:
+        self._scheduler = Scheduler(self._checkout, self._board, definitions, self._reporter)
+        self._board.marks_changed = True
 
     def upcoming(self, timing: ClaimTiming, is_parting: bool) -> Iterator[JobChore]:
         board, clock, now = self._board, self._checkout.clock, timing.now

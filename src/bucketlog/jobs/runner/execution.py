@@ -7,6 +7,7 @@ import signal
 import subprocess
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Final
 
 from msgspec import Struct
@@ -21,6 +22,7 @@ from bucketlog.jobs.output.result_file import ResultFile, split_result
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import BlockWatch, calling_job
 from bucketlog.jobs.runner.freezing import only_under_lease
+from bucketlog.jobs.runner.readiness import from_workspace
 from bucketlog.jobs.threads import in_thread
 from bucketlog.leases.blocks import Block
 from bucketlog.leases.fences import inside, new_block
@@ -104,6 +106,7 @@ class Executor:
         self.echo, self.block_watch = echo, block_watch
         self._async_in_threads, self._lease_methods = async_in_threads, lease_methods
         self._bystander: subprocess.Popen[bytes] | None = None
+        self._tidying: set[asyncio.Task[None]] = set()
 
     async def run(
         self, definition: JobDefinition, job: RunningJob, tenure: Tenure, stop: asyncio.Event, ending: Ending
@@ -119,15 +122,19 @@ class Executor:
         try:
             python = require_python()
             result_file.prepare(job.id)
-            if definition.function:
+            workspace, argv = self._checkout.folder.parent, definition.command
+            folder = result_file.make_fresh_folder() if definition.fresh_folder else workspace
+            if not argv:
                 result_file.unstarted.touch()
+                argv = [python, "-Pum", _FUNCTION_CHILD, definition.function, str(result_file.unstarted)]
+            elif definition.fresh_folder:
+                argv = from_workspace(argv, workspace)
             bystander = self._living_bystander()
             result_file.bystander.write_text(str(bystander.pid))
             relay = Relay(ending.transcript, self.echo, job.id)
         except OSError as error:
             raise CannotStart(f"Could not prepare its process: {error}.") from error
-        child = [python, "-Pum", _FUNCTION_CHILD, definition.function, str(result_file.unstarted)]
-        exit = await self._spawn(definition.command or child, job, tenure, stop, relay, result_file, ending)
+        exit = await self._spawn(argv, folder, definition.env, job, tenure, stop, relay, result_file, ending)
         ending.exit_status = exit.status
         if exit.was_told_to_end:
             return
@@ -141,6 +148,19 @@ class Executor:
         ending.is_own, ending.is_lingering = True, False
         if ending.transcript.tail:
             await self.echo.catch_up(stop)
+
+    def tidy(self, result_file: ResultFile) -> None:
+        """Removes an attempt's files, without holding up the loop."""
+
+        async def remove() -> None:
+            await self._checkout.env.offload(result_file.remove)
+
+        self._tidying.add(task := self._checkout.in_background(remove()))
+        task.add_done_callback(self._tidying.discard)
+
+    async def wait_until_tidy(self) -> None:
+        if self._tidying:
+            await asyncio.wait(self._tidying)
 
     def close(self) -> None:
         self.block_watch.close()
@@ -259,6 +279,8 @@ class Executor:
     async def _spawn(
         self,
         argv: list[str],
+        folder: Path,
+        env: dict[str, str],
         job: RunningJob,
         tenure: Tenure,
         stop: asyncio.Event,
@@ -272,7 +294,7 @@ class Executor:
             ending.is_lingering = True
             relay.note_exit()
 
-        env = {
+        env = env | {
             "BUCKETLOG_JOB_ID": job.id,
             "BUCKETLOG_JOB_NAME": job.name,
             "BUCKETLOG_JOB_ARGS": encode_value(job.args, "args").decode(),
@@ -289,7 +311,7 @@ class Executor:
                 tenure,
                 argv,
                 env=env,
-                cwd=workspace,
+                cwd=folder,
                 stdout=relay.writing,
                 stderr=relay.writing,
                 stop=stop,

@@ -28,7 +28,7 @@ def main() -> None:
         int(os.environ["BUCKETLOG_JOB_ATTEMPT"]),
     )
     result_file = Path(os.environ["BUCKETLOG_RESULT"])
-    sys.path.insert(0, os.getcwd())  # only now, so that the workspace's modules cannot shadow those above
+    sys.path.insert(0, os.environ["BUCKETLOG_WORKSPACE"])  # only now, so that its modules cannot shadow those above
     reference, unstarted = sys.argv[1:]
     del sys.argv[1:]  # the job would take them for its own
     function = _load(reference, Path(unstarted))

@@ -3,6 +3,8 @@
 Free slots and due jobs each form a line in the log, and the nth slot takes the nth job that it can do. Both lines
 grow at the back, and a claim removes one pair, so runners that see different commits still agree.
 
+A retry is not for the runners that it failed on, while others can do it. Their slots pass it over.
+
 A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
 in after a delay that grows with its depth, and its claim removes the slots that let their turn pass. There may be
 no such slot. So the last slots with jobs also hold back for the first ones, if those have more urgent jobs.
@@ -20,11 +22,12 @@ from typing import Final
 from msgspec import Struct
 
 from bucketlog.jobs.ledger.keys import Lane, runner_of
-from bucketlog.jobs.runner.board import Board, Waiting
+from bucketlog.jobs.runner.board import Board, Waiting, tags_of_slot
 
 _MOST_EVICTIONS: Final = 500
 _NO_STAYING_S: Final = 30.0
 _LOOKOUT_FLEET: Final = 50  # idle runners that are alike. Fewer would notice its polls in their bill.
+_NO_TAGS: Final = frozenset[int]()
 
 _Jobs = list[tuple[bytes, Waiting]]
 
@@ -57,7 +60,7 @@ def offers(
     The whole fleet asks this at each change. So until some slot may have let its turn pass, it looks no further down
     the line than the jobs reach.
     """
-    if not mine or not (jobs := list(islice(board.due_jobs(), len(board.slots)))):
+    if not mine or not (jobs := board.front()):
         return [], math.inf
     found, ask_again_at = _offers_by_place(board, jobs, mine, timing)
     if found and priority_of(_lane(jobs[0])) > priority_of(_lane(jobs[-1])):
@@ -74,7 +77,8 @@ def _offers_by_place(
     if timing.now >= first_turn_at:
         return _walk_line(board, jobs, mine, timing), math.inf
     front = list(islice(board.slots.values(), len(jobs)))
-    if all(board.capabilities_of(hash) is board.capabilities for hash in set(map(itemgetter(0), front))):
+    hashes = set(map(itemgetter(0), front))
+    if not board.barred and all(board.capabilities_of(hash) is board.capabilities for hash in hashes):
         pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
         return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
     return _walk_line(board, jobs, mine, timing, is_early=True), first_turn_at
@@ -82,7 +86,7 @@ def _offers_by_place(
 
 def paired_slots(board: Board) -> list[bytes]:
     """Those that should each be claiming a job now."""
-    return list(_pairs(board, list(islice(board.due_jobs(), len(board.slots)))).values())
+    return list(_pairs(board, board.front()).values())
 
 
 def _standing_by(
@@ -95,7 +99,11 @@ def _standing_by(
     pairs, found = sorted(_pairs(board, jobs).items()), {}
     for (urgent, first), (lesser, slot) in zip(pairs, reversed(pairs), strict=True):
         is_anothers = slot in mine and runner_of(first) != runner_of(slot)
-        if is_anothers and priority_of(_lane(jobs[urgent])) > priority_of(_lane(jobs[lesser])):
+        if (
+            is_anothers
+            and jobs[urgent][0] not in board.barred
+            and priority_of(_lane(jobs[urgent])) > priority_of(_lane(jobs[lesser]))
+        ):
             key, (_, version, due_since) = jobs[urgent]
             _, joined_at = board.slots[first]
             at = timing.turn_at(max(joined_at, due_since), [first])
@@ -161,21 +169,23 @@ def _walk_line(
 
 def _assignments(board: Board, jobs: _Jobs, matched: Collection[int]) -> Iterator[tuple[bytes, float, int]]:
     """Each slot that can do one of the jobs, since when it is idle, and its job. The caller adds that to `matched`."""
-    choices: dict[bytes, Iterator[int]] = {}
+    choices: dict[object, Iterator[int]] = {}
+    barred = {tag for tags in board.barred.values() for tag in tags}
     for slot, (capabilities, idle_since) in board.slots.items():
-        if capabilities not in choices:
-            choices[capabilities] = _choices(board, capabilities, jobs, matched)
-        if (number := next(choices[capabilities], None)) is not None:
+        tags = frozenset(barred.intersection(tags_of_slot(slot))) if barred else _NO_TAGS
+        if (kind := (capabilities, tags)) not in choices:
+            choices[kind] = _choices(board, capabilities, tags, jobs, matched)
+        if (number := next(choices[kind], None)) is not None:
             yield slot, idle_since, number
 
 
-def _choices(board: Board, hash: bytes, jobs: _Jobs, matched: Collection[int]) -> Iterator[int]:
-    """The jobs for successive slots with these capabilities: those still free, and then all of them, over and over."""
+def _choices(board: Board, hash: bytes, tags: frozenset[int], jobs: _Jobs, matched: Collection[int]) -> Iterator[int]:
+    """The jobs for successive slots that are alike: those still free, and then all of them, over and over."""
     if (capabilities := board.capabilities_of(hash)) is None:
         return
     doable = []
-    for number, (_, (lane, _, _)) in enumerate(jobs):
-        if capabilities.can_do(lane):
+    for number, (key, (lane, _, _)) in enumerate(jobs):
+        if capabilities.can_do(lane) and not (tags and tags.intersection(board.barred.get(key, ()))):
             doable.append(number)
             if number not in matched:
                 yield number

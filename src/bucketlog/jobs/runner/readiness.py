@@ -13,7 +13,7 @@ import shutil
 import subprocess
 import tempfile
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from itertools import dropwhile
 from pathlib import Path
@@ -73,12 +73,24 @@ class Readiness:
         self._installation = installation.load()
         self.is_outdated = False
         self._queues = queues
+        self._withheld: tuple[Collection[str], bool] = set(), False
         self.follow_queues({name: definition.queue for name, definition in definitions.items()})
 
     def follow_queues(self, queues: Mapping[str, str]) -> None:
-        """By name, the queue of the jobs that were submitted without one."""
+        """By name, the queue of the jobs that were submitted without one. It offers no other names."""
         self._usual_queues = queues
         self._update_capabilities()
+
+    def withhold(self, names: Collection[str], is_paused: bool) -> None:
+        """Those that the store keeps its machine from, or all."""
+        if (names, is_paused) != self._withheld:
+            self._withheld = names, is_paused
+            self._update_capabilities()
+
+    def forget(self) -> None:
+        """What it has found out about the definitions, since those have changed."""
+        for found in self._reasons, self._retries, self._aside_until, self._allowed_until:
+            found.clear()
 
     @property
     def look_again_at(self) -> float:
@@ -86,8 +98,10 @@ class Readiness:
 
     async def allows(self, name: str) -> bool:
         """Asked before each claim, so that a job is seldom taken only to be handed back."""
+        if name not in self.capabilities.jobs:
+            return False
         if callable(self._definitions[name].function):
-            return name not in self._aside_until and await self._examine(name)
+            return await self._examine(name)
         env = self._checkout.env
         async with self._examining[name]:  # slots claim in crowds, and one look at the disk serves them all
             if name not in self._aside_until and env.now() >= self._allowed_until.get(name, -math.inf):
@@ -97,7 +111,7 @@ class Readiness:
                     self.stand_aside(name, _OUTDATED)
                 elif await self._examine(name):
                     self._allowed_until[name] = env.now() + _ALLOWED_S
-        return name not in self._aside_until
+        return name in self.capabilities.jobs
 
     def stand_aside(self, name: str, reason: str, has_used_attempt: bool = False) -> None:
         """If each try costs a job an attempt, others get as long as possible to take it first."""
@@ -118,7 +132,7 @@ class Readiness:
     async def look_again(self) -> None:
         for name, until in list(self._aside_until.items()):
             if until <= self._checkout.env.now() and await self._examine(name):
-                del self._aside_until[name]
+                self._aside_until.pop(name, None)
                 self._update_capabilities()
 
     async def _examine(self, name: str) -> bool:
@@ -130,7 +144,8 @@ class Readiness:
         return True
 
     def _update_capabilities(self) -> None:
-        names = sorted(self._definitions.keys() - self._aside_until.keys())
+        withheld, is_paused = self._withheld
+        names = [] if is_paused else sorted(self._usual_queues.keys() - {*self._aside_until, *withheld})
         queues = {name: self._usual_queues[name] for name in names}
         self.capabilities = Capabilities(queues, self._queues)
 
@@ -146,7 +161,7 @@ async def require_startable(checkout: Checkout, definition: JobDefinition) -> No
         if isinstance(borrowed, BorrowedFence) and await _is_lost_for_good(borrowed):
             raise CannotStart(_STARTER_LOST)
     if not callable(definition.function):
-        await checkout.env.offload(lambda: _require_for_child(checkout, definition.command))
+        await checkout.env.offload(lambda: _require_for_child(checkout, definition))
 
 
 async def _is_lost_for_good(fence: Fence) -> bool:
@@ -161,34 +176,50 @@ async def _is_lost_for_good(fence: Fence) -> bool:
 
 def require_function(reference: str, workspace: Path) -> None:
     """Checks for `doctor` that the function's module exists. A runner learns that from the child that imports it."""
-    _require_module([require_python()], reference.partition(":")[0], workspace)
+    _require_module([require_python()], reference.partition(":")[0], workspace, os.environ)
 
 
-def _require_for_child(checkout: Checkout, command: Sequence[str] | None) -> None:
+def _require_for_child(checkout: Checkout, definition: JobDefinition) -> None:
     try:
         leases_folder(checkout).mkdir(exist_ok=True)
         with tempfile.TemporaryFile(dir=leases_folder(checkout), buffering=0) as file:
             file.write(b"room")
     except OSError as error:
         raise CannotStart(f"It needs to write in {checkout.folder}: {error}.") from error
-    if command:
-        _require_command(command, checkout.folder.parent)
+    if definition.command:
+        _require_command(definition.command, checkout.folder.parent, {**os.environ, **definition.env})
 
 
-def _require_command(command: Sequence[str], workspace: Path) -> None:
+def from_workspace(command: Sequence[str], workspace: Path) -> list[str]:
+    """The same command for another folder: its program and its script are still those of the workspace."""
+    words, (interpreter_at, script_at) = list(command), _interpreted(command)
+    for at in {0, interpreter_at, script_at} - {len(words)}:
+        is_path = os.sep in words[at] or (at == script_at and not words[at].startswith(("-", "+")))
+        if is_path and (path := workspace / words[at]).is_file():
+            words[at] = str(path)
+    return words
+
+
+def _interpreted(command: Sequence[str]) -> tuple[int, int]:
+    """Where its real program is; and if that is an interpreter, where its plain options end. Otherwise its length."""
+    at = max((at for at in range(1, len(command)) if _WRAPPER.fullmatch(" ".join(command[:at]))), default=0)
+    for kind, plain_option in _INTERPRETERS.items():
+        if kind.fullmatch(os.path.basename(command[at])):
+            return at, len(command) - len(list(dropwhile(plain_option.fullmatch, command[at + 1 :])))
+    return at, len(command)
+
+
+def _require_command(command: Sequence[str], workspace: Path, env: Mapping[str, str]) -> None:
     program, *_ = command
-    search_path = os.pathsep.join(str(workspace / folder) for folder in os.get_exec_path())
+    search_path = os.pathsep.join(str(workspace / folder) for folder in os.get_exec_path(env))
     if not shutil.which(workspace / program if os.sep in program else program, path=search_path):
         raise CannotStart(f"The program {program!r} is missing, or is not executable.")
-    wrapped_at = [at for at in range(1, len(command)) if _WRAPPER.fullmatch(" ".join(command[:at]))]
-    interpreter, *arguments = command[max(wrapped_at, default=0) :]
-    for kind, plain_option in _INTERPRETERS.items():
-        if kind.fullmatch(os.path.basename(interpreter)):
-            match rest := list(dropwhile(plain_option.fullmatch, arguments)):
-                case ["-m", module, *_] if kind is _PYTHON and not wrapped_at:
-                    _require_module(command[: -len(rest)], module, workspace)
-                case [script, *_] if not script.startswith(("-", "+")):
-                    _require_script(script, workspace, search_path)
+    interpreter_at, script_at = _interpreted(command)
+    match command[script_at:]:
+        case ["-m", module, *_] if not interpreter_at and _PYTHON.fullmatch(os.path.basename(program)):
+            _require_module(command[:script_at], module, workspace, env)
+        case [script, *_] if not script.startswith(("-", "+")):
+            _require_script(script, workspace, search_path)
 
 
 def _require_script(script: str, workspace: Path, search_path: str) -> None:
@@ -199,9 +230,11 @@ def _require_script(script: str, workspace: Path, search_path: str) -> None:
         raise CannotStart(f"The script {script!r} is missing from {workspace}, or cannot be read.")
 
 
-def _require_module(python: Sequence[str], module: str, workspace: Path) -> None:
+def _require_module(python: Sequence[str], module: str, workspace: Path, env: Mapping[str, str]) -> None:
     with suppress(OSError, subprocess.TimeoutExpired):
         search = [*python, "-c", _FIND_MODULE, module]
-        found = subprocess.run(search, cwd=workspace, input=b"", capture_output=True, timeout=_FIND_MODULE_TIMEOUT_S)
+        found = subprocess.run(
+            search, cwd=workspace, env=env, input=b"", capture_output=True, timeout=_FIND_MODULE_TIMEOUT_S
+        )
         if found.returncode == _NO_MODULE:
             raise CannotStart(f"{python[0]} finds no module {module!r} from {workspace}.")

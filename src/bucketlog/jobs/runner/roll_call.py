@@ -1,4 +1,4 @@
-"""Finds out which runners are up, and tells them to drain.
+"""Finds out which runners are up, and tells them to drain or reload.
 
 Heartbeats from idle runners would cost more than all their jobs. So the asker commits a roll call, and each runner
 that sees it answers once, in the name of an empty object. One listing then gives a thousand answers. One that is
@@ -9,9 +9,10 @@ import asyncio
 import re
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import sha256
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 from msgspec import Struct
@@ -23,7 +24,7 @@ from bucketlog.errors import Unavailable
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.ledger.queues import Survey
-from bucketlog.jobs.model import RunnerInfo
+from bucketlog.jobs.model import Aside, RunnerInfo
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Entry
@@ -31,6 +32,7 @@ from bucketlog.tasks import run_each
 
 _ANSWERS: Final = "runners/"
 _ANSWER_KEY: Final = re.compile(rf"{_ANSWERS}([0-9]{{15}})/([\w=-]+|long\.[0-9a-f]{{32}})")  # others may share it
+_RUNNER: Final = re.compile(r".+/[0-9a-f]{8}")
 _LONGEST_NAME: Final = 255  # MinIO's limit between two slashes
 _PATIENCE_POLLS: Final = 5
 _LEAST_POLL_S: Final = 1.0  # a runner also needs time to answer
@@ -97,27 +99,37 @@ async def call(checkout: Checkout) -> list[RunnerInfo]:
             return runners
 
 
-def to_drain(view: LocalView, name: str) -> list[str]:
+def runners_named(view: LocalView, name: str) -> list[str]:
     """The runner of that name, or those whose names have it before the last slash."""
-    return sorted(runner for runner in Survey(view, 0).runners if name in (runner, runner.rpartition("/")[0]))
+    return sorted(runner for runner in Survey(view, 0).runners if name in (runner, keys.machine_of(runner)))
 
 
-def draining(runners: list[str], now: float) -> Request:
-    orders = {keys.drain_key(runner): ledger.encode(round(now, 3)) for runner in runners}
-    return Request(ledger.writes_of(orders), message="drain runners")
+def ordering(orders: Iterable[bytes], now: float, message: str) -> Request:
+    return Request(ledger.writes_of(dict.fromkeys(orders, ledger.encode(round(now, 3)))), message=message)
+
+
+def machine_named(name: str) -> str:
+    """That machine, or that runner's."""
+    return keys.machine_of(name) if _RUNNER.fullmatch(name) else name
 
 
 def _described(survey: Survey, answers: dict[str, Answer]) -> list[RunnerInfo]:
     running = defaultdict(list)
     for id, claim in survey.claims.items():
         running[claim.runner].append(id)
+    asides = defaultdict(list)
+    for aside in survey.asides():
+        asides[aside.machine].append(aside)
+
+    def state_of(aside: list[Aside]) -> Literal["up", "paused", "aside"]:
+        return "up" if not aside else "aside" if all(it.job for it in aside) else "paused"
 
     def described(name: str, given: Answer | None) -> RunnerInfo:
         able = survey.capabilities.get(given.capabilities if given else survey.runners[name], Capabilities({}, []))
-        known = able.queues, sorted(able.jobs), running[name]
+        known, aside = (able.queues, sorted(able.jobs), running[name]), asides.get(keys.machine_of(name), [])
         if given is None:
-            return RunnerInfo(name, "silent", *known)
-        state: Final = "draining" if given.is_draining else "up"
-        return RunnerInfo(name, state, *known, given.version, given.concurrency, given.lag_s)
+            return RunnerInfo(name, "silent", *known, aside=aside)
+        state: Final = "draining" if given.is_draining else state_of(aside)
+        return RunnerInfo(name, state, *known, given.version, given.concurrency, given.lag_s, aside)
 
     return [described(name, answers.get(name)) for name in sorted(survey.runners.keys() | answers.keys())]

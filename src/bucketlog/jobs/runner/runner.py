@@ -30,7 +30,15 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.stragglers import is_marked
-from bucketlog.jobs.model import DEFAULT_QUEUE, WorkControl, WorkEvent, WorkReport, require_label, require_number
+from bucketlog.jobs.model import (
+    DEFAULT_QUEUE,
+    MAX_WAIT_S,
+    WorkControl,
+    WorkEvent,
+    WorkReport,
+    require_label,
+    require_number,
+)
 from bucketlog.jobs.output import output
 from bucketlog.jobs.output.outbox import Outbox
 from bucketlog.jobs.output.relay import Echo
@@ -42,9 +50,11 @@ from bucketlog.jobs.runner.cancel_watch import CancelWatch
 from bucketlog.jobs.runner.chores import Chores, JobChore
 from bucketlog.jobs.runner.clock_check import check_clock, check_date
 from bucketlog.jobs.runner.execution import Executor, LeaseMethods
+from bucketlog.jobs.runner.idleness import Idleness
 from bucketlog.jobs.runner.matching import ClaimTiming, Offer, is_lookout, may_stay_in_line, offers
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
+from bucketlog.jobs.runner.standing import Standing
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
 from bucketlog.leases.parents import require_text_path
 from bucketlog.leases.sweeper import Sweeper
@@ -69,7 +79,7 @@ _MARKS_LOOK_S: Final = 1.0  # sooner than any slot can be evicted
 _LOOKOUT_POLL_S: Final = 0.1
 _JOINING, _POLLING, _LOOKING, _WARNING = b"joining", b"polling", b"looking again", b"warning"
 _MENDING, _ANSWERING, _LEAVING, _TIMING = b"mending", b"answering", b"leaving", b"timing"
-_FETCHING, _WATCHING, _KEEPING_UP = b"fetching", b"watching", b"keeping up"
+_FETCHING, _WATCHING, _KEEPING_UP, _RELOADING = b"fetching", b"watching", b"keeping up", b"reloading"
 _LONGEST_PARTING_S: Final = 2 * SETTLE_S  # for a chore that it cannot do. A slot may have to wait for the clock.
 _BRIEF_RETURN_S: Final = (
     10.0  # to work, which does not restart its parting. A frequent schedule would never let it end.
@@ -83,13 +93,14 @@ MAX_CONCURRENCY: Final = 1000
 
 async def work(
     checkout: Checkout,
-    definitions: Mapping[str, JobDefinition],
+    read_definitions: Callable[[], dict[str, JobDefinition]],
     *,
     async_in_threads: bool,
     lease_methods: LeaseMethods,
     concurrency: int = 1,
     ttl: float = DEFAULT_TTL_S,
     until_idle: bool = False,
+    idle_timeout: float | None = None,
     queues: Iterable[str] | None = None,
     max_jobs: int | None = None,
     control: WorkControl | None = None,
@@ -100,15 +111,12 @@ async def work(
     require_number(concurrency, "concurrency", 1, MAX_CONCURRENCY, whole=True)
     if max_jobs is not None:
         require_number(max_jobs, "max_jobs", 1, _MOST_JOBS, whole=True)
-    if not definitions:
-        raise InvalidInput(f'No job is defined. Add [jobs.NAME] with `command = ["program", ...]` to {CONFIG_NAME}.')
+    if idle_timeout is not None:
+        require_number(idle_timeout, "idle_timeout", 0.001, MAX_WAIT_S)
+    has_children = _require_runnable(definitions := read_definitions())
     if isinstance(queues, str):
         raise InvalidInput(f"`queues` must be a list, such as [{queues!r}].")
     require_text_path(checkout.folder)
-    if has_children := not all(callable(job.function) for job in definitions.values()):
-        from bucketlog.supervisor.commands import require_own_proc
-
-        require_own_proc()
     served = sorted({require_label(queue, "queue") for queue in queues or [DEFAULT_QUEUE]})
     name = f"{checkout.env.author()}/{checkout.env.random.randbytes(4).hex()}"
     reporter = Reporter(checkout, on_event, not async_in_threads)
@@ -144,11 +152,11 @@ async def work(
     if concurrency > (most := _most_children()) and has_children:
         reporter.warn(f"This runner takes {most} jobs at once, not {concurrency}. For more, raise `ulimit -n`.")
         concurrency = most
-    is_brief = until_idle or max_jobs is not None
+    is_brief = until_idle or max_jobs is not None or idle_timeout is not None
     sweeper = Sweeper(
         checkout, on_expiry, lambda: len(board.running) > len(board.orphans), is_brief=is_brief, is_wanted=is_wanted
     )
-    runner = Runner(parts, sweeper, concurrency, max_jobs or math.inf)
+    runner = Runner(parts, sweeper, concurrency, max_jobs or math.inf, idle_timeout or math.inf, read_definitions)
     sweeping = checkout.in_background(runner.keep_sweeping())
     deleting = checkout.in_background(output.keep_deleting_local(checkout))
     watching = checkout.in_background(cancels.run())
@@ -165,8 +173,20 @@ async def work(
         await stop(running, sweeping, deleting, watching, sending)
         executor.close()
     await sweeper.election.resign()
+    await executor.wait_until_tidy()
     await executor.echo.flush(control)
     return await reporter.finish()
+
+
+def _require_runnable(definitions: Mapping[str, JobDefinition]) -> bool:
+    """Gives whether any of them needs a child process."""
+    if not definitions:
+        raise InvalidInput(f'No job is defined. Add [jobs.NAME] with `command = ["program", ...]` to {CONFIG_NAME}.')
+    if has_children := not all(callable(job.function) for job in definitions.values()):
+        from bucketlog.supervisor.commands import require_own_proc
+
+        require_own_proc()
+    return has_children
 
 
 async def _unless_drained(work: Coroutine[Any, Any, None], control: WorkControl) -> bool:
@@ -194,7 +214,15 @@ def _most_children() -> int:
 class Runner:
     """Keeps its free slots in line, and starts each claim and chore when its turn comes."""
 
-    def __init__(self, parts: RunnerParts, sweeper: Sweeper, concurrency: int, max_jobs: float) -> None:
+    def __init__(
+        self,
+        parts: RunnerParts,
+        sweeper: Sweeper,
+        concurrency: int,
+        max_jobs: float,
+        idle_timeout_s: float,
+        read_definitions: Callable[[], dict[str, JobDefinition]],
+    ) -> None:
         self._parts, self._checkout, self._env = parts, parts.checkout, parts.checkout.env
         self._readiness, self._reporter, self._control = parts.readiness, parts.reporter, parts.control
         self._slots = [keys.slot_key(parts.name, number) for number in range(concurrency) if number < max_jobs]
@@ -202,6 +230,11 @@ class Runner:
         self._sweeper = sweeper
         self._parting_since = math.inf  # when it first had nothing left to do for itself
         self._first_parted_at = math.inf  # which a return to work never resets
+        self._idleness = Idleness(idle_timeout_s)
+        self._defined, self._read_definitions = dict(parts.definitions), read_definitions
+        self._reload_keys = list(map(keys.reload_key, ("", keys.machine_of(parts.name), parts.name)))
+        self._reloaded = 0  # orders up to here. One from before its start may still be newer than its definitions.
+        self._standing = Standing(parts.checkout, parts.board, parts.readiness, parts.reporter, parts.name)
         self._route_keys = list(map(routes.route_key, parts.definitions))
         self._routes: list[Entry | None] = []
         self._attempts: list[LiveAttempt] = []
@@ -285,7 +318,11 @@ class Runner:
         with self._checkout.noting_damage(), self._fetching_misses():
             timing = self._catch_up()
             self._heed_orders()
+            self._standing.review(timing.now, {attempt.name for attempt in self._attempts})
             self._look_for_marks(timing.now)
+        if timing and self._board.capabilities is not self._readiness.capabilities:
+            return timing.now  # for the board to follow those
+        idle_at = self._watch_idleness(timing) if timing else math.inf
         has_finished = self._has_finished()
         if timing is None:
             return None if has_finished else math.inf
@@ -295,10 +332,26 @@ class Runner:
             return None
         self._awaits_turn = self._board.due_count > 0 or has_due_chore
         if not self._is_leaving:
-            return min(self._start_claims(timing), self._start_chores(chores, timing))
+            return min(
+                self._start_claims(timing), self._start_chores(chores, timing), idle_at, self._standing.look_again_at
+            )
         if any(slot in self._board.slots for slot in self._slots):  # jobs must not wait for those
             self._start(_LEAVING, self._leave_line)
         return self._start_chores(chores, timing)
+
+    def _watch_idleness(self, timing: ClaimTiming) -> float:
+        """Makes the runner leave once its idle timeout has passed. Returns when to look again."""
+        idleness = self._idleness
+        idleness.count(timing.now, self._confirmed_at, _LONGEST_NAP_S + 2 * max(1, self._checkout.health.pace_s))
+        if self._board.due_count or self._attempts or not self._tasks.keys().isdisjoint([*self._slots, _RELOADING]):
+            return math.inf
+        if idleness.is_over:
+            self._claims_left = 0
+        elif idleness.ends_at > timing.now:
+            return idleness.ends_at
+        elif self._checkout.health.slowdown == 1:
+            self._start(_POLLING, self._checkout.sync)
+        return math.inf
 
     def _may_end(self, chores: list[JobChore], timing: ClaimTiming) -> bool:
         """It first sees through what the fleet needed by now, since the next runner would begin each wait afresh."""
@@ -410,10 +463,35 @@ class Runner:
         if keys.drain_key(name) in orders and not control.is_draining:
             self._reporter.warn("This runner was told to drain, so it takes no more jobs.")
             control.drain()
+        if (order := self._reload_order()) > self._reloaded:
+            self._start(_RELOADING, self._reload, order)
         if (call := orders.get(keys.ROLL_CALL)) and call[1] > self._answered and _ANSWERING not in self._tasks:
             about = roll_call.Answer(name, self._board.capabilities.hash, len(self._slots), self._is_leaving)
             self._answered = call[1]
             self._start(_ANSWERING, roll_call.answer, self._checkout.client, call, about)
+
+    def _reload_order(self) -> int:
+        return max(order[1] if (order := self._board.holds.orders.get(key)) else 0 for key in self._reload_keys)
+
+    async def _reload(self, order: int) -> None:
+        """Attempts that have begun keep their definitions."""
+        try:
+            _require_runnable(defined := await self._env.offload(self._read_definitions))
+            if defined != self._defined:
+                warnings = await steering.introduce(self._checkout, defined, self._board.capabilities.queues)
+                self._define(defined)
+                for warning in "This runner has reloaded its definitions.", *warnings:
+                    self._reporter.warn(warning)
+        except InvalidInput as error:
+            self._reporter.warn(f"This runner keeps the definitions that it had. {error}")
+        self._reloaded = order
+
+    def _define(self, defined: dict[str, JobDefinition]) -> None:
+        self._parts.definitions.update(defined)
+        self._defined, self._route_keys, self._routes = defined, list(map(routes.route_key, defined)), []
+        self._chores.define(defined)
+        self._readiness.forget()
+        self._readiness.follow_queues({name: job.queue for name, job in defined.items()})
 
     async def _work_from(self, offer: Offer) -> None:
         """Claim the job, and run it and each whose claim a completion carries."""
@@ -424,6 +502,8 @@ class Runner:
             attempt.is_last = self._is_leaving
             await attempt.see_through(self._prepare_next)
             self._claims_left += attempt.was_handed_back
+            if not attempt.was_handed_back:
+                self._idleness.note_job(self._env.now())
             if self._is_leaving or self._env.now() > self._parting_since + _BRIEF_RETURN_S:
                 self._parting_since = math.inf
             if attempt.successor is None:
@@ -477,6 +557,10 @@ class Runner:
         claiming = sum(attempt.phase is Phase.CLAIMING for attempt in self._attempts)
         if self._readiness.is_outdated or self._claims_left <= claiming:
             raise Conflict("This runner may claim no more jobs.")
+        if self._reload_order() > self._reloaded:
+            raise Conflict("This runner must first reload its definitions.")
+        if self._standing.is_on_trial(name) and any(attempt.name == name for attempt in self._attempts):
+            raise Conflict(f"This runner tries only one job of {name!r} at a time.")
         route = self._board.marks.get(routes.route_key(name))
         queue = entry.stored.queue or routes.decode(route)
         if not queue or leave is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in leave):
@@ -484,7 +568,8 @@ class Runner:
             raise Conflict(f"The job {id!r} has no queue or no permit yet.")
         if queue not in self._board.capabilities.queues:
             raise Conflict(f"The job {id!r} has moved to another queue.")
-        expect = [*leave, (keys.pause_key(queue), 0), (routes.route_key(name), route[1] if route else 0)]
+        unpaused = (keys.pause_key(queue), 0), (keys.halt_key(keys.machine_of(self._parts.name)), 0)
+        expect = [*leave, *unpaused, (routes.route_key(name), route[1] if route else 0)]
         if any(attempt.id == id and attempt.phase is not Phase.ENDED for attempt in self._attempts):
             raise Conflict(f"This runner is still busy with the job {id!r}.")
         if is_marked(self._checkout.local.view(), id):
@@ -533,7 +618,7 @@ class Runner:
 
     def _follow_routes(self) -> None:
         if self._board.marks_changed and (stored := list(map(self._board.marks.get, self._route_keys))) != self._routes:
-            self._routes, defined = stored, zip(self._parts.definitions.items(), stored, strict=True)
+            self._routes, defined = stored, zip(self._defined.items(), stored, strict=True)
             queues = {name: routes.decode(route) or job.queue for (name, job), route in defined}
             if queues != self._readiness.capabilities.jobs:
                 self._readiness.follow_queues(queues)
@@ -547,7 +632,7 @@ class Runner:
     def _turn_at(self, chore: JobChore, timing: ClaimTiming) -> float:
         ahead: list[bytes] = []
         is_able: dict[bytes, bool] = {}
-        for slot, hash in self._places():
+        for slot, hash in self._board.places():
             if keys.runner_of(slot) == keys.runner_of(self._slots[0]):
                 return timing.turn_at(chore.due_at, ahead)
             if hash not in is_able:
@@ -558,14 +643,6 @@ class Runner:
                     return second_turn_at  # nobody else's comes sooner, so the rest of the line can wait till then
                 ahead.append(slot)
         return timing.turn_at(chore.due_at, ahead) if self._is_leaving else math.inf
-
-    def _places(self) -> Iterator[tuple[bytes, bytes]]:
-        """Idle runners come first for chores, and then busy ones."""
-        for slot, (hash, _) in self._board.slots.items():
-            yield slot, hash
-        for stored in self._board.running.values():
-            claim = ledger.decode(stored, ledger.JobClaim)
-            yield keys.slot_key(claim.runner, 0), ledger.encode(claim.capabilities)
 
     async def _join_line(self) -> None:
         _, absent = self._free_slots()

@@ -1,7 +1,6 @@
 """The rules in a bucketlog.toml, and what it takes to give them to the store."""
 
 import math
-import re
 from pathlib import Path
 from typing import Final
 
@@ -13,7 +12,7 @@ from bucketlog.protocol.documents import encode_text
 from bucketlog.protocol.expiry import DUE, RULES_KEY, Rules, keep_of, rules_in, timed_rules
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import State, Writes, version_of
-from bucketlog.snapshots.reports import SECONDS_IN, spell_span
+from bucketlog.snapshots.reports import read_span, spell_span
 
 _FOREVER: Final = "forever"
 _SHORTEST_S: Final = 10
@@ -29,8 +28,7 @@ def read_rules(path: Path) -> Rules:
         place = f"{path}, [prefixes.{json.encode(prefix).decode()}]"
         if not isinstance(table, dict) or set(table) != {"keep"}:
             raise InvalidInput(f'{place}: Its one setting is `keep`, as in `keep = "30d"`. Put the prefix in quotes.')
-        found = isinstance(keep := table["keep"], str) and re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?)([smhd])", keep)
-        rules[prefix] = keep_s = float(found[1]) * SECONDS_IN[found[2]] if found else None
+        rules[prefix] = keep_s = read_span(keep := table["keep"])
         if keep != _FOREVER and (keep_s or 0) < _SHORTEST_S:
             raise InvalidInput(
                 f'{place}: `keep` must be "{_FOREVER}", or a time from "{_SHORTEST_S}s" up, such as "90m", "12h" or '
