@@ -43,7 +43,9 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     quickest_poll_s: float = 0.3
     polls_per_checkout: float = 1.0  # the default budget, a second, for each that is awake,
     least_polls_per_s: float = 100.0  # but between this
-    most_polls_per_s: float = 1875.0  # and this
+    most_polls_per_s: float = 1875.0  # and this.
+    polls_per_machine: float = 0.73  # A large fleet gets so many instead,
+    large_fleets_polls_per_s: float = 3600.0  # up to this, which leaves a third of S3's reads for all else
     sharing_exponent: float = 0.12  # a machine's share of polls is its number of checkouts to this power,
     far_share: float = 1.25  # and this much more if it is far
     hot_commits_per_s: float = 13.0  # nearly half of all commits come in peaks, so above this rate

@@ -35,6 +35,7 @@ _COMMITS_PER_S: Final = 65  # with those of jobs
 _VALUE_BYTES: Final = 50  # so that the log grows by about 17 kB a second
 _STAND_INS: Final = 4
 _SEEDED_RECORDS: Final = 100_000
+_SETTLING_S: Final = 8.0  # a real fleet does not start all at once
 _SERVING_S: Final = 3.0  # after it lists the inbox or the heartbeats, a checkout stands only for itself
 _KINDS: Final = re.compile("head$|watchers|segments|attachments|snapshots|parts|anchor|inbox|leases|census")
 
@@ -122,6 +123,7 @@ class VirtualFleet:
             await self._add(site, size)
         self.cold_starts_s.clear()
         first.spawn(self._keep_committing())
+        await asyncio.sleep(_SETTLING_S)
         self.bucket.is_weighing = True
 
     async def storm(self) -> None:
@@ -201,7 +203,7 @@ async def _report(share: float, seed: int) -> None:
     with VirtualFleet(share, seed) as fleet:
         await fleet.start()
         spells = []
-        for name, seconds in ("lead-in", 20), ("calm", 40), ("600 start", 20), ("others take 2,000", 20), ("after", 20):
+        for name, seconds in ("calm", 30), ("600 start", 15), ("others take 2,000", 30), ("after", 15):
             spells.append((name, true_time(), true_time() + seconds))
             fleet.bucket.taken_per_s = 2000 if name.startswith("others") else 0.0
             await asyncio.gather(asyncio.sleep(seconds), *([fleet.storm()] if name == "600 start" else []))
@@ -212,7 +214,7 @@ async def _report(share: float, seed: int) -> None:
             print("  ", *(f"{kind} {rate:.0f}," for kind, rate in per_s.most_common(9)))
             print("   visible p99:", *(f"{site} {seconds:.2f} s" for site, seconds in p99_s.items()))
         log_bytes = HeadBytes(fleet.bucket.read("head") or b"").header.position.log_bytes
-        print(f"the log grew by {log_bytes / (true_time() - spells[0][1]) / 1000:.0f} kB a second")
+        print(f"the log grew by {log_bytes / true_time() / 1000:.0f} kB a second")
         print(f"the slowest start took {max(fleet.cold_starts_s):.1f} s", flush=True)
 
 

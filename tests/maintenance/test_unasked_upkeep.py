@@ -232,7 +232,7 @@ def test_merging_keeps_every_catch_up_short(round_bytes):
     assert uploaded < 10 * sum(segment.size for segment in index.segments)
 
 
-@pytest.mark.parametrize(("awake", "pace_ms"), [(3, 0), (2000, 1067), (4400, 2347), (10_000, 5333)])
+@pytest.mark.parametrize(("awake", "pace_ms"), [(3, 0), (2000, 1067), (4400, 1370), (10_000, 2778)])
 def test_the_pace_follows_the_size_of_the_fleet(awake, pace_ms):
     keys = [f"census/{1121 + n % 600:012}-100-0001{n:012x}" for n in range(awake)]
     keys += [f"census/{1720:012}-100-0001{n:012x}" for n in range(0, awake, 2)]  # renewals
@@ -242,7 +242,7 @@ def test_the_pace_follows_the_size_of_the_fleet(awake, pace_ms):
 
 @virtual
 async def test_the_fleet_slows_its_polls_when_large_and_speeds_up_when_it_shrinks():
-    budgets = dict.fromkeys(["least_polls_per_s", "most_polls_per_s"], 8)
+    budgets = dict.fromkeys(["least_polls_per_s", "most_polls_per_s", "large_fleets_polls_per_s"], 8)
     with World(tuning=replace(UNASKED, census_period_s=20, **budgets)) as world:
         nodes = [await world.start(f"f{n}") for n in range(32)]
         feeds = [node.spawn(anext(node.db.watch())) for node in nodes]

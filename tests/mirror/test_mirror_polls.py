@@ -124,7 +124,9 @@ async def test_vouches_keep_reads_local_for_a_machine_that_never_reads_head(comm
 @virtual
 async def test_a_fleet_returns_to_head_at_its_usual_pace_and_then_to_the_mirror(fault, method, within_s, seed):
     """A scale model of 10,000 checkouts, whose machines may poll `head` every 2 s."""
-    scaled = Tuning(census_period_s=10, least_polls_per_s=20, most_polls_per_s=20, mirror_checks_per_s=6)
+    scaled = Tuning(
+        census_period_s=10, least_polls_per_s=20, most_polls_per_s=20, polls_per_machine=0, mirror_checks_per_s=6
+    )
     with World(seed, scaled) as world:
         owner, _ = await founder(world, follow=False)
         readers = await fleet(world, 40)

@@ -59,7 +59,7 @@ def count_of(node):
     return polling.machines, polling.checkouts
 
 
-SMALL_BUDGET = Tuning(least_polls_per_s=2, most_polls_per_s=2, quickest_poll_s=2)
+SMALL_BUDGET = Tuning(least_polls_per_s=2, most_polls_per_s=2, polls_per_machine=0, quickest_poll_s=2)
 
 
 @virtual

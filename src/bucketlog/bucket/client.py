@@ -53,7 +53,8 @@ _REMEMBERED_KEYS = 10_000
 _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behind a timeout
 _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
-_LONGEST_PAUSE_S = 4.0
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 4.0
+_GIVING_WAY_S = 1.2  # S3 has no priorities: whoever tries again soonest is served
 _DELETE_BATCH_KEYS, _DELETES_PER_S = 250, 1000  # each key counts against the 3,500 writes a second that commits need
 _DISTANCE_SAMPLES = 48
 _SIZE_REFUSALS_TO_BELIEVE = 3
@@ -139,12 +140,12 @@ class Retry:
     def reset(self) -> None:
         self.failures = 0
 
-    def next_pause_s(self, first_s: float = 0.05, longest_s: float = _LONGEST_PAUSE_S) -> float:
+    def next_pause_s(self, first_s: float = _FIRST_PAUSE_S, longest_s: float = _LONGEST_PAUSE_S) -> float:
         """Count a failure, for a caller that has its own way to wait."""
         self.failures += 1
         return min(longest_s, first_s * 2.0 ** min(self.failures - 1, 20)) * self._env.random.uniform(0.5, 1.0)
 
-    async def pause(self, first_s: float = 0.05, longest_s: float = _LONGEST_PAUSE_S) -> None:
+    async def pause(self, first_s: float = _FIRST_PAUSE_S, longest_s: float = _LONGEST_PAUSE_S) -> None:
         await asyncio.sleep(self.next_pause_s(first_s, longest_s))
 
 
@@ -182,6 +183,7 @@ class BucketClient:
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
         self.holds_leases = False  # whose renewals share its link
+        self.gives_way = False  # reads are scarce, so a throttled one leaves room for polls and the combiner
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
@@ -305,7 +307,9 @@ class BucketClient:
             self.note_failure(what, answer)
             if not deadline.left_s() or denials.are_lasting:
                 return answer
-            await asyncio.sleep(min(retry.next_pause_s(longest_s=longest_pause_s), deadline.left_s()))
+            gives_way = self.gives_way and not self.holds_leases and action is Action.READ
+            first_s = _GIVING_WAY_S if gives_way and answer.hint is Hint.THROTTLED else _FIRST_PAUSE_S
+            await asyncio.sleep(min(retry.next_pause_s(first_s, longest_pause_s), deadline.left_s()))
         self.allowed.add(action)
         return answer
 

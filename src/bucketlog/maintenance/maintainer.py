@@ -23,6 +23,7 @@ from bucketlog.maintenance.snapshots_due import calls_for_base
 from bucketlog.maintenance.under_way import upkeep_under_way
 from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import SHORTAGES, run_all, stop
@@ -30,6 +31,7 @@ from bucketlog.tuning import Tuning
 
 _STAGGERS_WHILE_HELD = 15  # a holder is seldom dead, and nothing in the log says that it is alive
 _LARGE_FLEET_POWER = 4
+_CHECKOUTS_A_TURN = 10
 _LOOK_AFTER_ROUNDS = 64
 _LONGEST_BURST_S = 30.0
 
@@ -123,9 +125,14 @@ class Maintainer:
         segments = (now.position.log_bytes - before.position.log_bytes) / self._tuning.seal_bytes
         layers = (now.attached_bytes - before.attached_bytes) / self._tuning.layer_log_bytes
         rounds = now.position.round - before.position.round
-        is_large_fleet = self._checkout.health.pace_s > self._tuning.quickest_poll_s  # a few of it are enough to look
-        look_after = self._look_after**_LARGE_FLEET_POWER if is_large_fleet else self._look_after
-        return max(segments, layers, rounds / _LOOK_AFTER_ROUNDS / 2) >= look_after
+        moved = max(segments, layers, rounds / _LOOK_AFTER_ROUNDS / 2)
+        if self._checkout.health.pace_s <= self._tuning.quickest_poll_s:
+            return moved >= self._look_after
+        # A few of a large fleet are enough to look, and fewer still of those on demand, which seldom act.
+        return moved >= self._look_after**_LARGE_FLEET_POWER and (self._checkout.is_whole or moved >= self._turn())
+
+    def _turn(self) -> float:
+        return (self._look_after - 1) * Polling.of(self._checkout.local.view()).checkouts / _CHECKOUTS_A_TURN
 
     def _wait_for_others(self, is_due: bool) -> None:
         longest_s = self._tuning.upkeep_stagger_s

@@ -27,6 +27,7 @@ from bucketlog.tuning import Tuning
 _MOST_ROUNDS_PER_S: Final = 14
 HEADER_ROOM: Final = 343  # for the longest header, in its envelope
 _TRAILER_END: Final = 9  # its checksum and its length
+_POLLS_A_MOVE: Final = 20
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
 Origins = tuple[int, int]  # where the origin is, and where it will move to
@@ -209,6 +210,9 @@ class Head(Struct, frozen=True):
         front_bytes = _front_bytes(pack(index), index_at)
         highest = oldest.start - front_bytes - kept_bytes // 32  # which leaves the index room to grow
         step = max(least_step, (frame.log_bytes - oldest.start) * 3 // 4)
+        if combining.combiner and not is_burst:  # at a slow pace, most polls would otherwise meet a move
+            spaced = (frame.log_bytes - oldest.start) * _POLLS_A_MOVE * self.pace_ms / 1000 / (recent_s or math.inf)
+            step = max(step, min(int(spaced), tuning.inline_max_bytes // 2))
         origin, next_origin = self.origins or (frame.log_bytes, 0)
         if origin > oldest.start - front_bytes:
             origin, next_origin = highest, highest + step

@@ -13,6 +13,7 @@ from bucketlog.tuning import Tuning
 
 POLLING_KEY: Final = SYSTEM + b"polling"
 _FAR_S: Final = 0.12
+_TIGHT_PACE_MS: Final = 1250
 
 
 class Polling(msgspec.Struct, frozen=True):
@@ -41,7 +42,8 @@ class Polling(msgspec.Struct, frozen=True):
 
     def polls_per_s(self, tuning: Tuning) -> float:
         """The default grows with the fleet, so that a bill is in proportion to those whom it serves."""
-        return self.budget or min(tuning.most_polls_per_s, self._by_size(tuning))
+        by_machines = min(tuning.large_fleets_polls_per_s, tuning.polls_per_machine * self.machines)
+        return self.budget or max(by_machines, min(tuning.most_polls_per_s, self._by_size(tuning)))
 
     def _by_size(self, tuning: Tuning) -> float:
         return max(tuning.least_polls_per_s, tuning.polls_per_checkout * self.checkouts)
@@ -63,6 +65,11 @@ class Polling(msgspec.Struct, frozen=True):
 
     def _gap_ms(self, per_s: float, least_s: float) -> int:
         return round(1000 * max(least_s, (self.shares or self.machines) / per_s))
+
+
+def is_tight(pace_ms: int) -> bool:
+    """Whether reads are scarce. By default that is in a fleet whose polls take about half of S3's, or more."""
+    return pace_ms >= _TIGHT_PACE_MS
 
 
 def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:

@@ -125,7 +125,8 @@ class CatchUp:
         from bucketlog.replica.on_demand import restore_on_demand
 
         options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, self.before_switching
-        await self.lost_snapshots.go_round(head, lambda it: restore_on_demand(self._client, self._local, it, *options))
+        restore = partial(restore_on_demand, self._client, self._objects, self._local)
+        await self.lost_snapshots.go_round(head, lambda it: restore(it, *options))
 
     async def _restore_whole(
         self,

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 GREATEST_SLOWDOWN: Final = 8.0
 
-_POLL_WEIGHT: Final = 0.02  # in the share
+POLL_WEIGHT: Final = 0.02  # in the share
 _IGNORED_SHARE: Final = 0.05
 _OVERLOAD_FACTOR: Final = 3.0  # which a share of 36% gives
 _OUTAGE_POLLS: Final = 3  # in a row
@@ -27,14 +27,14 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
     since: float = math.inf  # the first of those
     outage_s: float = 0.0  # which they add between polls
 
-    def after_failure(self, now: float) -> "Failures":
+    def after_failure(self, now: float, weight: float = POLL_WEIGHT) -> "Failures":
         in_a_row, since = self.in_a_row + 1, min(self.since, now)
-        share = self.share + _POLL_WEIGHT * (1 - self.share) * (in_a_row <= _OUTAGE_POLLS)
+        share = self.share + weight * (1 - self.share) * (in_a_row <= _OUTAGE_POLLS)
         outage_s = min(GREATEST_SLOWDOWN - 1, ((now - since) / _OUTAGE_SCALE_S) ** 3)
         return Failures(share, in_a_row, since, outage_s * (in_a_row >= _OUTAGE_POLLS))
 
-    def after_answer(self) -> "Failures":
-        return Failures(self.share * (1 - _POLL_WEIGHT))
+    def after_answer(self, weight: float = POLL_WEIGHT) -> "Failures":
+        return Failures(self.share * (1 - weight))
 
     @property
     def are_frequent(self) -> bool:

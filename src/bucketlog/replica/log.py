@@ -7,7 +7,7 @@ from itertools import takewhile
 from typing import cast
 
 from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry
-from bucketlog.bucket.interface import Fetched
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.errors import Corrupt, Error, HistoryGone
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
@@ -66,10 +66,15 @@ class Log:
 
     async def index_of_head(self) -> Head:
         """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
+        retry = Retry(self._client.env)
         if (header := self.replica.known.header) and header.origins:
             most = header.frames_at + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
             for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}):
                 _, reply = await self.replica.requests.get(None, 0, length)
+                while isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:  # asking for more would not help
+                    self._client.note_failure("read head", reply)
+                    await retry.pause(first_s=_PAUSE_S)
+                    _, reply = await self.replica.requests.get(None, 0, length)
                 with suppress(Error):
                     head = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
                     self._index_bytes = len(pack(head.index))

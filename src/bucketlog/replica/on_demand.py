@@ -14,6 +14,7 @@ from bucketlog.protocol.manifest import Manifest
 from bucketlog.replica.restore import Pacer, switch
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.rounds import list_rounds, read_attachments
+from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.tasks import Progress, run_all, run_each, unreported
 
@@ -22,6 +23,7 @@ _TABLES_AT_ONCE = 32
 
 async def restore_on_demand(
     client: BucketClient,
+    objects: SharedObjects,
     local: LocalCopy,
     head: Head,
     confirmation: Confirmation | None,
@@ -60,8 +62,8 @@ async def restore_on_demand(
 
     async def fetch_rounds() -> None:
         if not rounds.frames:
-            rounds.frames = await list_rounds(client, head, stage.snapshot.position.round, head.position.round)
-            rounds.attachments = await read_attachments(client, head.position.store_id, rounds.frames, keep=keep)
+            rounds.frames = await list_rounds(objects, head, stage.snapshot.position.round, head.position.round)
+            rounds.attachments = await read_attachments(objects, head.position.store_id, rounds.frames, keep=keep)
 
     await run_all([fetch_kept(), fetch_rounds()])
     publish = partial(stage.publish, rounds, confirmation)

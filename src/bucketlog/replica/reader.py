@@ -1,5 +1,6 @@
 """Sends this process's requests for `head`, and turns each read into a finding. It changes nothing on disk."""
 
+import math
 from collections import deque
 from functools import partial
 
@@ -16,6 +17,7 @@ from bucketlog.replica.state import Known
 
 OUT_OF_RANGE = 416
 _LATE_S = 0.8
+_THROTTLED_S = 20.0
 _LEAST_COMPLETED_BYTES = 16 << 10  # a smaller reply is asked for again, which brings newer rounds too
 _DATED_REPLIES = 4  # since replies may pass one another
 
@@ -46,6 +48,7 @@ class HeadRequests:
     def __init__(self, client: BucketClient) -> None:
         self._client = client
         self.count = 0
+        self._throttled_at = -math.inf
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
         self._next_reads: deque[NextRead] = deque()
@@ -76,6 +79,10 @@ class HeadRequests:
         env = self._client.env
         return self.is_heavy and env.now() > known.confirmed_at + known.pace_s(env.tuning) + _LATE_S
 
+    def _needs_glance(self, known: Known) -> bool:
+        """It saves bytes at the cost of a request, which is no answer to being late because requests are refused."""
+        return self.is_behind(known) and self._client.env.now() > self._throttled_at + _THROTTLED_S
+
     async def tail(
         self, read: HeadRead, origins: Origins | None, etag: str | None, known: Known
     ) -> Answer | Unknown | None:
@@ -84,7 +91,7 @@ class HeadRequests:
         A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
         that is behind first glances at the header.
         """
-        offset, is_glance = read.aim(origins), self.is_behind(known)
+        offset, is_glance = read.aim(origins), self._needs_glance(known)
         while offset:
             sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self.get(etag, offset))
             if is_glance and isinstance(reply, Fetched):
@@ -97,7 +104,7 @@ class HeadRequests:
                 return reply
             if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
                 return Answer(sent, reply.etag, found)
-            offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self.is_behind(known)
+            offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self._needs_glance(known)
             if offset and isinstance(reply, Fetched) and (found := await self._completed(read, reply, offset)):
                 return Answer(sent, reply.etag, found)
         return None
@@ -124,6 +131,8 @@ class HeadRequests:
         reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
         if isinstance(reply, Fetched):
             self._stored.append((reply.etag, reply.modified))
+        elif isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:
+            self._throttled_at = self._client.env.now()
         is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
         if not (isinstance(reply, Unknown) or length or is_opening):
             self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)

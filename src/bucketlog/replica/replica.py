@@ -25,6 +25,7 @@ from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.head_read import Finding, HeadRead, Step
 from bucketlog.protocol.places import Closed
+from bucketlog.protocol.polling import is_tight
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import TAG_BYTES
 from bucketlog.protocol.receipts import MARK_BYTES
@@ -212,7 +213,7 @@ class Replica:
         await confirm(head, reply.etag, Moment(sent.at, sent.wall))  # so that a rival round never enters the copy
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
         self._see(found, reply.etag)
-        self.known = replace(self.known, swapped_round=frame.round)
+        self.known, self._client.gives_way = replace(self.known, swapped_round=frame.round), False
         if not frame.is_reset and not self.is_damaged:
             try:
                 confirmation = Confirmation.of(found.header, reply.etag, sent.at, sent.wall)
@@ -325,6 +326,9 @@ class Replica:
 
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
+        self._client.gives_way = (
+            is_tight(found.header.pace_ms) and found.header.position.round > self.known.swapped_round
+        )
         try:
             if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
                 await self._require_owed(found, owed)

@@ -13,9 +13,9 @@ from typing import Final
 
 from msgspec import Struct
 
-from bucketlog.protocol.polling import machine_pace_s
+from bucketlog.protocol.polling import is_tight, machine_pace_s
 from bucketlog.protocol.position import Position
-from bucketlog.replica.failures import GREATEST_SLOWDOWN, Failures
+from bucketlog.replica.failures import GREATEST_SLOWDOWN, POLL_WEIGHT, Failures
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 
@@ -28,6 +28,10 @@ _UNHEARD_NAPS: Final = 3  # then a process polls, whatever the rota says
 OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
 _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket's reads
 _TROUBLED_S: Final = 5.0
+# Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
+_SCARCE_RETRY_S: Final = 0.05, 0.15, 0.3  # the next regular poll is far off
+_SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
+_SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
 
 
 class Rota(Struct, array_like=True, gc=False):
@@ -101,7 +105,7 @@ class Schedule:
         self._interval_s = interval_s  # the user's, in place of the store's pace
         self._heat = Heat(tuning)
         self._jitter = 1.0
-        self._pace_ms = 0
+        self._pace_ms, self._is_tight = 0, False
         self._failures = 0  # of its own polls, in a row
         self._flying_since = self._troubled_at = -math.inf
         self._look_since = math.inf
@@ -139,7 +143,8 @@ class Schedule:
         is_sooner = not succeeded or self._failures > 0 or self.is_asked or self._look_since < math.inf
         if self.failures.share or not succeeded:
             is_sooner |= self.slowdown > 1
-            self._note_failures(self.failures.after_answer() if succeeded else self.failures.after_failure(now), now)
+            old, weight = self.failures, self._poll_weight
+            self._note_failures(old.after_answer(weight) if succeeded else old.after_failure(now, weight), now)
         self.flying, self._flying_since, self._failures = self.flying - 1, now, 0 if succeeded else self._failures + 1
         if was_slow:
             self._troubled_at = now
@@ -156,6 +161,10 @@ class Schedule:
     def has_nothing_to_do(self) -> bool:
         return not (self.is_following or self.is_asked or self.flying) and self._look_since == math.inf
 
+    @property
+    def _poll_weight(self) -> float:
+        return _SCARCE_POLL_WEIGHT if self._is_tight else POLL_WEIGHT
+
     def was_troubled(self, now: float) -> bool:
         """Whether there may have been an outage just now. One answer is enough to end its slowdown."""
         return self.slowdown > 1 or now - self._troubled_at < _TROUBLED_S
@@ -166,14 +175,19 @@ class Schedule:
             return Next(math.inf)
         # Looks overlap to hide a link's delay. If the bucket itself is slow, they would only make it slower.
         may_look = not self.flying or now - self._flying_since < 1.25 * facts.distance_s
-        if self.is_asked or (self._look_since < math.inf and may_look):
+        if self.is_asked:
             return Next(now)
+        if self._look_since < math.inf and may_look:
+            return Next(max(now, self.sent_at + _SCARCE_LOOK_S[self._failures > 0]) if self._is_tight else now)
         if not self.is_following:
             return Next(math.inf)
         is_worth_a_retry = facts.is_awake and self.slowdown == 1 and facts.known.confirmed_at < self.sent_at
-        if 0 < self._failures <= len(_RETRY_S) and is_worth_a_retry and not self.flying:
-            return Next(self.sent_at + _RETRY_S[self._failures - 1], is_retry=True)
+        retries_s = _SCARCE_RETRY_S if self._is_tight else _RETRY_S
+        if 0 < self._failures <= len(retries_s) and is_worth_a_retry and not self.flying:
+            return Next(self.sent_at + retries_s[self._failures - 1], is_retry=True)
         gap_s = self.gap_s(facts, now)
+        if self._is_tight and self._failures and facts.is_awake:  # it gives way after its next answer
+            gap_s = min(gap_s, self.interval_s(self._pace_ms / 1000) + self.failures.outage_s)
         if not (facts.known.confirmed_by or self._failures or facts.is_stuck):
             return Next(self.sent_at + min(gap_s, _NAP_S))  # the machine's news needs one reply of its own
         if facts.rota is None or facts.is_stuck:
@@ -190,7 +204,10 @@ class Schedule:
         if now - facts.known.advanced_at < _NAP_S and not facts.is_mirrored:
             stretch_s = _STRETCH_S_A_WRITER * facts.known.combining.crowd
         gap_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning))
-        if now < self._heat.until and not self._interval_s:
+        if self._is_tight:
+            if stretch_s and facts.known.combining.crowd >= tuning.burst_crowd:
+                stretch_s += gap_s
+        elif now < self._heat.until and not self._interval_s:
             gap_s /= tuning.hot_factor
         if failures.share:
             gap_s += min(gap_s * (failures.pace_factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
@@ -214,14 +231,14 @@ class Schedule:
         if rota and not facts.lacks_news and max(self.sent_at, now - self._tuning.idle_poll_s) < rota.polled_at <= now:
             failures = rota.failures
         if known.confirmed_at > failures.since:
-            failures = failures.after_answer()
+            failures = failures.after_answer(self._poll_weight)
         if failures != self.failures:
             self._note_failures(failures, now)
         if header := known.header:
             self._heat.note(header.position, known.confirmed_at, header.combining.crowd)
         if facts.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
             self._jitter = self._random.random()
-        self._pace_ms = facts.pace_ms
+        self._pace_ms, self._is_tight = facts.pace_ms, is_tight(facts.pace_ms)
 
     def _may_overlap(self, facts: Facts) -> bool:
         is_well = self.slowdown == 1 and not (self._failures or facts.is_stuck or facts.is_busy)

@@ -14,6 +14,7 @@ from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.head import CombinerInfo, HeadHeader
 from bucketlog.protocol.judge import RecentRounds
+from bucketlog.protocol.polling import Polling, is_tight
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Post
 from bucketlog.replica.bulletin import Interest
@@ -122,7 +123,8 @@ class Writer:
         self._pending.add(write)
         if self._local.keep_prefixes is not None and write.request and not self._replica.known.combining.combiner:
             with suppress(Error):  # so that they come while `head` is being read
-                self.rounds.builder.old_records.are_held(self._local.view(), write.request)
+                if not is_tight(Polling.of(view := self._local.view()).pace_ms(self._env.tuning)):  # or it will post
+                    self.rounds.builder.old_records.are_held(view, write.request)
         self._start()
 
     def withdraw(self, write: Write, reason: Error) -> None:

@@ -10,6 +10,7 @@ import random
 from functools import cached_property
 from typing import Any, NamedTuple
 
+from bucketlog.protocol.polling import Polling
 from bucketlog.tuning import Tuning
 from bucketlog_lab.bench import everyday_jobs
 from bucketlog_lab.bench.dataset import BUSY_AREA, random_moments
@@ -87,7 +88,7 @@ class Plan:
         usual, budget = Tuning(), self.options["poll_budget"]
         if self.options["mirror"]:
             return float(usual.mirror_budget_factor * budget if budget else usual.most_mirror_polls_per_s)
-        return float(budget or usual.most_polls_per_s)
+        return float(budget or Polling(machines=FULL_SIZE.machine_count, checkouts=math.inf).polls_per_s(usual))
 
     @property
     def kept_share(self) -> float:

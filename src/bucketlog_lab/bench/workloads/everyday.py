@@ -170,7 +170,7 @@ def during(harness: BenchHarness, members: Members) -> None:
 
 def scaled_tuning(share: float) -> dict[str, float]:
     """That share of a fleet has that share of the bounds on its polls."""
-    usual, bounds = Tuning(), ("least_polls_per_s", "most_polls_per_s", "most_mirror_polls_per_s")
+    usual, bounds = Tuning(), [name for name in Tuning.__struct_fields__ if name.endswith("polls_per_s")]
     sizes = {name: share * getattr(usual, name) for name in bounds}
     return sizes | {"census_period_s": usual.census_period_s / MODELS_CENSUS_SPEED}
 
