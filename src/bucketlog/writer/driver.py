@@ -67,6 +67,8 @@ _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S = 0.1
 _PROVEN_RIGHTS_S = 30.0
+# Each step looks at every waiting write. Without a rest, each new one of a busy process would cost a step.
+_FEW_WRITES, _REST_A_WRITE_S = 32, 30e-6
 _GATHERINGS_SHARE = (
     0.08  # of the gap between advances on a full host, where writers that are woken together run in turn
 )
@@ -221,6 +223,8 @@ class Writer:
                 case Swap():
                     await self._swap(action)
                 case Wait(until):
+                    if self.machine.state is State.POSTING and len(facts.writes) > _FEW_WRITES:
+                        await asyncio.sleep(len(facts.writes) * _REST_A_WRITE_S)
                     await self._work.wait(until - self._env.now())
         if self.machine.state is State.IDLE and self._listener and self._listener.is_overhearing:
             await self._work.wait(math.inf)

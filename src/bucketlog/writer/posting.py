@@ -1,7 +1,7 @@
 """A waiting writer's timetable: when to post, when to look for a verdict, and when the combiner is overdue. No I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Final
 
@@ -142,26 +142,34 @@ class Posting:
         most, fit = timing.most_posted(facts.known.combining.crowd), _count_fitting(facts.writes, self._window_bytes)
         small = [write for write in facts.writes[fit:most] if write.size < _SMALL_BYTES and not write.follows]
         passing = set(small[: _count_fitting(small, _LEAST_WINDOW_BYTES)])  # one line's burst holds up no other line
+        send_at = self._schedule(facts)
         return [
-            (write, self._send_at(write, facts))
+            (write, send_at(write))
             for place, write in enumerate(facts.writes)
             if write.first_sent_at < math.inf
             or (place < most and (place < fit or write in passing or _may_pass(write)))
         ]
 
-    def _send_at(self, write: WaitingWrite, facts: Facts) -> float:
-        resend_s = timing.resend_s(facts.known.combining, facts.distance_s, facts.latency_s) * min(write.sends, 4)
-        if write.left_in_round is not None and facts.known.round >= write.left_in_round + _CARRIED_ROUNDS:
-            resend_s = _CARRIED_S
-        resend_s += _WAKES_A_ROUND * self._overload_s(facts)
-        if write.may_be_at_mirror and not facts.known.combining.hears_mirror:
-            resend_s = 0.0
+    def _schedule(self, facts: Facts) -> Callable[[WaitingWrite], float]:
+        """Gives when each write is next due. There may be thousands, so what they share is worked out once."""
+        info, round = facts.known.combining, facts.known.round
+        usual_s = timing.resend_s(info, facts.distance_s, facts.latency_s)
+        late_s = _WAKES_A_ROUND * self._overload_s(facts)
         # While the log stands still, more posts would only crowd out the swap that they wait for.
-        posts = self._unanswered_posts if self._unanswered[0] == facts.known.round and not write.is_withdrawn else 0
-        gap_s = ROUND_S / 4 * 3 ** min(4, max(0, posts - 1))
-        return max(
-            self._paced_until - _HEAD_START_S, self._sent_at + gap_s, write.sent_at + min(resend_s, self._lifetime_s)
-        )
+        posts = self._unanswered_posts if self._unanswered[0] == round else 0
+        withdrawal_at = max(self._paced_until - _HEAD_START_S, self._sent_at + ROUND_S / 4)
+        post_at = max(withdrawal_at, self._sent_at + ROUND_S / 4 * 3 ** min(4, max(0, posts - 1)))
+
+        def send_at(write: WaitingWrite) -> float:
+            if not write.sends:
+                return withdrawal_at if write.is_withdrawn else post_at
+            if write.may_be_at_mirror and not info.hears_mirror:
+                return max(post_at, write.sent_at)
+            is_lost = write.left_in_round is not None and round >= write.left_in_round + _CARRIED_ROUNDS
+            resend_s = _CARRIED_S if is_lost else usual_s * min(write.sends, 4)
+            return max(post_at, write.sent_at + min(resend_s + late_s, self._lifetime_s))
+
+        return send_at
 
     def _overload_s(self, facts: Facts) -> float:
         """Its lateness, unless a round since its post shows that few are writing. They overload nothing."""
