@@ -22,9 +22,11 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol.frames import Decision, Verdict, inline_writes
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Children, retrieve_failure
+from bucketlog.writer.backlog import Backlog
 from bucketlog.writer.calls import OpenCommit
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.fencing import Fence, require_fences
@@ -34,6 +36,7 @@ from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_cu
 from bucketlog.writer.packing import Packed, Packer, Route
 from bucketlog.writer.pending import CLOSED, Write
 from bucketlog.writer.settling import Settler
+from bucketlog.writer.timing import most_posted
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import lineage_ended, with_effects
 
@@ -43,6 +46,7 @@ _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
 _LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
+_MOST_WAIT = 0.6  # of a write's timeout, since the log's rate varies, and the last part goes to withdrawing it
 
 BEHIND_EARLIER = "finish an earlier write, which must not land after this one"
 
@@ -63,6 +67,7 @@ class Committer:
         self._room_to_lead, self._room_to_follow = (asyncio.Semaphore(_MOST_UNDER_WAY) for _ in range(2))
         self._large_room = asyncio.Semaphore(_MOST_LARGE_UNDER_WAY)  # each waits for the others' rounds
         self._under_way = 0
+        self._backlog = Backlog()
         self._lingering: list[Place] = []
         self._children = Children()
         self._decided, self._decided_at = 0, -math.inf
@@ -73,7 +78,10 @@ class Committer:
         place, fences, large, left_s = commit.place, commit.fences, commit.large, commit.timeout_s
         place.require_turn()
         room, is_large = None, self._is_large(request)
+        if is_unordered := not (place.ahead or place.number):
+            self._require_time(request, commit)
         self._under_way += 1
+        self._backlog.waiting += is_unordered
         try:
             if not place.number:  # one that goes again takes no room, since those behind it may have all
                 if place.is_linked:
@@ -98,8 +106,20 @@ class Committer:
             )
         finally:
             self._under_way -= 1
+            self._backlog.waiting -= is_unordered
             if room:
                 room.release()
+
+    def _require_time(self, request: Request, commit: OpenCommit) -> None:
+        """Leases, jobs and what is written under them are never refused for the others."""
+        if (wait_s := self._backlog.wait_s(self._env.now())) > _MOST_WAIT * commit.timeout_s and not (
+            commit.fences or any(key.startswith(SYSTEM) for key in request.writes.keys)
+        ):
+            raise Unavailable(
+                f"Nothing was written. This process has more writes than the log is taking: the "
+                f"{self._backlog.waiting:,} that are waiting will need {wait_s:.0f} s",
+                advice="Try again later, or put more changes in each commit.",
+            )
 
     async def _left_after(self, waiting: Awaitable[None], timeout_s: float, commit: OpenCommit) -> float:
         """The time that a wait for earlier writes leaves it. None is sent when it would be time to withdraw it."""
@@ -373,6 +393,8 @@ class Committer:
             name_in(error, [write])
             raise
         self._decided, self._decided_at = self._decided + 1, self._env.now()
+        if self._backlog.waiting:
+            self._backlog.note_decided(self._decided_at, most_posted(self._replica.known.combining.crowd))
         self._has_written |= decision.verdict <= Verdict.EDITED
         if decision.verdict is Verdict.CANCELLED and write.error:
             raise write.error

@@ -223,8 +223,8 @@ class Writer:
                 case Swap():
                     await self._swap(action)
                 case Wait(until):
-                    if self.machine.state is State.POSTING and len(facts.writes) > _FEW_WRITES:
-                        await asyncio.sleep(len(facts.writes) * _REST_A_WRITE_S)
+                    if len(facts.writes) > _FEW_WRITES:
+                        await asyncio.sleep(min(until - self._env.now(), len(facts.writes) * _REST_A_WRITE_S))
                     await self._work.wait(until - self._env.now())
         if self.machine.state is State.IDLE and self._listener and self._listener.is_overhearing:
             await self._work.wait(math.inf)

@@ -175,6 +175,7 @@ class Listener:
             int(100 * room.carried_share),
             self._stall(now),
             room.volunteer(),
+            room.blocked,
         )
 
     async def _beat(self) -> None:
@@ -216,7 +217,8 @@ class Listener:
         self._note_read("bell", began_at, is_sound)
         if ring and isinstance(reply, Fetched):
             self._bell_etags.append(reply.etag)
-            is_alone = ring.writer == self.room.last_writer  # or it is likelier to have overwritten another ring
+            # Or it is likelier to have overwritten another ring.
+            is_alone = ring.writer == self.room.last_writer and not self.room.blocked
             self._sweep_at = min(self._sweep_at, self._listed_at + _LONE_SWEEP_S * is_alone)
             if ring.entries and self._is_new(ring.key):  # as a recovery asks for a turn
                 self._admit(ring)

@@ -333,13 +333,11 @@ class Machine:
         if self.state is State.GUEST:
             return replace(old, guest=b"", extra_ms=0)
         crowd = max(old.crowd, heard.crowd) if is_claim else 0
-        is_needed = not is_calm(crowd) or (heard.others and (self._losses or known.is_own))
+        others = heard.others + heard.blocked
+        is_needed = not is_calm(crowd) or (others and (self._losses or known.is_own))
         has_company = _has_company(facts, now) and now - self.following_since > _BUSY_S
         is_useful = (
-            is_claim
-            or heard.others
-            or heard.turn
-            or ((self._losses or has_company) and facts.serving_distance_s < FAR_S)
+            is_claim or others or heard.turn or ((self._losses or has_company) and facts.serving_distance_s < FAR_S)
         )
         is_free = self.following_since <= now and not any(write.is_large for write in facts.writes)
         if not (is_needed or (is_useful and is_free)):

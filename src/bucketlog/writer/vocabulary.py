@@ -58,6 +58,7 @@ class Heard(NamedTuple):
     carried_percent: int = 0
     stall: float = 0.0  # the time since a listing last ended, as a share of that after which they must be hanging
     volunteer: bytes = b""  # a writer that is waiting, and could be the deputy
+    blocked: int = 0  # proposals that follow one which has not been found, so that only a listing can bring them on
 
 
 class Facts(NamedTuple):

@@ -13,7 +13,7 @@ _AVERAGED_POSTS = 500
 class WaitingRoom:
     def __init__(self) -> None:
         self._proposals: dict[bytes, tuple[Proposal, float]] = {}  # by id, each with its expiry
-        self._blocked = 0  # of them, when it last looked: each follows one that has not come
+        self.blocked = 0  # of them, when it last looked: each follows one that has not come
         self._turns: dict[bytes, tuple[Turn, float]] = {}  # by writer, in the order of asking
         self._heard_at: dict[bytes, float] = {}  # by writer, least recent first
         self.last_post_at = -math.inf
@@ -24,7 +24,7 @@ class WaitingRoom:
         self._volunteered: Post | None = None
 
     def __len__(self) -> int:
-        return max(0, len(self._proposals) - self._blocked)
+        return max(0, len(self._proposals) - self.blocked)
 
     @property
     def is_empty(self) -> bool:
@@ -70,7 +70,7 @@ class WaitingRoom:
                 kept[freed[0].id] = freed
                 run += blocked.pop(freed[0].id, ())
         self._proposals = kept | {held[0].id: held for run in blocked.values() for held in run}
-        self._blocked = len(self._proposals) - len(kept)
+        self.blocked = len(self._proposals) - len(kept)
         self._turns = {writer: held for writer, held in self._turns.items() if is_open(*held)}
 
     def proposals(self) -> list[Proposal]:
