@@ -28,7 +28,6 @@ class Request(Struct, array_like=True, gc=False):
     kind: Kind
     began: int
     took: int
-    effect_after: int
     latency: int  # that the store drew, with the link's round trip
     status: int  # 0 for no reply
     size: int  # of both bodies
@@ -37,7 +36,8 @@ class Request(Struct, array_like=True, gc=False):
 
     @property
     def effect(self) -> int:
-        return self.began + self.effect_after
+        """A read's transfer comes after it. What else delays a write is taken to fall evenly on both sides."""
+        return self.began + (self.latency if self.kind is Kind.READ_OF_HEAD else self.took) // 2
 
     @property
     def ended(self) -> int:

@@ -117,6 +117,7 @@ def _timed_part(harness: BenchHarness, scenario: Scenario, members: Members) -> 
         settled = harness.fleet.hear(commits, scenario.settle_s + ANSWER_TIMEOUT_S, may_die=True)
         harness.hosts.exchange()
         harness.mark("end")
+    record.clock_error_s += harness.hosts.drift_s()
     return list(settled)
 
 

@@ -65,6 +65,10 @@ class Hosts:
         clock = self.patiently(self._store.clock)
         self.clock = clock if self.count > 1 else Clock(0.0, 0.0, clock.offset_s + clock.epoch_s)
 
+    def drift_s(self) -> float:
+        """Since the clock was measured. Two hosts' clocks may part by 3 ms a minute."""
+        return abs(self.patiently(self._store.clock).offset_s - self.clock.offset_s) if self.count > 1 else 0.0
+
     def meet(self, name: str, value: Any, decide: Callable[[list[Any]], Any], patience_s: float | None = None) -> Any:
         """The barrier. Host 0 decides from every host's value, or from those that came within `patience_s`.
 

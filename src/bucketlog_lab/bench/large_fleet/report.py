@@ -33,7 +33,8 @@ FLOOR = "modelled floor {:.2f} s"
 class FleetReport(Report):
     def __init__(self, results: Results) -> None:
         options, self.plan, self.setting = results.options, Plan(results.options), Setting.of(results)
-        title = f"a scale model, with {100 * options['share']:g}% of 10,000 checkouts, for {options['seconds']} s"
+        title = f"a scale model, with {100 * options['share']:g}% of " * (options["share"] < 1)
+        title += f"10,000 checkouts, for {options['seconds']} s"
         headline = ["visible_p99_s", "peak_visible_p99_s", "cold_start_p50_s", "together_p99_s", "monthly_dollars"]
         super().__init__(results, title, headline)
         self._traces = {
@@ -46,7 +47,8 @@ class FleetReport(Report):
 
     def add_scale(self) -> None:
         options, marks = self.results.options, self.results.lead.marks
-        self.add("scaled down", "checkouts, the links' bandwidth, the bucket's limit on reads, and the store")
+        of_a_sample = "checkouts, the links' bandwidth, the bucket's limit on reads, and " * (options["share"] < 1)
+        self.add("scaled down", f"{of_a_sample}the store")
         text = f"{options['rate']} commits a second, {options['peak_rate']:,} for {options['peak_s']:g} s, "
         text += f"{options['records_a_day']:,} results and {options['jobs_a_day']:,} jobs a day, "
         manifest_kb = self.results.lead.notes["manifest_bytes"] / 1e3

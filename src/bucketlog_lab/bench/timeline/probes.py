@@ -36,7 +36,7 @@ KINDS = {  # by a request's head. The first that fits counts
 }
 PATTERNS = {kind: re.compile(pattern) for kind, pattern in KINDS.items()}
 POST_PATH = re.compile(KINDS[Kind.POST])
-NO_REPLY = 0, 0, b"0", b"0"
+NO_REPLY = 0, 0, b"0"
 
 
 class Probes:
@@ -71,13 +71,10 @@ class Probes:
 
         self._note_usage()
         requests = []
-        for head, post, sent, began, ended, status, received, effect, latency in self._requests:
+        for head, post, sent, began, ended, status, received, latency in self._requests:
             if at(ended) >= 0:
                 kind, found = next((kind, found) for kind, each in PATTERNS.items() if (found := each.match(head)))
-                took, effect_after = _us(ended - began), int(effect) - _us(start) - at(began)
-                if not 0 <= effect_after <= took:  # a front has a clock of its own
-                    effect_after = took // 2
-                timing = at(began), took, effect_after, min(took, int(latency))
+                timing = at(began), (took := _us(ended - began)), min(took, int(latency))
                 round = int(found[1]) if found.groups() else 0
                 requests.append(Request(kind, *timing, status, sent + received, round, _proposals_in(post)))
         usage = [Usage(at(moment), _us(cpu_s), int(counts.split()[1]) // 1000) for moment, cpu_s, counts in self._usage]
@@ -100,8 +97,7 @@ class Probes:
         began = self._note_usage() if is_due else time.monotonic()
         reply, outcome = await honest(pool, head, body, *rest), NO_REPLY
         if isinstance(reply, Reply):
-            ids = reply.headers.get(b"x-amz-id-2", b"0"), reply.headers.get(b"x-amz-request-id", b"0")
-            outcome = reply.status, len(reply.body), *ids
+            outcome = reply.status, len(reply.body), reply.headers.get(b"x-amz-request-id", b"0")
         post = body if body and POST_PATH.match(head) else b""
         self._requests.append((head, post, len(body), began, time.monotonic(), *outcome))
         return reply

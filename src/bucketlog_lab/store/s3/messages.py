@@ -61,7 +61,6 @@ class Reply(Struct):
     body: bytes | FileSlice = b""
     announced_bytes: int | None = None  # Content-Length, where it is not the body's
     listed_keys: int = 0
-    effect_at: float = 0.0  # by the monotonic clock
     latency_s: float = 0.0  # that was drawn for it, with its link's round trip and no transfer
 
     def whole_body(self) -> bytes:

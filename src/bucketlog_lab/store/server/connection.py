@@ -25,7 +25,7 @@ PACING_STEP_S: Final = 0.0125
 STATUS_LINES: Final = {status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in HTTPStatus}
 _SERVER: Final = "MinIO" if IS_LIKE_MINIO else "bucketlog-lab"
 # S3 sends ids this long with every reply. They are about half of an idle poll's bytes, so the counts need them.
-S3_HEADERS: Final = f"x-amz-id-2: %076d\r\nx-amz-request-id: %016d\r\nServer: {_SERVER}\r\n"
+S3_HEADERS: Final = f"x-amz-id-2: {'0' * 76}\r\nx-amz-request-id: %016d\r\nServer: {_SERVER}\r\n"
 
 
 class Connection(asyncio.Protocol):
@@ -198,7 +198,7 @@ class Connection(asyncio.Protocol):
         length = len(reply.body) if reply.announced_bytes is None else reply.announced_bytes
         length_line = "" if reply.status in (204, 304) else f"Content-Length: {length}\r\n"
         date = http_date(int(self._now()))
-        ids = S3_HEADERS % (1e6 * reply.effect_at, 1e6 * reply.latency_s)
+        ids = S3_HEADERS % (1e6 * reply.latency_s)
         head = f"{STATUS_LINES[reply.status]}Date: {date}\r\n{ids}{reply.headers}{length_line}\r\n"
         return head.encode("latin-1")
 

@@ -218,7 +218,7 @@ class Exchange:
         if damage:
             self._damage(reply, damage)
         listing_s = reply.listed_keys * self._profile.listed_key_s if self._profile else 0.0
-        reply.effect_at, reply.latency_s = self._effect_at, 2 * self._way_out_s + listing_s
+        reply.latency_s = 2 * self._way_out_s + listing_s
         if self._profile:
             self._way_out_s += listing_s
             if not damage and len(reply.body) <= COPIED_BYTES:
