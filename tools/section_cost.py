@@ -64,11 +64,11 @@ def measure(name: str, rates: list[int], settings: Settings) -> None:
             index = replace(index, snapshots=[index.snapshots[0], index.snapshots[-1], SnapshotRef("layer", at, 1)])
         frame, began = draft.frame(at, at.time + 1 / ROUNDS_PER_S), time.process_time()
         layout, spent = keeper.after(head, frame, draft.changes, index, settings), time.process_time() - began
-        head, began = head.then(frame, index, combining, tuning, layout.index_at), time.process_time()
-        head = replace(head, sections=layout.encode(head.header())) if layout.index_at else head
+        head, began = head.then(frame, index, combining, tuning, layout.sections_end), time.process_time()
+        head = replace(head, sections=layout.encode(head.header())) if layout.sections_end else head
         costs.append(spent + time.process_time() - began)
         sizes.append(len(head.encode()))
-        shifts += head.index_at != before.index_at
+        shifts += head.sections_end != before.sections_end
         old, new = (read_directory(each.sections) for each in (before, head))
         hops += sum(row.offset != new[id].offset for id, row in old.items())
         if at.round == len(rates) * ROUNDS_PER_S * 2 // 3:
@@ -76,7 +76,7 @@ def measure(name: str, rates: list[int], settings: Settings) -> None:
     line = f"{name:24} {1000 * statistics.mean(costs):6.3f} ms a round; head {statistics.mean(sizes) / 1000:5.0f} kB"
     logged = head.position.log_bytes - first.position.log_bytes
     line += f" (at most {max(sizes) / 1000:.0f}); log {per_s(first, head, logged)}"
-    if head.index_at:
+    if head.sections_end:
         line += f"; {hops} sections moved, and the frames {shifts} times"
         scopes = [
             Channels.of(settings).covering([area_prefix(team).encode()])

@@ -96,13 +96,13 @@ def read_store(get):
     head = get("head")
     front = payload(FRONT, head)
     (store_id, _, _, commit, last_chain, digest, log_bytes, _), *fields = decode(front)
-    _, _, _, frames_bytes, (origin, _), _, _, index_at = fields
-    fields = fields if index_at else fields[:-1]
+    _, _, _, frames_bytes, (origin, _), _, _, sections_end = fields
+    fields = fields if sections_end else fields[:-1]
     trailer = head[log_bytes - origin :]
     assert head[4] == 4 and decode(trailer[:-9]) == fields and trailer[-1] == len(trailer) - 9
     assert xxh3_64_digest(store_id + last_chain + trailer[:-9], seed=4) == trailer[-9:-1]
     inline = head[log_bytes - frames_bytes - origin : log_bytes - origin]
-    _, snapshots, segments, *rest = decode(payload(INDEX, head[index_at or 50 + len(front) :]))
+    _, snapshots, segments, *rest = decode(payload(INDEX, head[sections_end + 50 + len(front) :]))
     assert rest[11][0] == [], "it needs a feature that this reader lacks"
     manifest, (_, _, round, _, chain, *_), _, reset_commit = filled(snapshots[-1], "", None, 0, 0)
 

@@ -71,8 +71,8 @@ class SectionedLog:
         frame = self.frames[at.round + 1] = draft.frame(at, at.time + (pause_s if at.round else 1))
         index = replace(index or head.index, sealed_through=at.round)
         layout = self.keeper.after(head, frame, draft.changes, index, self)
-        head = head.then(frame, index, head.combining, self.tuning, layout.index_at)
-        self.heads.append(replace(head, sections=layout.encode(head.header())) if layout.index_at else head)
+        head = head.then(frame, index, head.combining, self.tuning, layout.sections_end)
+        self.heads.append(replace(head, sections=layout.encode(head.header())) if layout.sections_end else head)
         return self.head
 
     def random_commit(self):

@@ -12,7 +12,7 @@ from bucketlog.protocol import section_layout
 from bucketlog.protocol.channels import Channel, Channels
 from bucketlog.protocol.encoding import compress, pack
 from bucketlog.protocol.frames import Note
-from bucketlog.protocol.head import HEADER_ROOM, CombinerInfo, HeadBytes, Tail
+from bucketlog.protocol.head import HEADER_ROOM, CombinerInfo, HeadBytes
 from bucketlog.protocol.index import RaiseFloor, SnapshotRef
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.records import Writes
@@ -254,7 +254,7 @@ def test_a_large_change_to_a_shared_prefix_is_not_repeated():
     before = log.add()
     head = log.add({b"flags/big": log.random.randbytes(60_000)})
     [thin] = read(log, log.channels.scopes[9].id, before.position).rounds
-    assert head.index_at == before.index_at
+    assert head.sections_end == before.sections_end
     assert head.encode()[thin.body.start - head.origins[0] :][: thin.body.size] == head.frames[-1].data
 
 
@@ -277,17 +277,17 @@ def busy_round(log, commits):
 
 def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
     log = SectionedLog(declared={"teams": Channel(["teams/*/"], 8)})
-    calm = [busy_round(log, 4).index_at for _ in range(200)]
+    calm = [busy_round(log, 4).sections_end for _ in range(200)]
     offsets = {id: row.offset for id, row in log.rows.items()}
     assert len(set(calm[100:])) == 1
-    peak = [busy_round(log, 80).index_at for _ in range(20)]
+    peak = [busy_round(log, 80).sections_end for _ in range(20)]
     assert peak[-1] > 3 * calm[-1] and all(8 * new >= 9 * old - 8 for old, new in pairwise(sorted(set(peak))))
     moved = [id for id in offsets if log.rows[id].offset != offsets[id]]
     assert moved and all(
         read_section(log.head.encode()[offsets[id] :], id, log.head.position) == Moved(log.rows[id].offset)
         for id in moved
     )
-    after = [busy_round(log, 4).index_at for _ in range(900)]
+    after = [busy_round(log, 4).sections_end for _ in range(900)]
     assert after[500] > 2 * calm[-1] > after[-1]
 
 
@@ -295,7 +295,7 @@ def test_beyond_the_cap_the_largest_lose_their_oldest_entries():
     log = SectionedLog(
         declared={"teams": Channel(["teams/*/"], 8), "pay": Channel(["pay/"])}, sections_most_bytes=99_000
     )
-    sizes = [busy_round(log, 40).index_at for _ in range(100)]
+    sizes = [busy_round(log, 40).sections_end for _ in range(100)]
     assert max(sizes) <= 99_000 and sum(one != other for one, other in pairwise(sizes[30:])) == 0
     [quiet], [busy] = log.channels.covering([b"pay/"]), log.channels.covering([b"teams/3/"])
     assert isinstance(read(log, quiet.id, log.heads[-60].position), Verified)
@@ -315,13 +315,13 @@ def test_a_section_holds_four_polls_worth():
 def test_only_a_busy_log_with_channels_has_sections():
     log, plain = (SectionedLog(declared=it, sections_from_bytes_per_s=2000) for it in (TEAMS, {}))
     for each in log, plain:
-        assert not any(busy_round(each, 0).index_at for _ in range(50))
+        assert not any(busy_round(each, 0).sections_end for _ in range(50))
     assert log.head.encode() == plain.head.encode()
     for _ in range(30):
         busy_round(log, 4), busy_round(plain, 4)
-    assert log.head.index_at and not plain.head.index_at
+    assert log.head.sections_end and not plain.head.sections_end
     log.heads[-1] = replace(log.head, combining=CombinerInfo())
-    assert log.add(pause_s=50).index_at and not log.add(pause_s=11).index_at
+    assert log.add(pause_s=50).sections_end and not log.add(pause_s=11).sections_end
     assert len(log.add().encode()) < 40_000
 
 
@@ -353,18 +353,16 @@ def test_other_writers_of_head_leave_no_sections():
     log = SectionedLog().add_random(5)
     moved = log.head.then_noting(bytes(16), Note(), log.head.index, 200.0, log.tuning)
     for head in moved, log.head.without_sections():
-        assert not HeadBytes(head.encode()).header.index_at and len(head.encode()) < head.header().frames_bytes + 2000
+        assert not HeadBytes(head.encode()).header.sections_end and len(head.encode()) < head.header().frames_bytes + 2000
 
 
-def test_all_of_head_but_its_sections_is_read_from_the_index_on():
+def test_all_of_head_but_its_sections_can_be_read_by_itself():
     head = SectionedLog().add_random(3).head
-    data = head.encode()
-    for start in head.index_at, head.index_at - 99:
-        assert Tail(data[start:], len(data)).past_sections() == (head.header(), replace(head, sections=b""))
-    flipped = (data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] for at in range(head.index_at, len(data), 3))
-    for wrong in data[head.index_at + 1 :], *(each[head.index_at :] for each in flipped):
-        with pytest.raises(Corrupt):
-            Tail(wrong, len(data)).past_sections()
+    data, bare = head.encode(), replace(head, sections=b"")
+    assert HeadBytes(data[head.sections_end :], head.sections_end).whole() == bare
+    assert bare.lacks_sections and bare.encode()[head.sections_end :] == data[head.sections_end :]
+    with pytest.raises(Corrupt):
+        HeadBytes(data[head.sections_end :], head.sections_end + 1)
 
 
 # Inheriting

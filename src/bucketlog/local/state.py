@@ -25,12 +25,14 @@ class Confirmation(Struct, frozen=True):
     history_round: int = 0  # where that head's history begins, if the reply said,
     origins: Origins | None = None  # and where its rounds lie
     vouched: Moment | None = None  # for the mirror's word, which is only that it holds all that was saved before then
+    sections_end: int = 0  # of that head, if `origins` is given
 
     @classmethod
     def of(
         cls, header: HeadHeader, etag: str, sent_at: float, sent_wall: float, vouched: Moment | None = None
     ) -> "Confirmation":
-        return cls(header.position, etag, sent_at, sent_wall, header.history_round, header.origins, vouched)
+        layout = header.history_round, header.origins, vouched, header.sections_end
+        return cls(header.position, etag, sent_at, sent_wall, *layout)
 
 
 class CopyStatus(Struct, frozen=True):
@@ -44,6 +46,7 @@ class CopyStatus(Struct, frozen=True):
     vouched: Moment | None = None  # like `confirmed_at`, on a mirror's word
     keep: Keep | None = None  # None for a full copy
     features: Features = Features()
+    sections_end: int = 0  # like `origins`
 
     def age_s(self, env: Environment) -> float:
         """How far behind the log it may be."""
@@ -98,6 +101,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     began: tuple[str, float] | None = None  # the boot, and when the request that brought its first position was sent
     unused: tuple[object, ...] = ()  # 0.4.0 had leaps of the date here
     features: Features = Features()  # as of `position`
+    sections_end: int = 0
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -116,7 +120,8 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
         confirmed_at = self.confirmed_at if self.boot_id == boot_id else None
         rest = self.confirmed_wall, self.origins, self.is_diverged, self.history_round
         vouched = None if confirmed_at is None else self.vouched
-        return CopyStatus(self.position, self.etag, confirmed_at, *rest, vouched, self.keep, self.features)
+        more = vouched, self.keep, self.features, self.sections_end
+        return CopyStatus(self.position, self.etag, confirmed_at, *rest, *more)
 
     def began_after(self, confirmation: Confirmation | None, boot_id: str) -> bool:
         """Then the reply may hold commits that the bucket has lost since, and for which a copy was set aside."""
@@ -142,6 +147,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
             history_round=max(self.history_round, confirmation.history_round),
             etag=confirmation.etag if takes_etag else self.etag,
             origins=(takes_etag and confirmation.origins) or self.origins,
+            sections_end=confirmation.sections_end if takes_etag and confirmation.origins else self.sections_end,
             boot_id=boot_id,
             is_diverged=False,
             confirmed_at=confirmation.sent_at if is_newest else self.confirmed_at,

@@ -1,8 +1,10 @@
-"""`head`, the one object that orders anything: a header, any sections, the index, the newest frames, and a trailer.
+"""`head`, the one object that orders anything: a header, the index, the newest frames (oldest first), and a trailer.
 
 Byte n of the log lies at byte n - origin of the object. So a poll asks for everything from its own offset, and gets
 just the rounds that it lacks, with a trailer that stands in for the header. The origin moves now and then, to drop
 old rounds, and each trailer says where it will move next.
+
+A busy store with channels has sections before all that, behind a copy of the header. Most readers begin past them.
 """
 
 import math
@@ -69,7 +71,7 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
     origins: Origins | None  # None in an older format, whose `head` is always read whole
     attached_bytes: int = 0  # the index's, so that a poll shows when upkeep may be due
     mirror: MirrorInfo | None = None
-    index_at: int = 0  # the index's offset, if sections lie before it
+    sections_end: int = 0  # the offset of the second header; 0 if there are no sections
 
     def is_crowded(self, now: float, tuning: Tuning) -> bool:
         """A burst is under way, so work that can wait, should. `now` is by the bucket's clock."""
@@ -85,7 +87,7 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
 
         A poll meets no envelope, so the checksum covers the format too.
         """
-        fields, seed = astuple(self)[1 : None if self.index_at else -1], format
+        fields, seed = astuple(self)[1 : None if self.sections_end else -1], format
         if format == 2:
             fields, seed = (astuple(self.combining)[:6], *fields[1:5]), 0
         payload, at = pack(fields), self.position
@@ -100,7 +102,7 @@ class _Trailer(Struct, frozen=True, array_like=True, gc=False):
     origins: Origins
     attached_bytes: int
     mirror: MirrorInfo | None
-    index_at: int = 0
+    sections_end: int = 0
 
 
 class Head(Struct, frozen=True):
@@ -114,16 +116,16 @@ class Head(Struct, frozen=True):
     origins: Origins | None = None  # unless everything fits with these, the object is laid out afresh
     format: int = FORMAT_VERSION  # in which it was found
     mirror: MirrorInfo | None = None
-    index_at: int = 0  # if it has sections,
-    sections: bytes = b""  # and all from `HEADER_ROOM` to there, if that was read
+    sections_end: int = 0
+    sections: bytes = b""  # all from `HEADER_ROOM` to there, if that was read
 
     @property
     def lacks_sections(self) -> bool:
         """Only a round's builder and a mirror need them."""
-        return bool(self.index_at) and not self.sections
+        return bool(self.sections_end) and not self.sections
 
     def without_sections(self) -> "Head":
-        return replace(self, origins=None, index_at=0, sections=b"") if self.index_at else self
+        return replace(self, origins=None, sections_end=0, sections=b"") if self.sections_end else self
 
     @property
     def names_spares_ahead(self) -> bool:
@@ -131,26 +133,26 @@ class Head(Struct, frozen=True):
         return self.format >= 3 and self.index.waits_for_spares
 
     def header(self) -> HeadHeader:
-        header = self._header(_front_bytes(pack(self.index), self.index_at))
+        header = self._header(_front_bytes(pack(self.index)))
         return header if self.format == FORMAT_VERSION else replace(header, origins=None)
 
     def _header(self, front_bytes: int) -> HeadHeader:
         start = self.frames[0].start if self.frames else self.position.log_bytes
-        highest = start - front_bytes
+        highest = start - front_bytes - self.sections_end
         origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
         at, index = self.position, self.index
         layout = at.log_bytes - start, origins, index.attached_bytes
-        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror, self.index_at)
+        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror, self.sections_end)
 
     def encode(self) -> bytes:
         """A copy of an older store must not pass for one that keeps this format's rules."""
         ids, index, format = (self.position.store_id, self.position.lineage), pack(self.index), max(3, self.format)
-        header = self._header(_front_bytes(index, self.index_at))
-        front = [wrap(Kind.FRONT, *ids, pack(header), format), wrap(Kind.INDEX, *ids, index, format)]
-        if self.index_at:
-            front[1:1] = bytes(HEADER_ROOM - len(front[0])), self.sections or bytes(self.index_at - HEADER_ROOM)
+        header = self._header(_front_bytes(index))
+        front, end = wrap(Kind.FRONT, *ids, pack(header), format), self.sections_end
+        before = [front.ljust(HEADER_ROOM if self.sections else end, b"\0"), self.sections] if end else []
+        front += wrap(Kind.INDEX, *ids, index, format)
         frames = (each.data for each in self.frames)
-        return b"".join([*front, bytes(header.frames_at - sum(map(len, front))), *frames, header.trailer(format)])
+        return b"".join([*before, front.ljust(header.frames_at - end, b"\0"), *frames, header.trailer(format)])
 
     @property
     def recovered_end(self) -> Position | None:
@@ -185,10 +187,10 @@ class Head(Struct, frozen=True):
             starts[ref.key] = at = at - (ref.size - ENVELOPE_BYTES)
         return starts
 
-    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning, index_at: int = 0) -> "Head":
+    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning, sections_end: int = 0) -> "Head":
         """The head after one more round. Older rounds stay for as long as they fit above the origin.
 
-        It has no sections, but leaves room for them up to `index_at`.
+        It has no sections, but leaves that room for them.
         """
         has_ended = self.combining.combiner and combining == CombinerInfo()
         if has_ended and self.header().frames_bytes > 8 * tuning.inline_min_bytes:  # the next racers all read it whole
@@ -207,7 +209,7 @@ class Head(Struct, frozen=True):
 
         uncollected = [old for old in self.frames if old.round > min(index.history_round, index.sealed_through)]
         *_, oldest = frame, *takewhile(is_needed, reversed(uncollected))
-        front_bytes = _front_bytes(pack(index), index_at)
+        front_bytes = sections_end + _front_bytes(pack(index))
         highest = oldest.start - front_bytes - kept_bytes // 32  # which leaves the index room to grow
         step = max(least_step, (frame.log_bytes - oldest.start) * 3 // 4)
         if combining.combiner and not is_burst:  # at a slow pace, most polls would otherwise meet a move
@@ -223,9 +225,7 @@ class Head(Struct, frozen=True):
             origin, next_origin = (next_origin, later) if least_step else (highest, highest)
         frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
         at = frame.position(self.position.store_id)
-        return Head(
-            at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, index_at
-        )
+        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, sections_end)
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
@@ -265,16 +265,16 @@ def first_head(start: Position, home: Home | None = None) -> Head:
     return Head(start, CombinerInfo(), [], index)
 
 
-def _front_bytes(packed_index: bytes, index_at: int) -> int:
-    return (index_at or HEADER_ROOM) + ENVELOPE_BYTES + len(packed_index)
+def _front_bytes(packed_index: bytes) -> int:
+    return HEADER_ROOM + ENVELOPE_BYTES + len(packed_index)
 
 
 class HeadBytes:
-    """A leading range of one version of `head`, decoded only as far as it is needed."""
+    """A range of one version of `head`, from its start or its `sections_end`, decoded only as far as it is needed."""
 
-    def __init__(self, data: bytes) -> None:
-        self._front = unwrap_first(Kind.FRONT, data := plain_head(data))
-        self._data = data
+    def __init__(self, data: bytes, start: int = 0) -> None:
+        self._front = unwrap_first(Kind.FRONT, data := data if start else plain_head(data))
+        self._data, self._sections = data, b""
         if self._front.version == FORMAT_VERSION:
             self.header = unpack(self._front.payload, HeadHeader)
         elif self._front.version > 1:
@@ -283,51 +283,45 @@ class HeadBytes:
             from bucketlog.protocol.format_1 import old_position
 
             self.header = HeadHeader(old_position(self._front.payload), CombinerInfo(), 0, 0, 0, None)
-
-    @property
-    def _index_at(self) -> int:
-        return self.header.index_at or ENVELOPE_BYTES + len(self._front.payload)
+        if start not in (0, end := self.header.sections_end):
+            raise Corrupt("head's sections end elsewhere")
+        if end and not start:
+            self._sections, self._data = data[HEADER_ROOM:end], data[end:]
 
     def whole(self) -> Head:
-        data, header, index_at, format = self._data, self.header, self._index_at, self._front.version
-        if format == 1:
+        header, position, index_at = self.header, self.header.position, ENVELOPE_BYTES + len(self._front.payload)
+        if (format := self._front.version) == 1:
             from bucketlog.protocol.format_1 import old_contents
 
-            head = Head(header.position, CombinerInfo(), *old_contents(self._front.payload, data[index_at:]), format=1)
+            head = Head(position, CombinerInfo(), *old_contents(self._front.payload, self._data[index_at:]), format=1)
             self.header = head.header()
-            return _checked(head, self.header)
-        stored = unpack(self._front.payload, HeadHeader)
-        end = (start := stored.frames_at) + stored.frames_bytes
-        if data[end:] != stored.trailer(format):
-            raise Corrupt("head's trailer is not that of its header")
-        frames = decode_frames(data[start:end]) if end > start else []
-        return _assembled(header, data[index_at:start], frames, format, data[HEADER_ROOM : header.index_at])
+        else:
+            index, frames = self._contents(index_at)
+            rest = header.pace_ms, header.origins, format, header.mirror, header.sections_end, self._sections
+            head = Head(position, header.combining, frames, index, *rest)
+        first_inline = head.frames[0].round if head.frames else position.round + 1
+        is_last = not head.frames or head.frames[-1].position(position.store_id) == position
+        if not (head.index.snapshots and is_last and head.index.history_round == self.header.history_round):
+            raise Corrupt("head's header, rounds and index do not agree")
+        if first_inline > head.index.sealed_through + 1:
+            raise Corrupt("head lacks rounds that no segment holds")
+        return head
 
-    def without_frames(self, index_bytes: bytes = b"") -> Head:
-        """Enough to tell what upkeep is due, and for nothing else. The index may come from another reply."""
-        index = unwrap_first(Kind.INDEX, index_bytes or self._data[self._index_at :])
-        if index.store_id != self.header.position.store_id:
-            raise Corrupt("the index belongs to another store")
+    def without_frames(self) -> Head:
+        """Enough to tell what upkeep is due, and for nothing else."""
+        index = unwrap_first(Kind.INDEX, self._data[ENVELOPE_BYTES + len(self._front.payload) :])
         return Head(self.header.position, self.header.combining, [], _readable(index.payload))
 
-
-def _assembled(header: HeadHeader, index_bytes: bytes, frames: list[Frame], format: int, sections: bytes) -> Head:
-    index = unwrap_first(Kind.INDEX, index_bytes)
-    if index.store_id != header.position.store_id or index_bytes[ENVELOPE_BYTES + len(index.payload) :].strip(b"\0"):
-        raise Corrupt("head has stray bytes before its rounds")
-    rest = header.pace_ms, header.origins, format, header.mirror, header.index_at, sections
-    return _checked(Head(header.position, header.combining, frames, _readable(index.payload), *rest), header)
-
-
-def _checked(head: Head, header: HeadHeader) -> Head:
-    position = head.position
-    first_inline = head.frames[0].round if head.frames else position.round + 1
-    is_last = not head.frames or head.frames[-1].position(position.store_id) == position
-    if not (head.index.snapshots and is_last and head.index.history_round == header.history_round):
-        raise Corrupt("head's header, rounds and index do not agree")
-    if first_inline > head.index.sealed_through + 1:
-        raise Corrupt("head lacks rounds that no segment holds")
-    return head
+    def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
+        data, stored = self._data, unpack(self._front.payload, HeadHeader)
+        end = (start := stored.frames_at - stored.sections_end) + stored.frames_bytes
+        index = unwrap_first(Kind.INDEX, data[index_at:start])
+        padding = data[index_at + ENVELOPE_BYTES + len(index.payload) : start]
+        if index.store_id != self.header.position.store_id or padding.strip(b"\0"):
+            raise Corrupt("head has stray bytes before its rounds")
+        if data[end:] != stored.trailer(self._front.version):
+            raise Corrupt("head's trailer is not that of its header")
+        return _readable(index.payload), decode_frames(data[start:end]) if end > start else []
 
 
 def _readable(packed: bytes) -> Index:
@@ -342,21 +336,11 @@ class Tail:
         if not data or (end := len(data) - _TRAILER_END - data[-1]) < 0:
             raise Corrupt("head's trailer is cut short")
         self._data, self._start, self._end = data, object_size - len(data), end
-        self._said = unpack(data[end:-_TRAILER_END], _Trailer)
-        self.index_at = self._said.index_at
-
-    def past_sections(self) -> tuple[HeadHeader, Head]:
-        """Raises `Corrupt` unless it has sections, and these bytes begin no later than its index."""
-        data, index_at, frames_at = self._data, self.index_at - self._start, self._end - self._said.frames_bytes
-        if not (self.index_at and 0 <= index_at < frames_at):
-            raise Corrupt("the reply does not hold head's index")
-        index_bytes, frames = data[index_at:frames_at], decode_frames(data[frames_at : self._end])
-        header = self._header(frames[-1].position(unwrap_first(Kind.INDEX, index_bytes).store_id))
-        return header, _assembled(header, index_bytes, frames, FORMAT_VERSION, b"")
+        self.said = unpack(data[end:-_TRAILER_END], _Trailer)
 
     def offset_of(self, held: Position) -> int:
         """Where the rounds after that position begin. Raises `Corrupt` if they are not in the object."""
-        frames_bytes, (origin, _) = self._said.frames_bytes, self._said.origins
+        frames_bytes, (origin, _) = self.said.frames_bytes, self.said.origins
         if not 0 <= self._start + self._end - (offset := held.log_bytes - origin) <= frames_bytes or offset <= 0:
             raise Corrupt("head does not hold the rounds that the copy lacks")
         return offset
@@ -366,12 +350,10 @@ class Tail:
         if (at := self.offset_of(held) - self._start) < 0:
             return None
         frames = continuation(held, self._data[at : self._end])
-        return self._header(frames[-1].position(held.store_id) if frames else held), frames
-
-    def _header(self, position: Position) -> HeadHeader:
-        if (header := HeadHeader(position, *astuple(self._said))).trailer() != self._data[self._end :]:
+        header = HeadHeader(frames[-1].position(held.store_id) if frames else held, *astuple(self.said))
+        if header.trailer() != self._data[self._end :]:
             raise Corrupt("head's trailer fails its checksum")
-        return header
+        return header, frames
 
 
 def continuation(held: Position, log: bytes) -> list[Frame]:

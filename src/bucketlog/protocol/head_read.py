@@ -87,9 +87,9 @@ class HeadRead:
             pass
         return None
 
-    def classify_whole(self, body: bytes) -> Finding:
+    def classify_whole(self, body: bytes, start: int = 0) -> Finding:
         """Raises `Corrupt` if the bytes are not a head's, and `Diverged` if the copy is no prefix of its log."""
-        held, head = self._held, (fetched := HeadBytes(body)).whole()
+        held, head = self._held, (fetched := HeadBytes(body, start)).whole()
         self._require_not_behind(head.position)
         frames = [frame for frame in head.frames if held and frame.round > held.round]
         if held is None or self._is_damaged:

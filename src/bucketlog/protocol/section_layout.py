@@ -95,7 +95,7 @@ class Layout(NamedTuple):
     sections: Sequence[_Section] = ()
     ticks: Sequence[Tick] = ()
     busy_at: float = 0.0
-    index_at: int = 0  # 0 if there are none
+    sections_end: int = 0  # 0 if there are none
 
     @classmethod
     def inherited(cls, head: Head, channels: Channels, unchecked: Sequence[Frame], tuning: Tuning) -> "Layout":
@@ -115,7 +115,7 @@ class Layout(NamedTuple):
                 raise Corrupt("a section does not say what its rounds do")
             totals = accumulate((size for *_, size in reversed(found)), initial=header.channel_bytes - header.size)
             sections.append(_Section(row.id, row.offset, room, *place, entries, tuple(totals)))  # type: ignore[arg-type,call-arg]
-        return cls(sections, notes.ticks, notes.busy_at, head.index_at)
+        return cls(sections, notes.ticks, notes.busy_at, head.sections_end)
 
     def then(
         self,
@@ -148,12 +148,12 @@ class Layout(NamedTuple):
         for section in sections:
             section.trim()
         ample = min(end + end // 8, max(end, tuning.sections_most_bytes))
-        is_kept = end <= self.index_at <= ample + ample // 4
-        return Layout(sections, ticks, busy_at, self.index_at if is_kept else ample)
+        is_kept = end <= self.sections_end <= ample + ample // 4
+        return Layout(sections, ticks, busy_at, self.sections_end if is_kept else ample)
 
     def encode(self, header: HeadHeader) -> bytes:
-        """The bytes of `head` from `HEADER_ROOM` to its index."""
-        data, packed = bytearray(self.index_at), pack(header)
+        """The bytes of `head` from `HEADER_ROOM` to `sections_end`."""
+        data, packed = bytearray(self.sections_end), pack(header)
         ids, seconds = (header.position.store_id, header.position.lineage), header.position.time - self.ticks[0][1]
 
         def put(at: int, part: bytes) -> None:

@@ -170,8 +170,8 @@ class RoundBuilder:
             if head.origins and head.origins[1] - head.origins[0] > batch_bytes:  # its next move is too far off
                 head = replace(head, origins=None)
         layout = self.sections.after(head, frame, draft.changes, index, view)
-        head = head.then(frame, index, combining, tuning, layout.index_at)
-        return replace(head, sections=layout.encode(head.header())) if layout.index_at else head, payloads
+        head = head.then(frame, index, combining, tuning, layout.sections_end)
+        return replace(head, sections=layout.encode(head.header())) if layout.sections_end else head, payloads
 
     def read_ahead(self, post: Post) -> None:
         for entry in post.entries[:_MOST_AHEAD]:

@@ -24,7 +24,7 @@ class SectionKeeper:
     def after(self, head: Head, frame: Frame, changes: Changes, index: Index, state: State) -> Layout:
         """`state` is at `head`, so a change of the channels holds from the round after it."""
         may_begin = int(frame.time) != int(head.position.time)  # a store with no channels looks once a second
-        if not (head.index_at or (may_begin and is_busy(head, self._tuning))):
+        if not (head.sections_end or (may_begin and is_busy(head, self._tuning))):
             self._layouts.clear()
             return _NONE
         channels = Channels.of(state)
