@@ -27,8 +27,9 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     replay_bias_bytes: int = 8 << 20  # a restore must save this much to be chosen over a replay
 
     # Sections of `head`, in a store that has channels
-    sections_from_bytes_per_s: float = 2000.0  # they are written while the log is at least this fast,
-    section_quiet_s: float = 60.0  # and for this long after. One shrinks after as long
+    sections_from_bytes_per_s: float = 2000.0  # they are written once the log has been this fast
+    sections_after_s: float = 10.0  # for this long,
+    section_quiet_s: float = 60.0  # until it has been slower for this long. One shrinks after as long
     section_keep_s: float = 6.0  # of entries, at least
     section_moved_s: float = 10.0  # how long its old place points to the new
     section_least_bytes: int = 2 << 10

@@ -5,11 +5,11 @@ from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.msgpack import decode
+from msgspec.msgpack import decode, encode
 from xxhash import xxh3_64_digest, xxh3_64_intdigest, xxh3_128_digest, xxh3_128_intdigest
 from zstandard import DICT_TYPE_RAWCONTENT, ZstdCompressionDict, ZstdDecompressor, decompress
 
-FRONT, INDEX, SEGMENT, ATTACHMENT, MANIFEST = 1, 2, 3, 4, 5
+FRONT, INDEX, SEGMENT, ATTACHMENT, MANIFEST, DIRECTORY = 1, 2, 3, 4, 5, 14
 
 PAGE = Path(__file__).parents[2].joinpath("docs/format.md").read_text(encoding="utf-8")
 WORDS = "".join(map(str.strip, PAGE.split("stands for the byte `FF`:\n\n")[1].split("\n\n")[0].splitlines()))
@@ -120,3 +120,28 @@ def read_store(get):
     total = sum(xxh3_128_intdigest(key + value, len(key)) * (2 * n + 1) for key, (value, n) in records.items())
     assert (chain, total % 2**128) == (last_chain, int.from_bytes(digest))
     return commit, records
+
+
+def section_id(prefixes, slots, name):
+    """Of the section that has the keys under that name."""
+    listed = PAGE.split("outside `work`: ")[1].split(". Its id")[0].split("`")[1::2]
+    work = [b"\xff" + prefix.encode() for prefix in listed]
+    return xxh3_64_digest(encode([sorted(prefixes), slots, xxh3_64_intdigest(name) % slots, work]))
+
+
+def section_bodies(head, id):
+    """Each round that the section has, newest first, with its body."""
+    [offset] = [row[1] for row in decode(payload(DIRECTORY, head[343:])) if row[0] == id]
+    checksum, found_id, _, _, count, moved_to, size = struct.unpack_from("<8s8sQIIIH", head, offset)
+    at = offset + 38 + size
+    assert (found_id, moved_to, checksum) == (id, 0, xxh3_64_digest(head[offset + 8 : at], seed=4))
+    assert head[at - size : at] == payload(FRONT, head) and head[offset - 96 : offset] == bytes(96)
+    (_, _, last, _, mark, *_), *_, end = decode(payload(FRONT, head))
+    assert xxh3_64_digest(head[: end - 8]) == head[end - 8 : end]
+    for round in range(last, last - count, -1):
+        size, start = head[at + 16], at + 17
+        if size == 255:
+            size, start = int.from_bytes(head[start : start + 4], "little"), start + 4
+        assert xxh3_64_digest(id + mark[:8] + head[at + 8 : start + size]) == head[at : at + 8]
+        body, mark, at = head[start : start + size], head[at + 8 : at + 16], start + size
+        yield round, body and decode(decompress(body) if body[0] == 0x28 else body)

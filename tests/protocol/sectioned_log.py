@@ -37,7 +37,7 @@ def belongs(key, channel, slot):
 class SectionedLog:
     def __init__(self, seed=0, declared=DECLARED, store=b"s" * 16, **tuned):
         self.random, self.declared = Random(seed), declared
-        self.tuning = Tuning(**{"sections_from_bytes_per_s": 0, **tuned})
+        self.tuning = Tuning(**{"sections_from_bytes_per_s": 0, "sections_after_s": 0, **tuned})
         self.keeper = SectionKeeper(self.tuning)
         self.heads = [replace(first_head(genesis(store, b"l" * 8, 100.0)), combining=CombinerInfo(b"c" * 8))]
         self.frames, self.attached = {}, {}  # by round; by the object's key

@@ -353,7 +353,9 @@ def test_other_writers_of_head_leave_no_sections():
     log = SectionedLog().add_random(5)
     moved = log.head.then_noting(bytes(16), Note(), log.head.index, 200.0, log.tuning)
     for head in moved, log.head.without_sections():
-        assert not HeadBytes(head.encode()).header.sections_end and len(head.encode()) < head.header().frames_bytes + 2000
+        assert (
+            not HeadBytes(head.encode()).header.sections_end and len(head.encode()) < head.header().frames_bytes + 2000
+        )
 
 
 def test_all_of_head_but_its_sections_can_be_read_by_itself():
@@ -363,6 +365,13 @@ def test_all_of_head_but_its_sections_can_be_read_by_itself():
     assert bare.lacks_sections and bare.encode()[head.sections_end :] == data[head.sections_end :]
     with pytest.raises(Corrupt):
         HeadBytes(data[head.sections_end :], head.sections_end + 1)
+
+
+def test_a_flipped_byte_among_the_sections_is_refused():
+    data = SectionedLog(section_least_bytes=0).add_random(3).head.encode()
+    for at in range(0, len(data), 5):
+        with pytest.raises(Corrupt):
+            HeadBytes(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]).whole()
 
 
 # Inheriting

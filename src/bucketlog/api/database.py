@@ -548,20 +548,21 @@ class AsyncDatabase(AsyncAdministration):
         allow_expiry: bool = False,
         allow_removal: bool = False,
     ) -> list[SettingChange]:
-        """Give the store the schedules, limits and queues that `work` would find here, and each prefix's `keep`.
+        """Give the store the schedules, limits and queues that `work` would find here, each `keep`, and the channels.
 
-        Those of a job or a prefix that `functions` and `config` lack are removed only with `prune`. A new or shorter
+        Those that `functions` and `config` lack are removed only with `prune`. A new or shorter
         `keep` deletes records for good, so it needs `allow_expiry`. A dry run says how many. To remove a setting or
         loosen a limit needs `allow_removal`.
         """
         from bucketlog.jobs.definitions import find_config, find_definitions
         from bucketlog.jobs.steering import apply
+        from bucketlog.maintenance.channels import read_channels
         from bucketlog.maintenance.expiry.rules import read_rules
 
         places = self._checkout.folder.parent, self._opened_at, config
         definitions, path = find_definitions(*places, functions), find_config(*places, is_needed=not functions)
-        rules = read_rules(path) if path else {}
-        return await apply(self._checkout, definitions, rules, prune, dry_run, allow_expiry, allow_removal)
+        rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
+        return await apply(self._checkout, definitions, rules, channels, prune, dry_run, allow_expiry, allow_removal)
 
     async def work(
         self,

@@ -232,7 +232,9 @@ class Copier:
         here = Home(self._source.bucket.url, self._source.bucket.endpoint, 0)
         home = replace(head.index.home or here, is_backup=True)
         kept = replace(
-            head, index=replace(head.index, home=home, earlier=self._earlier), combining=CombinerInfo()
+            head.without_sections(),
+            index=replace(head.index, home=home, earlier=self._earlier),
+            combining=CombinerInfo(),
         )  # with no name key
         return backup_head(self._store_id, kept.encode())
 

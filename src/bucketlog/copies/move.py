@@ -336,7 +336,7 @@ class _Mover:
                     fence.check()
                     if version_of(view, fence.key) != fence.generation:
                         raise LeaseLost(f"The grant of {show_key(fence.key)!r} has closed, so nothing was moved.")
-                handover = Handover(head.encode(), list(expiry.by_heartbeat(open_grants(view))))
+                handover = Handover(head.without_sections().encode(), list(expiry.by_heartbeat(open_grants(view))))
                 forward = self._forward_from(head.position)
                 is_closed = await replace_head(old, etag, closed_head(checkout.store_id, forward, handover), fences)
                 self._may_be_closed = True  # even a swap that seems to fail may land

@@ -1,7 +1,7 @@
 """What definitions may change in the store, which holds each name's schedule, limit and queue for the whole fleet.
 
-`apply` may change all three, and how long records are kept. A runner may be on any branch, so it only tightens a limit,
-and gives a queue to a name that has none.
+`apply` may change all three, how long records are kept, and the channels. A runner may be on any branch, so it only
+tightens a limit, and gives a queue to a name that has none.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -22,14 +22,16 @@ from bucketlog.jobs.schedules.removals import Agreed, require_agreed
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner, schedule_removal
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
+from bucketlog.maintenance.channels import setting_channels
 from bucketlog.maintenance.expiry.expired import Expired, wait_out_rounding
 from bucketlog.maintenance.expiry.rules import needs_agreement, setting_rules, spell_keep
+from bucketlog.protocol.channels import Channel, Channels
 from bucketlog.protocol.expiry import Rules, keep_of, rules_in
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
 Definitions = Mapping[str, JobDefinition]
-Setting = Literal["schedule", "limit", "queue", "keep"]
+Setting = Literal["schedule", "limit", "queue", "keep", "channel"]
 
 
 class Limit(Struct, frozen=True):
@@ -43,7 +45,8 @@ class Limit(Struct, frozen=True):
 class SettingChange(Struct, frozen=True, omit_defaults=True):
     """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
 
-    `before` and `after` are each a `Schedule`, a `Limit`, a queue's name or a prefix's `keep`, or None.
+    `before` and `after` are each a `Schedule`, a `Limit`, a queue's name, a prefix's `keep` or a channel's
+    prefixes, or None.
     """
 
     name: str
@@ -61,6 +64,7 @@ async def apply(
     checkout: Checkout,
     jobs: Definitions,
     rules: Rules,
+    channels: Mapping[str, Channel],
     prune: bool,
     dry_run: bool,
     allow_expiry: bool | list[SettingChange],
@@ -78,6 +82,7 @@ async def apply(
             *_applying_limits(view, jobs, prune),
             *_applying_queues(view, jobs, prune),
             *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
+            *_applying_channels(view, channels, prune),
         ]
         changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
         require_agreed(removals_in(changes), dry_run or allow_removal)
@@ -120,6 +125,8 @@ def _removal(change: SettingChange) -> str:
             return f"take {name!r} out of the queue {before!r}" * is_removed
         case _ if before is None:
             return ""
+        case "channel":  # its laptops would follow the whole log
+            return f"remove the channel {name!r}" * (after is None)
         case _ if after is None:
             return f"remove the {change.setting} of {name!r}"
         case "keep":  # a longer one saves records, and may be urgent
@@ -234,6 +241,15 @@ def _applying_rules(
         count = expiring.get(prefix, 0) if needs_agreement(before, after, prefix) else None
         yield replace(change, expiring=count), None
     yield None, setting_rules(view, after, now)
+
+
+def _applying_channels(view: LocalView, channels: Mapping[str, Channel], prune: bool) -> Iterator[_Planned]:
+    before = Channels.of(view).declared
+    after = channels if prune else {**before, **channels}
+    for name in {**before, **after}:
+        old, new = (list(each[name].prefixes) if name in each else None for each in (before, after))
+        yield _change(name, "channel", old, new, channels), None
+    yield None, setting_channels(view, after)
 
 
 def _change(name: str, setting: Setting, before: object, after: object, given: Collection[str]) -> SettingChange:

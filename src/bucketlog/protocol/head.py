@@ -28,6 +28,7 @@ from bucketlog.tuning import Tuning
 # About what S3 allows. A faster log is followed through its segments, or each swap would upload hundreds of rounds.
 _MOST_ROUNDS_PER_S: Final = 14
 HEADER_ROOM: Final = 343  # for the longest header, in its envelope
+SECTIONS_CHECKSUM_BYTES: Final = 8  # of all before it, and just before `sections_end`
 _TRAILER_END: Final = 9  # its checksum and its length
 _POLLS_A_MOVE: Final = 20
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
@@ -117,7 +118,7 @@ class Head(Struct, frozen=True):
     format: int = FORMAT_VERSION  # in which it was found
     mirror: MirrorInfo | None = None
     sections_end: int = 0
-    sections: bytes = b""  # all from `HEADER_ROOM` to there, if that was read
+    sections: bytes = b""  # all from `HEADER_ROOM` to their checksum, if that was read
 
     @property
     def lacks_sections(self) -> bool:
@@ -142,14 +143,19 @@ class Head(Struct, frozen=True):
         origins = self.origins if self.origins and self.origins[0] <= highest else (highest, highest)
         at, index = self.position, self.index
         layout = at.log_bytes - start, origins, index.attached_bytes
-        return HeadHeader(at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror, self.sections_end)
+        return HeadHeader(
+            at, self.combining, self.pace_ms, index.history_round, *layout, self.mirror, self.sections_end
+        )
 
     def encode(self) -> bytes:
         """A copy of an older store must not pass for one that keeps this format's rules."""
         ids, index, format = (self.position.store_id, self.position.lineage), pack(self.index), max(3, self.format)
         header = self._header(_front_bytes(index))
         front, end = wrap(Kind.FRONT, *ids, pack(header), format), self.sections_end
-        before = [front.ljust(HEADER_ROOM if self.sections else end, b"\0"), self.sections] if end else []
+        before = []
+        if end:
+            covered = (front.ljust(HEADER_ROOM, b"\0") + self.sections).ljust(end - SECTIONS_CHECKSUM_BYTES, b"\0")
+            before = [covered, xxh3_64_digest(covered)]
         front += wrap(Kind.INDEX, *ids, index, format)
         frames = (each.data for each in self.frames)
         return b"".join([*before, front.ljust(header.frames_at - end, b"\0"), *frames, header.trailer(format)])
@@ -187,7 +193,9 @@ class Head(Struct, frozen=True):
             starts[ref.key] = at = at - (ref.size - ENVELOPE_BYTES)
         return starts
 
-    def then(self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning, sections_end: int = 0) -> "Head":
+    def then(
+        self, frame: Frame, index: Index, combining: CombinerInfo, tuning: Tuning, sections_end: int = 0
+    ) -> "Head":
         """The head after one more round. Older rounds stay for as long as they fit above the origin.
 
         It has no sections, but leaves that room for them.
@@ -225,7 +233,9 @@ class Head(Struct, frozen=True):
             origin, next_origin = (next_origin, later) if least_step else (highest, highest)
         frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
         at = frame.position(self.position.store_id)
-        return Head(at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, sections_end)
+        return Head(
+            at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, sections_end
+        )
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""
@@ -274,7 +284,7 @@ class HeadBytes:
 
     def __init__(self, data: bytes, start: int = 0) -> None:
         self._front = unwrap_first(Kind.FRONT, data := data if start else plain_head(data))
-        self._data, self._sections = data, b""
+        self._data, self._before = data, b""
         if self._front.version == FORMAT_VERSION:
             self.header = unpack(self._front.payload, HeadHeader)
         elif self._front.version > 1:
@@ -286,7 +296,7 @@ class HeadBytes:
         if start not in (0, end := self.header.sections_end):
             raise Corrupt("head's sections end elsewhere")
         if end and not start:
-            self._sections, self._data = data[HEADER_ROOM:end], data[end:]
+            self._before, self._data = data[:end], data[end:]
 
     def whole(self) -> Head:
         header, position, index_at = self.header, self.header.position, ENVELOPE_BYTES + len(self._front.payload)
@@ -297,7 +307,7 @@ class HeadBytes:
             self.header = head.header()
         else:
             index, frames = self._contents(index_at)
-            rest = header.pace_ms, header.origins, format, header.mirror, header.sections_end, self._sections
+            rest = header.pace_ms, header.origins, format, header.mirror, header.sections_end, self._sections()
             head = Head(position, header.combining, frames, index, *rest)
         first_inline = head.frames[0].round if head.frames else position.round + 1
         is_last = not head.frames or head.frames[-1].position(position.store_id) == position
@@ -311,6 +321,14 @@ class HeadBytes:
         """Enough to tell what upkeep is due, and for nothing else."""
         index = unwrap_first(Kind.INDEX, self._data[ENVELOPE_BYTES + len(self._front.payload) :])
         return Head(self.header.position, self.header.combining, [], _readable(index.payload))
+
+    def _sections(self) -> bytes:
+        before, end = self._before, -SECTIONS_CHECKSUM_BYTES
+        if before and xxh3_64_digest(memoryview(before)[:end]) != before[end:]:
+            raise Corrupt("head's sections fail their checksum")
+        if before and unwrap_first(Kind.FRONT, self._data) != self._front:
+            raise Corrupt("head's two headers differ")
+        return before[HEADER_ROOM:end]
 
     def _contents(self, index_at: int) -> tuple[Index, list[Frame]]:
         data, stored = self._data, unpack(self._front.payload, HeadHeader)

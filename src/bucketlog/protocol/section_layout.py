@@ -17,7 +17,7 @@ from bucketlog.errors import Corrupt
 from bucketlog.protocol.channels import Channels
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, Kind, pack, unpack, unwrap_first, wrap
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import HEADER_ROOM, Head, HeadHeader
+from bucketlog.protocol.head import HEADER_ROOM, SECTIONS_CHECKSUM_BYTES, Head, HeadHeader
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.records import Changes
 from bucketlog.protocol.sections import (
@@ -144,7 +144,7 @@ class Layout(NamedTuple):
             )
             for id, body in zip(_ids(channels), bodies, strict=True)
         ]
-        end = _Placer(sections, now, tuning).place()
+        end = _Placer(sections, now, tuning).place() + SECTIONS_CHECKSUM_BYTES
         for section in sections:
             section.trim()
         ample = min(end + end // 8, max(end, tuning.sections_most_bytes))
@@ -152,7 +152,7 @@ class Layout(NamedTuple):
         return Layout(sections, ticks, busy_at, self.sections_end if is_kept else ample)
 
     def encode(self, header: HeadHeader) -> bytes:
-        """The bytes of `head` from `HEADER_ROOM` to `sections_end`."""
+        """For `Head.sections`."""
         data, packed = bytearray(self.sections_end), pack(header)
         ids, seconds = (header.position.store_id, header.position.lineage), header.position.time - self.ticks[0][1]
 
@@ -168,7 +168,7 @@ class Layout(NamedTuple):
             put(each.offset, own.encode(packed) + each.entries)
             for offset, _ in each.former:
                 put(offset, SectionHeader(each.id, 0, 0, 0, each.offset, header).encode(packed))
-        return bytes(memoryview(data)[HEADER_ROOM:])
+        return bytes(memoryview(data)[HEADER_ROOM:-SECTIONS_CHECKSUM_BYTES])
 
 
 def is_busy(head: Head, tuning: Tuning) -> bool:
@@ -220,8 +220,8 @@ class _Placer:
         else:
             self._lower_last()
         end = max(each.end for each in sections)
-        if end > self._tuning.sections_most_bytes and moving:  # the gaps have taken what was left
-            gaps = [[self._start, end]]
+        if moving and end + SECTIONS_CHECKSUM_BYTES > self._tuning.sections_most_bytes:
+            gaps = [[self._start, end]]  # all are laid out afresh, since gaps have taken what was left
             for each in sections:
                 each.offset, each.former = _take(gaps, each.room), ()
             end = sections[-1].end

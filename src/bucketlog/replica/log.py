@@ -68,15 +68,16 @@ class Log:
         """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
         retry = Retry(self._client.env)
         if (header := self.replica.known.header) and header.origins:
-            most = header.frames_at + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
+            start = header.sections_end
+            most = header.frames_at - start + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
             for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}):
-                _, reply = await self.replica.requests.get(None, 0, length)
+                _, reply = await self.replica.requests.get(None, start, length)
                 while isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:  # asking for more would not help
                     self._client.note_failure("read head", reply)
                     await retry.pause(first_s=_PAUSE_S)
-                    _, reply = await self.replica.requests.get(None, 0, length)
+                    _, reply = await self.replica.requests.get(None, start, length)
                 with suppress(Error):
-                    head = HeadBytes(reply.body if isinstance(reply, Fetched) else b"").without_frames()
+                    head = HeadBytes(reply.body if isinstance(reply, Fetched) else b"", start).without_frames()
                     self._index_bytes = len(pack(head.index))
                     return head
         return await self.whole_head()

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
@@ -10,8 +11,10 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient
 from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, NotModified, Stored, Unknown
 from bucketlog.environment import Moment
+from bucketlog.errors import Error
+from bucketlog.local.state import CopyStatus
 from bucketlog.protocol import names
-from bucketlog.protocol.head import HEADER_ROOM, Head, Origins
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, Tail
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.replica.state import Known
 
@@ -19,7 +22,11 @@ OUT_OF_RANGE = 416
 _LATE_S = 0.8
 _THROTTLED_S = 20.0
 _LEAST_COMPLETED_BYTES = 16 << 10  # a smaller reply is asked for again, which brings newer rounds too
+_LEAST_BOUND_BYTES = 32 << 10
 _DATED_REPLIES = 4  # since replies may pass one another
+
+
+Reply = Fetched | NotModified | Unknown
 
 
 class Sent(Struct, gc=False):
@@ -42,6 +49,10 @@ class NextRead(Struct, gc=False):
 
     after: int
     lineage: bytes = b""
+
+
+def is_cut(reply: Reply, offset: int) -> bool:
+    return isinstance(reply, Fetched) and offset + len(reply.body) < reply.object_size
 
 
 class HeadRequests:
@@ -83,17 +94,23 @@ class HeadRequests:
         """It saves bytes at the cost of a request, which is no answer to being late because requests are refused."""
         return self.is_behind(known) and self._client.env.now() > self._throttled_at + _THROTTLED_S
 
+    def bound(self, held: CopyStatus | None) -> int | None:
+        """The most for a poll to ask for. When sections grow, the rounds move up, and an old offset lies among them."""
+        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if held and held.sections_end else None
+
     async def tail(
-        self, read: HeadRead, origins: Origins | None, etag: str | None, known: Known
+        self, read: HeadRead, held: CopyStatus | None, etag: str | None, known: Known
     ) -> Answer | Unknown | None:
         """Only the rounds that the copy lacks. None if it takes all of `head` to go on.
 
         A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
         that is behind first glances at the header.
         """
-        offset, is_glance = read.aim(origins), self._needs_glance(known)
+        offset, is_glance = read.aim(held.origins if held else None), self._needs_glance(known)
         while offset:
-            sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self.get(etag, offset))
+            sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, held))
+            if not is_glance and is_cut(reply, offset):
+                is_glance, (sent, reply) = True, await self.get(etag, 0, HEADER_ROOM)
             if is_glance and isinstance(reply, Fetched):
                 if not (offset := read.aim_by(reply.body)):
                     break
@@ -108,6 +125,28 @@ class HeadRequests:
             if offset and isinstance(reply, Fetched) and (found := await self._completed(read, reply, offset)):
                 return Answer(sent, reply.etag, found)
         return None
+
+    async def _poll(self, etag: str | None, offset: int, held: CopyStatus | None) -> tuple[Sent, Reply]:
+        sent, reply = await self.get(etag, offset, bound := self.bound(held))
+        if bound and not isinstance(reply, Unknown):
+            self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)
+        return sent, reply
+
+    async def whole(self, etag: str | None, start: int) -> tuple[Sent, Reply, int]:
+        """All of `head`, less its sections if they are thought to end at `start`. It gives where the bytes begin."""
+        for _ in range(2 if start else 0):
+            sent, reply = await self.get(etag, start)
+            if isinstance(reply, Fetched):
+                with suppress(Error):
+                    if 0 < (end := Tail(reply.body, reply.object_size).said.sections_end) < start:
+                        start = end
+                        continue
+                    if end and HeadBytes(body := reply.body[end - start :], end):
+                        return sent, replace(reply, body=body), end
+            elif isinstance(reply, NotModified) or reply.status != OUT_OF_RANGE:
+                return sent, reply, 0
+            break
+        return *await self.get(etag), 0
 
     async def _completed(self, read: HeadRead, late: Fetched, offset: int) -> Finding | None:
         """A large reply that began past `offset`, with the bytes before it. The chain shows whether they fit."""
@@ -124,9 +163,7 @@ class HeadRequests:
             self._stored.append((reply.etag, sent.bucket.time()))
         return sent, reply
 
-    async def get(
-        self, etag: str | None, start: int = 0, length: int | None = None
-    ) -> tuple[Sent, Fetched | NotModified | Unknown]:
+    async def get(self, etag: str | None, start: int = 0, length: int | None = None) -> tuple[Sent, Reply]:
         sent, get = self._next(), partial(self._client.bucket.get, names.HEAD, start=start, length=length)
         reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
         if isinstance(reply, Fetched):
@@ -140,7 +177,7 @@ class HeadRequests:
             return sent, Unknown(Hint.FAILED, "a 304 that was not asked for")
         return sent, reply
 
-    def adopt(self, asked: Moment, reply: Fetched) -> tuple[Sent, Fetched | NotModified | Unknown]:
+    def adopt(self, asked: Moment, reply: Fetched) -> tuple[Sent, Reply]:
         """As if `get` had sent that request."""
         self._stored.append((reply.etag, reply.modified))
         return replace(self._next(), at=asked.uptime, wall=asked.wall), reply

@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -80,6 +80,7 @@ class Replica:
         self.latest: list[Frame] = []  # the last few rounds that it has seen
         self._new_lineages = NewLineages(client)
         self._reading_whole = asyncio.Lock()
+        self._wanting_sections = 0
         self._confirmed_by: Bucket | None = None
         self._bulletin: Bulletin | None = None  # of that bucket
 
@@ -92,6 +93,15 @@ class Replica:
         """Only a process that has read `head` itself knows which bucket it is talking to, and that it may."""
         return self._bulletin if self._confirmed_by is self._client.bucket else None
 
+    @contextmanager
+    def wanting_sections(self) -> Iterator[None]:
+        """Other reads of all of `head` leave them out."""
+        self._wanting_sections += 1
+        try:
+            yield
+        finally:
+            self._wanting_sections -= 1
+
     async def read_head(self, whole: bool) -> bool:
         """Try once. False if the bucket gave no evidence."""
         was_damaged = self.is_damaged
@@ -99,7 +109,7 @@ class Replica:
             answer = None
             if not (whole or self.is_joining or self.is_damaged):
                 read, held = self._begin_read()
-                answer = await self.requests.tail(read, held.origins if held else None, self._etag_of(held), self.known)
+                answer = await self.requests.tail(read, held, self._etag_of(held), self.known)
             if isinstance(answer, Answer):
                 await self._take(answer, held)
             elif answer is None:
@@ -279,15 +289,17 @@ class Replica:
 
     async def _read_whole(self) -> Answer | Unknown:
         (read, held), in_hand = self._begin_read(await self._remains()), self.known.head
+        in_hand = None if in_hand and in_hand.lacks_sections and self._wanting_sections else in_hand
         etag, first, self.found_store = self._etag_of(held) if in_hand else None, self.found_store, None
+        start = last.sections_end if (last := self.known.header or held) and not self._wanting_sections else 0
         if first and held is None:  # a copy that another process has made since may be ahead of it
-            sent, reply = self.requests.adopt(first.asked, first.head)
+            (sent, reply), start = self.requests.adopt(first.asked, first.head), 0
         else:
-            sent, reply = await self.requests.get(etag)
+            sent, reply, start = await self.requests.whole(etag, start)
         if isinstance(reply, Unknown):
             return reply
         try:
-            found = read.classify_whole(reply.body) if isinstance(reply, Fetched) else None
+            found = read.classify_whole(reply.body, start) if isinstance(reply, Fetched) else None
         except Closed as closed:
             return await self._follow_move(closed)
         except Corrupt as error:

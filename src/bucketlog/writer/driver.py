@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import cast
 
 from msgspec.structs import replace
@@ -219,7 +219,9 @@ class Writer:
                 case Look(max_age_s, is_of_head):
                     self._poller.want_fresh(max_age_s, is_of_head)
                 case Read(whole):
-                    await self._read(whole)
+                    may_swap = whole and facts.known.header  # a first read mostly finds a combiner to post to
+                    with self._replica.wanting_sections() if may_swap else nullcontext():
+                        await self._read(whole)
                 case Swap():
                     await self._swap(action)
                 case Wait(until):
@@ -423,6 +425,9 @@ class Writer:
     async def _swap(self, swap: Swap) -> None:
         if (head := (known := self._replica.known).head) is None:
             return
+        if not self.rounds.builder.sections.can_follow(head):
+            with self._replica.wanting_sections():
+                return await self._read(whole=True)
         await self.rounds.prepare(head, swap.may_be_last)
         if self._replica.known.round > head.position.round:  # a far writer that never lost would never post
             return self.machine.swap_ended(RequestResult.OUTDATED, self._env.now())

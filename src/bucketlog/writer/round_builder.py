@@ -169,7 +169,7 @@ class RoundBuilder:
             tuning = replace(tuning, inline_max_bytes=int(batch_bytes))
             if head.origins and head.origins[1] - head.origins[0] > batch_bytes:  # its next move is too far off
                 head = replace(head, origins=None)
-        layout = self.sections.after(head, frame, draft.changes, index, view)
+        layout = self.sections.after(head, frame, draft.changes, index, view, batch_bytes)
         head = head.then(frame, index, combining, tuning, layout.sections_end)
         return replace(head, sections=layout.encode(head.header())) if layout.sections_end else head, payloads
 

@@ -1,5 +1,7 @@
 """Carries the sections of `head` into each round that this process builds."""
 
+import math
+
 from bucketlog.bucket.client import logger
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.channels import Channels
@@ -17,21 +19,35 @@ class SectionKeeper:
     def __init__(self, tuning: Tuning) -> None:
         self._tuning = tuning
         self._layouts: dict[bytes, Layout] = {}  # by chain: those before and after the last round that it built
+        self._busy_since = math.inf
 
     def can_follow(self, head: Head) -> bool:
         return not head.lacks_sections or head.position.chain in self._layouts
 
-    def after(self, head: Head, frame: Frame, changes: Changes, index: Index, state: State) -> Layout:
-        """`state` is at `head`, so a change of the channels holds from the round after it."""
-        may_begin = int(frame.time) != int(head.position.time)  # a store with no channels looks once a second
-        if not (head.sections_end or (may_begin and is_busy(head, self._tuning))):
+    def after(
+        self, head: Head, frame: Frame, changes: Changes, index: Index, state: State, most_bytes: float = math.inf
+    ) -> Layout:
+        """`state` is at `head`, so a change of the channels holds from the round after it.
+
+        They are left out if they come to over `most_bytes`, since the round matters more.
+        """
+        if not (head.sections_end or self._may_begin(head, frame)):
             self._layouts.clear()
             return _NONE
         channels = Channels.of(state)
         before = self._layouts.get(head.position.chain) or self._inherited(head, channels)
         after = before.then(frame, changes, channels, index, head.pace_ms, is_busy(head, self._tuning), self._tuning)
+        after = after if after.sections_end <= most_bytes else _NONE
         self._layouts = {head.position.chain: before, frame.chain: after}
         return after
+
+    def _may_begin(self, head: Head, frame: Frame) -> bool:
+        """Not in a mere peak: their first round costs each follower their size. It looks once a second."""
+        if int(frame.time) == int(head.position.time):
+            return False
+        is_unbroken = frame.time - head.position.time < self._tuning.section_keep_s and is_busy(head, self._tuning)
+        self._busy_since = min(self._busy_since, frame.time) if is_unbroken else math.inf
+        return frame.time >= self._busy_since + self._tuning.sections_after_s
 
     def _inherited(self, head: Head, channels: Channels) -> Layout:
         """No digest shows that a builder filtered correctly, so each checks what it has not seen before."""

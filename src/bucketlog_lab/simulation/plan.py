@@ -63,6 +63,17 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "census_period_s": (5.0, 60.0),
 }
 
+_SECTION_TUNINGS: dict[str, Sequence[Any]] = {
+    "sections_from_bytes_per_s": (0.0, 0.0, 200.0),
+    "sections_after_s": (0.0,),
+    "section_quiet_s": (3.0, 60.0, 60.0),
+    "section_keep_s": (1.5, 6.0),
+    "section_moved_s": (1.0, 10.0),
+    "section_least_bytes": (0, 200, 2 << 10),
+    "section_body_bytes": (100, 4 << 10),
+    "sections_most_bytes": (16_000, 8 << 20),
+}
+
 # Most seeds lean on one theme: activities, and the faults that they have most to fear from.
 THEMES: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {
     "locks": (
@@ -128,6 +139,7 @@ class Plan:
     is_versioned: bool = False
     mirror_copies: int = 0  # none if the store has no mirror
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
+    has_channels: bool = False
     is_like_minio: bool = False
     expiring: tuple[str, ...] = ()  # prefixes
     has_throwaways: bool = False  # runners, beside the members
@@ -201,6 +213,13 @@ class Plan:
             keeps=[rng.choice(kinds), rng.choice(kinds[:4]), *rng.choices(kinds, k=4)],
             tuning=msgspec.structs.replace(self.tuning, fetch_ahead_bytes=rng.choice((1, 30, 200, 32 << 10))),
         )
+
+    def with_channels(self, seed: int, activities: Iterable[str], only: Collection[str]) -> "Plan":
+        """Sections that come soon, and have little room."""
+        doing = [name for name in activities if name in only] if only else _some(activities, seed, 0.4)
+        tuned = {name: Random(f"{name} {seed}").choice(values) for name, values in _SECTION_TUNINGS.items()}
+        more = {} if self.theme in STRICT_THEMES and not only else dict.fromkeys(doing, 1.0)
+        return self.fixing(activities=self.activities | more, has_channels=True, **tuned)
 
     def mixed(self, seed: int) -> "Plan":
         """On a server like MinIO, with expiry and throw-away runners, and far more often rewound, lost or moved."""

@@ -23,7 +23,7 @@ from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, Kept, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
-from bucketlog_lab.simulation import holding, mirror, on_demand, pipelines, records, schedules, upkeep
+from bucketlog_lab.simulation import holding, mirror, on_demand, pipelines, records, schedules, sections, upkeep
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
@@ -62,6 +62,7 @@ def simulate(
     only: Collection[str] = (),
     has_mirror: bool = False,
     has_on_demand: bool = False,
+    has_channels: bool = False,
     is_mixed: bool = False,
     **settings: Any,
 ) -> Result:
@@ -71,6 +72,7 @@ def simulate(
         plan = plan.mixed(seed)
         has_on_demand |= Random(f"has on demand {seed}").random() < 0.5
         has_mirror |= Random(f"has mirror {seed}").random() < 0.5
+    plan = plan.with_channels(seed, sections.ACTIVITIES, only) if has_channels else plan
     plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
@@ -80,6 +82,7 @@ def simulate(
     with (
         without_cycle_collection(),
         _limiting_cpu(),
+        mock.patch("bucketlog.maintenance.channels.SLOTS", sections.SLOTS),
         World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),
@@ -114,13 +117,15 @@ def simulate(
 async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     running_loop().before_close.append(stage.end)
     Witness(stage)
-    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES)
+    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES | sections.ACTIVITIES)
     founder = fleet.members[0]
     await (node := founder.machine.new_node()).run(node.init())
     if plan.mirror_copies:
         await node.run(_set_mirror(stage, node, plan.mirror_copies))
     if plan.expiring:
         await node.run(_set_expiry(stage, node, plan.expiring))
+    if plan.has_channels:
+        await node.run(_set_channels(stage, node))
     node.crash()
     founder.must_join = False
     if founder.keep is not None:
@@ -165,6 +170,11 @@ async def _set_expiry(stage: Stage, node: Node, prefixes: Collection[str]) -> No
     stage.events += [Kept(at=true_time(), prefix=prefix, seconds=KEEP_S) for prefix in prefixes]
     async with await node.open(follow=False) as db:
         await db.apply(config=config, allow_expiry=True)
+
+
+async def _set_channels(stage: Stage, node: Node) -> None:
+    async with await node.open(follow=False) as db:
+        await sections.declare(stage, db, 0)
 
 
 async def _verify(node: Node) -> None:

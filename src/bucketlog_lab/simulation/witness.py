@@ -26,6 +26,7 @@ from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.relocation import BACKUP, COPY, FOREIGN, PLACES
+from bucketlog_lab.simulation.sections import check_sections
 from bucketlog_lab.simulation.snapshot_audit import SnapshotAudit
 
 _GRANTS = lease_key("")
@@ -97,6 +98,8 @@ class Witness:
         self._attachments[frame.round] = frame.attachment_keys()
         self._needed = self._require_objects(place, head)
         self._require_history(before, head)
+        if head.sections_end:
+            check_sections(self._stage, place, before.position, head)
         if frame.is_reset:
             self._record_reset(before, head, frame)
         else:
@@ -132,7 +135,8 @@ class Witness:
             self._forwards[place.url], self._backed_up[place.url] = forward_in(body), set()
             self._closed_at, last = self._closed_at or true_time(), handover_in(body).head
             is_recovery = not (last or is_open)  # of a move that did not finish
-            if not is_recovery and (place is not self._bucket or HeadBytes(last).whole() != self._head):
+            due = self._head and self._head.without_sections().encode()
+            if not is_recovery and (place is not self._bucket or last != due):
                 stage.fail("move lost a round", f"{place.url} was closed with a head that is not the last")
         elif body.startswith(RECOVERING_NOTICE) and stage.is_bucket_lost:
             stage.reached["recovery's notice"] += 1

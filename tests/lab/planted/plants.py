@@ -9,7 +9,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from unittest import mock
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from bucketlog.bucket import timekeeping
 from bucketlog.bucket.interface import WHATEVER, Fetched, Hint, NotModified, Unknown
@@ -50,8 +50,9 @@ from bucketlog.local.view import Tables
 from bucketlog.maintenance import collection
 from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.places import whereabouts
-from bucketlog.protocol import names
+from bucketlog.protocol import names, section_layout
 from bucketlog.protocol.answers import Answer
+from bucketlog.protocol.channels import Scope
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head, HeadBytes, HeadHeader, Tail
@@ -513,7 +514,7 @@ async def an_offset_past_the_end_is_taken_for_no_news(get, client, key, **option
 
 @plant(Tail, "after", breaks=["stale read"], needs=["put", "sync", "put many"])
 def a_trailer_is_believed_without_the_rounds_before_it(after, tail, held):
-    return after(tail, held) or (HeadHeader(held, *tail._fields), [])
+    return after(tail, held) or (HeadHeader(held, *astuple(tail.said)), [])
 
 
 SLOW_POLLS = {"needs": ["put", "get", "slow polls"], "inline_min_bytes": 0, "processes": [1] * 8, "neighbours": 0}
@@ -959,10 +960,40 @@ def a_copy_takes_writes(is_at, bucket, home, folder):
     standing_s=0.5,
     seal_bytes=2000,
 )
-def a_combiner_that_resigns_drops_unsealed_rounds_too(then, head, frame, index, combining, tuning):
-    following = then(head, frame, index, combining, tuning)
+def a_combiner_that_resigns_drops_unsealed_rounds_too(then, head, frame, index, combining, *rest):
+    following = then(head, frame, index, combining, *rest)
     has_ended = head.combining.combiner and not combining.combiner
     return replace(following, frames=[frame]) if has_ended else following
+
+
+# Sections
+
+SECTIONED = {"has_channels": True, "sections_from_bytes_per_s": 0.0, "fault_phase_s": 10, "operations": 60}
+
+
+@plant(section_layout._Section, "after", breaks=["section broken"], needs=["put"], **SECTIONED)
+def an_empty_entry_is_skipped(after, section, entry, *rounds):
+    return after(section, entry if entry[16] or not section.entries else b"", *rounds)
+
+
+@plant(section_layout, "bodies_of", breaks=["section wrong"], needs=["put", "put many"], **SECTIONED)
+def a_section_drops_deletions(bodies_of, frame, channels, most_bytes, changes=None):
+    own = frame.inline_changes()
+    puts = [at for at, value in enumerate(own.values) if value is not None]
+    kept = type(own)(*([column[at] for at in puts] for column in astuple(own)))
+    return [*bodies_of(frame, channels, most_bytes, kept)[:-1], bodies_of(frame, channels, most_bytes)[-1]]
+
+
+@plant(Scope, "_meets", breaks=["section wrong"], needs=["put many"], attachment_bytes=100, **SECTIONED)
+def an_attachment_reaches_a_section_only_by_a_whole_prefix(meets, scope, prefix):
+    return prefix.startswith(scope.prefixes)
+
+
+@plant(section_layout, "bodies_of", breaks=["section wrong"], needs=["put", "put many"], **SECTIONED)
+def the_recent_keys_miss_a_hash(bodies_of, frame, channels, most_bytes, changes=None):
+    own = frame.inline_changes()
+    fewer = type(own)(*(column[1:] for column in astuple(own)))
+    return [*bodies_of(frame, channels, most_bytes)[:-1], bodies_of(frame, channels, most_bytes, fewer)[-1]]
 
 
 # The loss of `head`

@@ -12,6 +12,7 @@ from bucketlog_lab.simulation.scenario import simulate
 
 SEEDS = range(1000 if os.environ.get("CI") == "true" else 60)
 MIXED_SEEDS = range(100 if os.environ.get("CI") == "true" else 20)
+CHANNEL_SEEDS = range(24 if os.environ.get("CI") == "true" else 8)
 MIXTURE = "log: records expired", "mirror: copied", "on demand: fetched", "throw-away runner finished"
 UPHEAVALS = "log: rewind", "log: recover", "moved", "log: history dropped"
 
@@ -34,6 +35,13 @@ def test_no_mixed_seed_breaks_a_promise():
     assert Report([], sum((result.endings for result in results), Counter())).refused_share < 0.2
     wanted = product(MIXTURE, UPHEAVALS) if len(results) >= 100 else zip(MIXTURE + UPHEAVALS)
     assert [paths for paths in wanted if not any(set(paths) <= set(+result.reached) for result in results)] == []
+
+
+def test_every_entry_of_every_section_is_right():
+    results = list(simulate_all(CHANNEL_SEEDS, len(os.sched_getaffinity(0)), is_mixed=True, has_channels=True))
+    assert [explain(result, "--verbose --channels") for result in results if result.violations] == []
+    reached = sum((result.reached for result in results), Counter())
+    assert all(reached[f"section: {path}"] for path in ("changes", "attachment", "left in the frame", "lacking"))
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed_and_whatever_ran_before():

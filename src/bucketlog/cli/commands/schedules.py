@@ -14,15 +14,17 @@ from bucketlog.jobs.definitions import find_config, find_definitions
 from bucketlog.jobs.schedules.removals import removal_warning
 from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange, removals_among
 from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
+from bucketlog.maintenance.channels import read_channels
 from bucketlog.maintenance.expiry.rules import read_rules
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
+_LACKING = {"keep": "have this rule", "channel": "have this channel"}
 _ALLOW_REMOVAL = Option("--allow-removal", "remove or loosen settings without asking, which --yes does not imply")
 
 
 @takes(
     CONFIG,
-    Option("--prune", "also remove the settings of jobs and prefixes that the file lacks"),
+    Option("--prune", "also remove the settings of jobs, prefixes and channels that the file lacks"),
     _ALLOW_REMOVAL,
     DRY_RUN,
     YES,
@@ -32,12 +34,12 @@ async def apply_all(session: Session) -> None:
     async with session.open_to_write() as db:
         places = checkout_of(db).folder.parent, db._opened_at, args.config
         jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
-        rules = read_rules(path) if path else {}
+        rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
         checkout, expiry, removal = checkout_of(db), args.yes, args.allow_removal
 
         async def run(dry_run: bool) -> list[SettingChange]:
             with as_one_call(checkout.folder, checkout.begin_lineage()):
-                return await steering.apply(checkout, jobs, rules, args.prune, dry_run, expiry, removal)
+                return await steering.apply(checkout, jobs, rules, channels, args.prune, dry_run, expiry, removal)
 
         if session.would_ask:
             shown = await run(dry_run=True)
@@ -48,7 +50,7 @@ async def apply_all(session: Session) -> None:
         changes = await run(dry_run=args.dry_run)
         _report(session, changes)
         if not changes:
-            session.console.note("No job has a schedule, a limit or a queue of its own, and no prefix has a `keep`.")
+            session.console.note("There is no schedule, limit, queue, `keep` or channel to apply.")
 
 
 @takes()
@@ -116,7 +118,7 @@ def _report(session: Session, changes: Sequence[ScheduleChange | SettingChange])
 def _describe(change: ScheduleChange | SettingChange) -> str:
     before, after = change.before, change.after
     if change.action == "kept":
-        lacking = "have this rule" if getattr(change, "setting", "") == "keep" else "define this job"
+        lacking = _LACKING.get(getattr(change, "setting", ""), "define this job")
         return f"kept, though the file does not {lacking}; pass --prune to remove it"
     if after is None:
         return change.action
@@ -130,8 +132,8 @@ def _describe(change: ScheduleChange | SettingChange) -> str:
     return "paused" if change.action == "paused" else f"{change.action}{terms}; it is {after.state}"
 
 
-def _terms(terms: Schedule | Limit | str) -> str:
-    if isinstance(terms, str):
+def _terms(terms: Schedule | Limit | str | list[str]) -> str:
+    if isinstance(terms, str | list):
         return repr(terms)
     if isinstance(terms, Limit):
         group = "" if terms.by is None else f" for each {terms.by!r}"

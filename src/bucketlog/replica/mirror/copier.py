@@ -40,8 +40,12 @@ class Copier:
         if self._copying and not self._copying.done():
             await asyncio.wait([self._copying], timeout=timeout_s)
 
-    async def get(self, etag: str | None, start: int, timeout_s: float) -> Fetched | NotModified | Unknown:
-        reply = await self._client.bucket.get(self._key, unless_etag=etag, start=start, timeout_s=timeout_s)
+    async def get(
+        self, etag: str | None, start: int, timeout_s: float, length: int | None = None
+    ) -> Fetched | NotModified | Unknown:
+        reply = await self._client.bucket.get(
+            self._key, unless_etag=etag, start=start, length=length, timeout_s=timeout_s
+        )
         if isinstance(reply, Unknown):
             logger.debug("could not read the mirror: %s", reply.detail)
         return reply

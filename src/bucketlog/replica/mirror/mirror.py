@@ -19,13 +19,14 @@ from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Fetched, Hint, NotModified
 from bucketlog.environment import Moment
 from bucketlog.errors import Error
-from bucketlog.protocol.head import Head, MirrorInfo
+from bucketlog.local.state import CopyStatus
+from bucketlog.protocol.head import HEADER_ROOM, Head, MirrorInfo
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.protocol.mirror_versions import Label, Offer, Version, split_label
 from bucketlog.protocol.mirroring import copy_key
 from bucketlog.replica.mirror.copier import Copier
 from bucketlog.replica.mirror_trust import TRUST_S, MirrorTrust, is_recent, vouch_after_s
-from bucketlog.replica.reader import OUT_OF_RANGE
+from bucketlog.replica.reader import OUT_OF_RANGE, Reply, is_cut
 from bucketlog.replica.replica import ConfirmSwap, Replica
 from bucketlog.tasks import Children
 
@@ -127,7 +128,7 @@ class Mirror:
             asked, etag = self._asking(), self._trust.etag
             try:
                 async with asyncio.timeout(longest_s):
-                    reply = await self._own.get(etag or None, offset, timeout_s)
+                    reply = await self._get_rounds(read, etag or None, offset, held, timeout_s)
             except TimeoutError:
                 return False
             if isinstance(reply, NotModified):
@@ -147,6 +148,16 @@ class Mirror:
                 return reply.hint is Hint.MISSING
             offset = read.next_offset()
         return True
+
+    async def _get_rounds(
+        self, read: HeadRead, etag: str | None, offset: int, held: CopyStatus, timeout_s: float
+    ) -> Reply:
+        reply = await self._own.get(etag, offset, timeout_s, self._replica.requests.bound(held))
+        if not is_cut(reply, offset):
+            return reply
+        front = await self._own.get(etag, 0, timeout_s, HEADER_ROOM)
+        moved_to = read.aim_by(front.body) if isinstance(front, Fetched) else None
+        return await self._own.get(etag, moved_to, timeout_s) if moved_to else front
 
     async def _take_version(self, found: Finding, label: Label, etag: str, asked: _Asked) -> None:
         trust, is_new = self._trust, is_recent(label, asked.time)
@@ -230,8 +241,9 @@ class Mirror:
 
     async def _read_head(self) -> Head | None:
         """None unless it still names this mirror."""
-        head = self._replica.known.head if await self._poll_head(whole=True) else None
-        return head if head and self._is_named_by(head) else None
+        with self._replica.wanting_sections():
+            head = self._replica.known.head if await self._poll_head(whole=True) else None
+        return head if head and self._is_named_by(head) and not head.lacks_sections else None
 
     # Copying
 
