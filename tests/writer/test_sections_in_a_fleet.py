@@ -132,8 +132,8 @@ async def test_only_a_builder_downloads_the_sections():
 
 @pytest.mark.parametrize("has_mirror", [False, True])
 @virtual
-async def test_a_wide_follower_does_not_download_the_growth_of_sections_in_a_peak(has_mirror):
-    with World(tuning=Tuning(section_least_bytes=0), bucket=VirtualBucket(profile="s3")) as world:
+async def test_a_wide_followers_polls_do_not_download_the_growth_of_sections_in_a_peak(has_mirror):
+    with World(tuning=Tuning(section_least_bytes=0, upkeep_check_s=1e6), bucket=VirtualBucket(profile="s3")) as world:
         mirror = (await founder(world))[1] if has_mirror else None
         writers = await crew(world)
         wide = await watcher(world, "wide", checks=not has_mirror)
