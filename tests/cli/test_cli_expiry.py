@@ -34,7 +34,7 @@ def test_a_rule_needs_agreement_and_then_its_records_go(cli):
     assert cli.json("gc")["expired"] == 0
     assert cli("apply", "--yes").out == "t/: keep added as '5m'; that removes 2 records now\n"
     assert "no machine has counted" in cli("gc").err
-    assert "LATE" in cli("status").out
+    assert "Expiry is late" in cli("status").out
     assert "deletes 2 expired records" in cli("gc", "--by-dates", code=2).err
     assert cli.json("gc", "--by-dates", "--dry-run")["expired"] == 2
     cli("gc", "--by-dates", "--yes")

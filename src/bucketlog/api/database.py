@@ -283,6 +283,7 @@ class AsyncDatabase(AsyncAdministration):
 
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
+        from bucketlog.api.problems import with_problems
         from bucketlog.history.second_passes import last_due_at
         from bucketlog.jobs.ages import Ages
         from bucketlog.jobs.ledger import pruning
@@ -292,7 +293,7 @@ class AsyncDatabase(AsyncAdministration):
 
         checkout, is_expiry_late = self._checkout, False
         state: SyncState = "offline"
-        bucket = problem = copy_of = mirror = None
+        head = bucket = problem = copy_of = mirror = None
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
@@ -305,7 +306,7 @@ class AsyncDatabase(AsyncAdministration):
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
         held, ages = await checkout.read_as_is(lambda view: (view.status, Ages.of(checkout, view)))
-        return Status(
+        status = Status(
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
             digest=held.position.digest.hex(),
@@ -326,6 +327,7 @@ class AsyncDatabase(AsyncAdministration):
             unretired=await checkout.read_as_is(partial(unretired, own_endpoint=checkout.bucket.endpoint)),
             **ages._asdict(),
         )
+        return await with_problems(checkout, status, head if bucket else None)
 
     @property
     def is_combining(self) -> bool:

@@ -10,6 +10,7 @@ from bucketlog.api.results import LeaseInfo as LeaseInfo
 from bucketlog.api.results import Names as Names
 from bucketlog.api.results import Outcome as Outcome
 from bucketlog.api.results import Position as Position
+from bucketlog.api.results import Problem as Problem
 from bucketlog.api.results import Record as Record
 from bucketlog.api.results import Saved as Saved
 from bucketlog.api.results import Status as Status

@@ -230,6 +230,16 @@ class OnDemandStatus(Struct, frozen=True):
     cache_limit_bytes: int
 
 
+class Problem(Struct, frozen=True):
+    """Something that is wrong now, or that holds jobs back."""
+
+    kind: str  # such as "paused queue"
+    subject: str  # the name of the queue, job, runner or schedule, if it is about one
+    message: str
+    advice: str = ""
+    commit: int | None = None  # that caused it, if one did
+
+
 class Status(Struct, frozen=True):
     """A checkout's position and health."""
 
@@ -257,6 +267,7 @@ class Status(Struct, frozen=True):
     second_pass_at: float | None = None  # when upkeep is to look again for erased values, if it still must
     is_expiry_late: bool = False  # old records, history or jobs stay, since no machine has counted their age
     unretired: dict[str, str] = {}  # each URL that a failover may have left open, with the command that closes it
+    problems: list[Problem] = []  # all that is wrong now, beginning with any `problem`
 
 
 def epoch_seconds(moment: object, name: str, default: float) -> float:

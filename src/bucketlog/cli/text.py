@@ -1,7 +1,6 @@
 """Makes users' text safe to print, and numbers easy to read."""
 
 import re
-import time
 from codecs import BOM_UTF8
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -10,6 +9,10 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from bucketlog.protocol.json_text import encode_decoded
+from bucketlog.wording import counted as counted
+from bucketlog.wording import duration as duration
+from bucketlog.wording import moment as moment
+from bucketlog.wording import size as size
 
 # What can move a terminal's cursor, break a line or reorder it. JSON escapes only the first range by itself.
 _UNSAFE = r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]"
@@ -62,29 +65,6 @@ def show_key(key: str) -> str:
     So is one that starts with a byte-order mark, which readers drop.
     """
     return to_json(key).decode() if key.startswith(('"', "\ufeff")) or safe(key) != key else key
-
-
-def size(count: float) -> str:
-    for unit in "B", "kB", "MB", "GB", "TB":
-        if count < 999.5 or unit == "TB":
-            break
-        count /= 1000
-    return f"{count:.{1 if count < 99.95 and unit != 'B' else 0}f} {unit}"
-
-
-def duration(seconds: float) -> str:
-    for unit, length_s in ("d", 86400), ("h", 3600), ("min", 60):
-        if seconds >= 2 * length_s:
-            return f"{seconds / length_s:.0f} {unit}"
-    return f"{max(0, seconds):.{1 if seconds < 9.95 else 0}f} s"
-
-
-def moment(epoch_s: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(epoch_s))
-
-
-def counted(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 def table(rows: Iterable[Sequence[object]]) -> list[str]:

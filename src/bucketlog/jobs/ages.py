@@ -25,7 +25,7 @@ class Ages(NamedTuple):
 
     @classmethod
     def of(cls, checkout: Checkout, view: LocalView) -> "Ages":
-        now = max(view.position.time, checkout.clock.time() - view.status.age_s(checkout.env))
+        now = confirmed_time(checkout, view)
         rows = view.scan(keys.RUNNING, prefix_end(keys.RUNNING))
         jobs = {key[len(keys.RUNNING) :].decode(): ledger.decode(claim, JobClaim).started_at for key, claim, _ in rows}
         grants = (grant for grant in open_grants(view) if not grant.name.startswith(JOB_LEASES))
@@ -34,6 +34,11 @@ class Ages(NamedTuple):
         late = {name: round(now - mark.slot, 3) for name, mark in marks.items() if isinstance(mark, Mark)}
         overdue = {name: late_s for name, late_s in late.items() if late_s >= _OVERDUE_S}
         return cls(*_oldest(jobs, now), *_oldest(leases, now), overdue)
+
+
+def confirmed_time(checkout: Checkout, view: LocalView) -> float:
+    """When the view was last known to be current, by the bucket's clock."""
+    return max(view.position.time, checkout.clock.time() - view.status.age_s(checkout.env))
 
 
 def _oldest(began_at: dict[str, float], now: float) -> tuple[str | None, float]:

@@ -29,6 +29,7 @@ GROUPS = {
         Command("serve", "serve.serve", "Answer programs in other languages, over JSON-RPC"),
         Command("status", "checkouts.status", "Show this checkout's position and health"),
         Command("top", "top.top", "Show commits, leases, jobs and errors, live"),
+        Command("ui", "ui.ui", "Serve a page to look at the store, on this machine"),
     ],
     "Records": [
         Command("get", "reads.get", "Print a record's value (exit 3 if it is absent), or several"),

@@ -9,9 +9,9 @@ from bucketlog.api.joining import join_async
 from bucketlog.api.opening import init_async
 from bucketlog.api.results import Status
 from bucketlog.cli import text
-from bucketlog.cli.ages import age_rows
 from bucketlog.cli.options import OFFLINE, Option, byte_rate, takes, whole_number
 from bucketlog.cli.session import Session, optional
+from bucketlog.cli.status_rows import age_rows, problem_rows
 from bucketlog.errors import Diverged, InvalidInput, Unavailable
 from bucketlog.local.folder import FOLDER_NAME, asides_of
 from bucketlog.snapshots.reports import spell_span
@@ -113,8 +113,6 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
     yield "store", status.url
     if status.copy_of:
         yield "copy of", f"{status.copy_of}, so it takes no writes"
-    for url, command in status.unretired.items():
-        yield "old place", f"{url} may be open. Run `{command}`."
     yield "checkout", status.path
     yield "state", states[status.state]
     yield "commit", status.commit
@@ -144,8 +142,6 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
         yield "mirror", f"{mirror.url}, {state}"
     if status.second_pass_at is not None:
         yield "erasure", f"a second pass is due from {text.moment(status.second_pass_at)}"
-    if status.is_expiry_late:
-        yield "expiry", "LATE: no machine has stayed up to count the ages; see `bucketlog gc --by-dates --dry-run`"
     yield from age_rows(status)
     if held := status.on_demand:
         yield "records", f"on demand; it keeps {', '.join(map(repr, held.keep)) or 'no prefix'}"
@@ -153,3 +149,5 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
     yield "disk", text.size(status.disk_bytes)
     for path in status.kept_copies:
         yield "earlier copy", path
+    yield "problems", len(status.problems) or ("none" if status.state == "current" else "none in the local copy")
+    yield from ((f"  {kind}", words) for kind, words in problem_rows(status))

@@ -8,11 +8,11 @@ from contextlib import suppress
 from bucketlog.api.database import checkout_of
 from bucketlog.cli import logs, screen, text
 from bucketlog.cli.activity import Activity, Picture
-from bucketlog.cli.ages import OVERDUE, age_rows
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.options import Option, positive_seconds, takes
 from bucketlog.cli.screen import BAR, BOLD, DIM, PLAIN, RED, Line
 from bucketlog.cli.session import Session
+from bucketlog.cli.status_rows import age_rows, problem_rows
 from bucketlog.errors import Diverged, Unavailable
 from bucketlog.history.events import Commit
 
@@ -101,13 +101,14 @@ def _header(picture: Picture) -> list[Line]:
         (BAR, text.safe(f"bucketlog top   {status.url}   {_clock(picture.time)}")),
         (RED if status.problem else PLAIN, "   ".join(facts)),
         (DIM, "   ".join(details)),
-        *((RED if what == OVERDUE else PLAIN, text.safe(f"{what}: {age}")) for what, age in age_rows(status)),
+        *((PLAIN, text.safe(f"{what}: {age}")) for what, age in age_rows(status)),
     ]
 
 
 def _sections(picture: Picture) -> list[Section]:
     now, unfinished = picture.time, picture.unfinished_jobs
     return [
+        (f"Problems: {len(picture.status.problems) or 'none'}", (), [*problem_rows(picture.status)]),
         (
             "Commits",
             ("COMMIT", "TIME", "AUTHOR", "CHANGE"),

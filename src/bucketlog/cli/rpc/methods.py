@@ -9,11 +9,10 @@ from contextlib import suppress
 from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
-from msgspec.structs import replace
-
 from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
+from bucketlog.api.problems import out_of_reach
 from bucketlog.api.results import Position
 from bucketlog.api.runners import AsyncRunners
 from bucketlog.cli.options import commit_or_moment, dated, moment, span
@@ -112,7 +111,7 @@ class Call:
         if self._name != "status":
             raise outage
         status = await db.status(offline=True)
-        return status if self._params.get("offline") else replace(status, state="unreachable", problem=str(outage))
+        return status if self._params.get("offline") else out_of_reach(status, "unreachable", str(outage))
 
     def _with_freshness(self, db: AsyncDatabase) -> AsyncDatabase:
         if (max_staleness := self._params.get("max_staleness")) not in (None, 0):

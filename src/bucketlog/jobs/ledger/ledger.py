@@ -70,6 +70,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """The last few runners that it failed on, which its next attempt avoids."""
         return [it.runner for it in self.attempts if it.outcome in ("failed", "timeout")][-_AVOIDED_RUNNERS:]
 
+    @property
+    def waiting_since(self) -> float:
+        """When a pending job last became ready, or will."""
+        times = self.submitted_at, self.due_at, self.ready_at, *(each.ended_at for each in self.attempts)
+        return max(filter(None, times))
+
     def delayed(self, now: float, delay_s: float) -> "JobRecord":
         return replace(self, delayed_at=round(now, 3), due_at=round(now + delay_s, 3))
 

@@ -115,9 +115,8 @@ class Survey:
                 counts[self._queue_of(job.stored.lane)][kind] += 1
         waits: dict[str, float] = defaultdict(float)
         for job in ledger.load_all(self._view, (id for _, id in oldest.values())):
-            stored, queue = job.stored, self._queue_of(job.stored.lane)
-            times = stored.submitted_at, stored.due_at, stored.ready_at, *(each.ended_at for each in stored.attempts)
-            waits[queue] = max(waits[queue], round(self._now - max(filter(None, times)), 3))
+            queue = self._queue_of(job.stored.lane)
+            waits[queue] = max(waits[queue], round(self._now - job.stored.waiting_since, 3))
         for hash in self.runners.values():
             for queue in self.capabilities[hash].queues if hash in self.capabilities else ():
                 counts[queue]["runners"] += 1

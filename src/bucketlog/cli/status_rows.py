@@ -1,11 +1,9 @@
-"""The lines of `status` and `top` that give hung work away."""
+"""The lines of `status` and `top` that say what is wrong, or give hung work away."""
 
 from collections.abc import Iterator
 
 from bucketlog.api.results import Status
 from bucketlog.cli import text
-
-OVERDUE = "overdue"
 
 
 def age_rows(status: Status) -> Iterator[tuple[str, str]]:
@@ -13,9 +11,7 @@ def age_rows(status: Status) -> Iterator[tuple[str, str]]:
         yield "oldest job", f"{status.oldest_job}, running for {text.duration(status.oldest_job_s)}"
     if status.oldest_lease is not None:
         yield "oldest lease", f"{status.oldest_lease}, held for {text.duration(status.oldest_lease_s)}"
-    if late := status.overdue_schedules:
-        name = max(late, key=late.__getitem__)
-        yield (
-            OVERDUE,
-            f"{text.counted(len(late), 'schedule')}; {name} has had no runner for {text.duration(late[name])}",
-        )
+
+
+def problem_rows(status: Status) -> list[tuple[str, str]]:
+    return [(problem.kind, f"{problem.message} {problem.advice}".rstrip()) for problem in status.problems]

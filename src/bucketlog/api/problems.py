@@ -1,0 +1,168 @@
+"""What is wrong now. `status`, `top` and the page all give this one list."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import compress
+from shlex import quote
+from typing import Final
+
+from msgspec.structs import replace
+
+from bucketlog.api.results import Problem, Status, SyncState
+from bucketlog.checkout import Checkout
+from bucketlog.errors import Unavailable
+from bucketlog.jobs.ages import confirmed_time
+from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger.holds import decode_limit
+from bucketlog.jobs.ledger.ledger import JobEntry
+from bucketlog.jobs.ledger.queues import Survey
+from bucketlog.jobs.model import DEFAULT_QUEUE
+from bucketlog.local.view import LocalView
+from bucketlog.maintenance.chores import due_chores
+from bucketlog.protocol.head import Head
+from bucketlog.protocol.records import Row, prefix_end
+from bucketlog.wording import counted, duration
+
+MANY_JOBS: Final = 1000
+LONG_WAIT_S: Final = 300.0
+_SAMPLED_JOBS: Final = 50
+_NAMED_JOBS: Final = 3
+
+
+async def with_problems(checkout: Checkout, status: Status, head: Head | None) -> Status:
+    """Without `head` the bucket has not answered, so it is asked for nothing more."""
+
+    async def of_jobs(may_fetch: bool) -> list[Problem]:
+        view = await checkout.read_as_is(lambda view: view)
+        return await checkout.env.offload(_JobProblems(view, confirmed_time(checkout, view), may_fetch).all)
+
+    try:
+        found = await checkout.repairing(partial(of_jobs, head is not None))
+    except Unavailable:
+        found = await checkout.repairing(partial(of_jobs, False))
+    status = replace(status, problems=[*found, *_of_upkeep(checkout, status, head)])
+    return out_of_reach(status, status.state, status.problem) if status.problem else status
+
+
+def out_of_reach(status: Status, state: SyncState, problem: str) -> Status:
+    first = Problem(state, "", problem, "`bucketlog doctor` looks for the cause.")
+    return replace(status, state=state, problem=problem, problems=[first, *status.problems])
+
+
+def _of_upkeep(checkout: Checkout, status: Status, head: Head | None) -> Iterator[Problem]:
+    for url, command in status.unretired.items():
+        yield Problem("old place", url, f"{url} may be open.", f"Run `{command}`.")
+    for name, late_s in status.overdue_schedules.items():
+        message = f"The schedule {name!r} has had no runner for {duration(late_s)}."
+        yield Problem("overdue schedule", name, message, "Start a runner that defines it.")
+    if (mirror := status.mirror) and mirror.problem:
+        yield Problem("mirror", mirror.url, f"The mirror is {mirror.state}: {mirror.problem}")
+    if head and not status.copy_of and (chores := due_chores(checkout, head, is_sealer=False, only_overdue=True)):
+        advice = "Keep one `bucketlog follow` running, or run `bucketlog snapshot` and `bucketlog gc`."
+        yield Problem("overdue upkeep", "", f"The store's upkeep is overdue: {', '.join(chores)}.", advice)
+    if status.is_expiry_late:
+        message = "Expiry is late: no machine has stayed up to count the ages."
+        yield Problem("late expiry", "", message, "See `bucketlog gc --by-dates --dry-run`.")
+
+
+class _JobProblems:
+    """It reads no job that has ended, and only a sample of the others, so a large ledger costs little."""
+
+    def __init__(self, view: LocalView, now: float, may_fetch: bool) -> None:
+        self._view, self._now, self._survey = view, now, Survey(view, now)
+        self._can_read_jobs = may_fetch or view.is_whole
+        self._paused = {key.decode(): commit for key, _, commit in self._under(keys.PAUSES)}
+        self._ready: dict[tuple[str, str], list[bytes]] = defaultdict(list)  # keys, by queue and name
+        self._oldest: dict[tuple[str, str], tuple[int, bytes]] = {}  # the version and key of the first of them
+
+    def all(self) -> list[Problem]:
+        self._find_ready()
+        found = [*self._paused_queues(), *self._held_limits(), *self._backlogs()]
+        if self._ready and not self._can_read_jobs:
+            message = "How long jobs have waited is unknown, since this checkout would have to fetch them."
+            found.append(Problem("unchecked", "", message))
+        return found
+
+    def _find_ready(self) -> None:
+        start, end = keys.WAITING, prefix_end(keys.WAITING)
+        while first := next(self._view.scan(start, end), None):
+            lane = first[0].partition(b"\x00")[0]
+            name, queue, _ = keys.parse_lane(lane)
+            where, start = (queue or self._survey.route_of(name) or DEFAULT_QUEUE, name), lane + b"\x01"
+            for waiting, times, versions in self._view.batches(first[0], start):
+                are_due = [it.startswith(b"[0,") or ledger.decode(it, list[float])[0] <= self._now for it in times]
+                if oldest := min(compress(zip(versions, waiting, strict=True), are_due), default=None):
+                    self._ready[where] += compress(waiting, are_due)
+                    self._oldest[where] = min(oldest, self._oldest.get(where, oldest))
+
+    def _paused_queues(self) -> Iterator[Problem]:
+        for name, commit in self._paused.items():
+            count = sum(len(ready) for (queue, _), ready in self._ready.items() if queue == name)
+            message = f"The queue {name!r} is paused, with {counted(count, 'job')} ready to start."
+            yield Problem(
+                "paused queue", name, message, f"`bucketlog queue resume {quote(name)}` lets them start.", commit
+            )
+
+    def _held_limits(self) -> Iterator[Problem]:
+        holders = None
+        for name, value, version in self._under(keys.LIMITS):
+            lines = keys.lines_of(name.decode())
+            waiting = [key for batch in self._view.batches(lines, prefix_end(lines)) for key in batch[0]]
+            if waiting and (limit := decode_limit((value, version))):
+                holders = self._permits() if holders is None else holders
+                gates = {key[len(keys.LINES) : key.index(0)].decode() for key in waiting}
+                held_by = [self._describe_holder(id) for id, gate in holders.items() if gate in gates]
+                more = len(held_by) - _NAMED_JOBS
+                message = (
+                    f"The limit of {name.decode()!r}, {limit.most:,} at once"
+                    f"{f' for each {limit.by!r}' if limit.by else ''}, holds back {counted(len(waiting), 'job')}."
+                    f"{self._owner(waiting)}"
+                )
+                message += f" It is held by {', '.join(held_by[:_NAMED_JOBS])}" * bool(held_by)
+                message += f" and {more:,} more" * (more > 0) + "." * bool(held_by)
+                yield Problem(
+                    "held limit", name.decode(), message, "`bucketlog job cancel ID` ends a holder that hangs."
+                )
+
+    def _permits(self) -> dict[str, str]:
+        """The gate of each job that holds one, oldest first."""
+        rows = sorted((row for row in self._under(keys.TIES) if row[0].endswith(b"\x00")), key=lambda row: row[2])
+        return {key[:-1].decode(): ledger.decode(gate, str) for key, gate, _ in rows}
+
+    def _describe_holder(self, id: str) -> str:
+        if claim := self._survey.claims.get(id):
+            return f"{id!r} (on {claim.runner} for {duration(self._now - claim.started_at)})"
+        return f"{id!r} (which no runner has now)"
+
+    def _backlogs(self) -> Iterator[Problem]:
+        """A paused queue explains a long wait, but not a flood."""
+        for (queue, name), ready in sorted(self._ready.items(), key=lambda item: -len(item[1])):
+            oldest = next(self._jobs([self._oldest[queue, name][1]]), None)
+            wait_s = self._now - oldest.stored.waiting_since if oldest else 0
+            if len(ready) >= MANY_JOBS or (wait_s >= LONG_WAIT_S and queue not in self._paused):
+                message = f"The queue {queue!r} has {counted(len(ready), f'{name!r} job')} ready to start."
+                message += self._owner(ready)
+                if oldest:
+                    reason = self._survey.explained(oldest.show(self._now)).reason
+                    message += f" The oldest has waited for {duration(wait_s)}. {reason or ''}".rstrip()
+                yield Problem(
+                    "backlog",
+                    name,
+                    message,
+                    f"Add runners, or see `bucketlog job cancel --name {quote(name)} --state pending --dry-run`.",
+                )
+
+    def _owner(self, waiting: list[bytes]) -> str:
+        """A sentence on who submitted most of those jobs, if anyone did."""
+        sample = waiting[:: -(-len(waiting) // _SAMPLED_JOBS)]
+        for who, count in Counter(job.stored.submitted_by for job in self._jobs(sample)).most_common(1):
+            if who and count * 2 > len(sample):
+                return f" {who} submitted {'them' if count == len(waiting) else 'most of them'}."
+        return ""
+
+    def _jobs(self, waiting: Iterable[bytes]) -> Iterator[JobEntry]:
+        return ledger.load_all(self._view, map(keys.waiting_id, waiting if self._can_read_jobs else ()))
+
+    def _under(self, prefix: bytes) -> Iterator[Row]:
+        return ((key.removeprefix(prefix), value, at) for key, value, at in self._view.scan(prefix, prefix_end(prefix)))

@@ -1,0 +1,1 @@
+"""What each view reads. Its template has the same name."""
