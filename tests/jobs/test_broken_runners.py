@@ -281,3 +281,18 @@ async def test_an_outage_is_not_idleness(world):
     began = true_time()
     await node.working
     assert 15 < true_time() - began < 60
+
+
+@virtual
+async def test_status_tells_a_failing_runner_from_failing_jobs(world):
+    async def problems():
+        return [(it.kind, it.subject) for it in (await db.status()).problems]
+
+    db, fleet = await director(world), Fleet(world)
+    await fleet.start_all("broken")
+    await submit(db, 3)
+    await ended(db)
+    assert await problems() == [("failing jobs", "test")]
+    await fleet.start_all("a", "b")
+    await db.runners.pause("b")
+    assert await problems() == [("paused runner", "b"), ("failing runner", "broken")]

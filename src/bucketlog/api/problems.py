@@ -17,17 +17,18 @@ from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import decode_limit
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.queues import Survey
-from bucketlog.jobs.model import DEFAULT_QUEUE
+from bucketlog.jobs.ledger.track_records import STREAK, TrackRecords, Work
+from bucketlog.jobs.model import DEFAULT_QUEUE, Aside
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.chores import due_chores
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.records import Row, prefix_end
 from bucketlog.wording import counted, duration
 
-MANY_JOBS: Final = 1000
-LONG_WAIT_S: Final = 300.0
+_MANY_JOBS: Final = 1000
+_LONG_WAIT_S: Final = 300.0
 _SAMPLED_JOBS: Final = 50
-_NAMED_JOBS: Final = 3
+_NAMED: Final = 3
 
 
 async def with_problems(checkout: Checkout, status: Status, head: Head | None) -> Status:
@@ -66,6 +67,30 @@ def _of_upkeep(checkout: Checkout, status: Status, head: Head | None) -> Iterato
         yield Problem("late expiry", "", message, "See `bucketlog gc --by-dates --dry-run`.")
 
 
+def _of_runners(asides: list[Aside], suspects: Iterable[tuple[Work, str]]) -> Iterator[Problem]:
+    failing: dict[str, set[str]] = defaultdict(set)
+    for (name, _), machine in suspects:
+        failing[name].add(machine)
+    for it in asides:
+        if it.job is None:
+            advice = f"`bucketlog runner resume {quote(it.machine)}` ends that."
+            yield Problem("paused runner", it.machine, f"{it.machine} takes no jobs. {it.reason}", advice)
+        else:
+            failing[it.job].discard(it.machine)
+            advice = f"`bucketlog job retry --runner {quote(it.machine)}` runs its failed jobs again."
+            yield Problem(
+                "failing runner", it.machine, f"{it.machine} leaves {it.job!r} jobs to others. {it.reason}", advice
+            )
+    for name, machines in failing.items():
+        if machines:
+            message = f"The last {STREAK} {name!r} jobs failed on {_some(sorted(machines))}."
+            yield Problem("failing jobs", name, message, "The fault may be in the jobs, so they go on being started.")
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
+
+
 class _JobProblems:
     """It reads no job that has ended, and only a sample of the others, so a large ledger costs little."""
 
@@ -78,10 +103,11 @@ class _JobProblems:
 
     def all(self) -> list[Problem]:
         self._find_ready()
-        found = [*self._paused_queues(), *self._held_limits(), *self._backlogs()]
-        if self._ready and not self._can_read_jobs:
-            message = "How long jobs have waited is unknown, since this checkout would have to fetch them."
-            found.append(Problem("unchecked", "", message))
+        suspects = TrackRecords.of(self._view).suspects(self._now)
+        asides = self._survey.asides() if self._can_read_jobs or not suspects else []
+        found = [*self._paused_queues(), *_of_runners(asides, suspects), *self._held_limits(), *self._backlogs()]
+        if (self._ready or suspects) and not self._can_read_jobs:
+            found.append(Problem("unchecked", "", "To tell more of waits and runners, this checkout must fetch jobs."))
         return found
 
     def _find_ready(self) -> None:
@@ -113,14 +139,12 @@ class _JobProblems:
                 holders = self._permits() if holders is None else holders
                 gates = {key[len(keys.LINES) : key.index(0)].decode() for key in waiting}
                 held_by = [self._describe_holder(id) for id, gate in holders.items() if gate in gates]
-                more = len(held_by) - _NAMED_JOBS
                 message = (
                     f"The limit of {name.decode()!r}, {limit.most:,} at once"
                     f"{f' for each {limit.by!r}' if limit.by else ''}, holds back {counted(len(waiting), 'job')}."
                     f"{self._owner(waiting)}"
                 )
-                message += f" It is held by {', '.join(held_by[:_NAMED_JOBS])}" * bool(held_by)
-                message += f" and {more:,} more" * (more > 0) + "." * bool(held_by)
+                message += f" It is held by {_some(held_by)}." * bool(held_by)
                 yield Problem(
                     "held limit", name.decode(), message, "`bucketlog job cancel ID` ends a holder that hangs."
                 )
@@ -140,7 +164,7 @@ class _JobProblems:
         for (queue, name), ready in sorted(self._ready.items(), key=lambda item: -len(item[1])):
             oldest = next(self._jobs([self._oldest[queue, name][1]]), None)
             wait_s = self._now - oldest.stored.waiting_since if oldest else 0
-            if len(ready) >= MANY_JOBS or (wait_s >= LONG_WAIT_S and queue not in self._paused):
+            if len(ready) >= _MANY_JOBS or (wait_s >= _LONG_WAIT_S and queue not in self._paused):
                 message = f"The queue {queue!r} has {counted(len(ready), f'{name!r} job')} ready to start."
                 message += self._owner(ready)
                 if oldest:

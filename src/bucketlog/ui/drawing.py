@@ -10,8 +10,8 @@ from markupsafe import Markup
 
 from bucketlog import wording
 from bucketlog.errors import Error
+from bucketlog.jobs.ledger.keys import machine_of
 from bucketlog.protocol.json_text import encode_decoded
-from bucketlog.ui.job_table import machine_of
 
 _UNSEEN: Final = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
 

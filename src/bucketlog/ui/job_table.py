@@ -50,10 +50,6 @@ class Jobs(NamedTuple):
         return found
 
 
-def machine_of(runner: str) -> str:
-    return runner.rpartition("/")[0] or runner
-
-
 class JobTable:
     """Follows the checkout's local copy."""
 
@@ -160,7 +156,10 @@ class _Rows:
         rows: list[tuple[object, ...]] = []
         since = job.submitted_at
         for attempt in attempts:
-            ended, ran = attempt.ended_at or math.inf, (codes[machine_of(attempt.runner)], codes[attempt.outcome])
+            ended, ran = (
+                attempt.ended_at or math.inf,
+                (codes[keys.machine_of(attempt.runner) or attempt.runner], codes[attempt.outcome]),
+            )
             rows.append((*labels, *ran, first + size - 1, since, attempt.started_at, ended, True))
             since = (job.ready_at or ended) if len(rows) == job.excused else ended
         if is_waiting:

@@ -12,7 +12,6 @@ from typing import Any, Final, NamedTuple
 from bucketlog.api.arguments import require_positive
 from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_staleness
 from bucketlog.api.jobs import AsyncJobLedger
-from bucketlog.api.problems import out_of_reach
 from bucketlog.api.results import Position
 from bucketlog.api.runners import AsyncRunners
 from bucketlog.cli.options import commit_or_moment, dated, moment, span
@@ -108,6 +107,8 @@ class Call:
 
     async def answer_in(self, outage: Unavailable, db: AsyncDatabase) -> object:
         """Only `status` has one."""
+        from bucketlog.api.problems import out_of_reach
+
         if self._name != "status":
             raise outage
         status = await db.status(offline=True)
