@@ -54,6 +54,7 @@ def looking(db, url, tmp_path, store, monkeypatch):
         monkeypatch.setenv("AWS_ACCESS_KEY_ID", store.environ("viewer")["AWS_ACCESS_KEY_ID"])
         monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
         await aio.join(url, tmp_path / "viewer", on_demand=on_demand)
+        store.reset_stats()  # joining tests conditional writes
         async with aio.open(tmp_path / "viewer", None, follow=False, timeout=2) as viewer:
             checkout_of(viewer).follow()
             async with serving(viewer, 0) as address, aiohttp.ClientSession() as session:
