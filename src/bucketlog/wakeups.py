@@ -34,8 +34,10 @@ class Wakeups:
             self.leave()
         with suppress(OSError):
             os.makedirs(self._folder, 0o700, exist_ok=True)
-            os.mkfifo(self._path, 0o600)
-            self._descriptor = descriptor = os.open(self._path, os.O_RDWR | _FLAGS)
+            unlisted = f"{self._folder}/new-{self._prefix}{name}"  # until it is open, others would take it for dead
+            with suppress(FileExistsError):
+                os.mkfifo(unlisted, 0o600)
+            self._descriptor = descriptor = os.open(unlisted, os.O_RDWR | _FLAGS)
 
             def drain() -> None:
                 try:
@@ -45,6 +47,7 @@ class Wakeups:
                 wake()
 
             asyncio.get_running_loop().add_reader(descriptor, drain)
+            os.rename(unlisted, self._path)
 
     def leave(self) -> None:
         if (descriptor := self._descriptor) is not None:

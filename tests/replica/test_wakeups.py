@@ -32,6 +32,23 @@ def test_only_the_groups_other_listeners_are_woken(tmp_path):
     asyncio.run(asyncio.wait_for(main(), 120))
 
 
+def test_a_listener_that_is_just_starting_is_not_taken_for_dead(tmp_path, monkeypatch):
+    starting, neighbour = Wakeups(tmp_path, "ours"), Wakeups(tmp_path, "ours")
+
+    def make_while_a_neighbour_counts(*arguments, honest=os.mkfifo):
+        honest(*arguments)
+        neighbour.listeners()
+
+    async def main():
+        starting.listen("a", lambda: None)
+        assert neighbour.listeners() == ["a"]
+        starting.leave()
+
+    monkeypatch.setattr(os, "mkfifo", make_while_a_neighbour_counts)
+    asyncio.run(main())
+    assert not list(tmp_path.iterdir())
+
+
 def test_a_checkout_that_seldom_polls_is_woken_by_a_neighbours_commit(url, tmp_path):
     bucketlog.init(url, tmp_path / "a")
     bucketlog.join(url, tmp_path / "b")
