@@ -184,3 +184,19 @@ def test_a_paused_machine_starts_nothing_until_it_is_resumed(cli, teammate):
     assert cli.json("job", "retry", "--runner", "ci/7")["state"] == "pending"
     cli("runner", "reload")
     cli("runner", "reload", "nobody", code=3)
+
+
+def test_a_failure_is_announced_and_watched(cli, teammate):
+    (cli.folder / "bucketlog.toml").write_text("""
+        jobs.deploy = {command = ["false"], on_failure = "notify"}
+        jobs.notify.command = ["sh", "-c", "echo $BUCKETLOG_JOB_ARGS > heard"]
+    """)
+    assert "deploy: on_failure added as 'notify'" in cli("apply").out
+    teammate.jobs.submit("deploy", "a")
+    with cli.start("job", "watch", "--state", "failed,lost", "--after", "0", "--json") as watcher:
+        feed = teammate.jobs.watch("done")
+        cli("work", "--until-idle")
+        assert json.loads(watcher.stdout.readline()).items() >= {"event": "job", "id": "a", "state": "failed"}.items()
+        watcher.terminate()
+    assert next(feed).args == json.loads((cli.folder / "heard").read_text())
+    cli("job", "watch", "--state", "running", code=2)

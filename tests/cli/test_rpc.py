@@ -524,3 +524,13 @@ async def test_runners_can_be_steered(client, node, other):
     assert [(it["machine"], it["by"]) for it in await client.call("runners.aside")] == [("ci", "server")]
     assert await client.call("runners.resume", name="ci") is await client.call("runners.reload") is True
     assert await client.call("runners.list") == await client.call("jobs.retry_many", runner="ci") == []
+
+
+@with_a_client
+async def test_jobs_can_be_watched(client, node, other):
+    await client.call("jobs.watch", state=["cancelled"])
+    await other.jobs.submit("job", "a")
+    await other.jobs.cancel("a")
+    event = (await client.lines.get())["params"]
+    assert event.items() >= {"event": "job", "state": "cancelled", "ends_commit": True}.items()
+    assert (event["id"], event["job"]) == (1, "a")

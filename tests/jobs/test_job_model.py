@@ -12,7 +12,7 @@ import pytest
 from upkeep_helpers import ages_at
 
 from bucketlog import Conflict
-from bucketlog.jobs.ledger import holds, keys, ledger, limits, manage, pruning, submit
+from bucketlog.jobs.ledger import holds, hooks, keys, ledger, limits, manage, pruning, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, Limit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobRecord
 from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
@@ -178,7 +178,7 @@ class Trial:
         def taken_back():
             job.state, job.is_relied_on = state, False
 
-        return ledger.joined(ledger.taking_back(entry, self.now), closing(job.id)), taken_back
+        return ledger.joined(hooks.taking_back(self.records, [entry], self.now), closing(job.id)), taken_back
 
     def change(self, change, refused_in, unchanged_in, effect):
         if not self.jobs:

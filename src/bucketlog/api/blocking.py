@@ -20,14 +20,14 @@ from bucketlog.api.results import Names, Outcome, Position, Record, Transacted
 from bucketlog.api.runners import AsyncQueues, AsyncRunners
 from bucketlog.api.scans import Scan
 from bucketlog.api.schedules import AsyncScheduleBook
-from bucketlog.api.streams import AsyncStream, AsyncWatch
+from bucketlog.api.streams import AsyncStream, AsyncWatch, E
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
 from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import CLOSED, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
-from bucketlog.history.events import Event
+from bucketlog.history.events import Event, LineageChanged
 from bucketlog.leases.grants import DEFAULT_TTL_S
 from bucketlog.leases.leaving import always_left
 from bucketlog.local.view import LocalView
@@ -36,6 +36,7 @@ from bucketlog.tasks import call_on
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
+    from bucketlog.jobs.model import Job
     from bucketlog.leases.regaining import Holding
 
 T = TypeVar("T")
@@ -93,10 +94,10 @@ class Stream(_Blocking, Iterator[T]):
             self._thread.run(self._inner.aclose())
 
 
-class Watch(Stream[Event]):
+class Watch(Stream[E]):
     """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
 
-    _inner: AsyncWatch
+    _inner: AsyncWatch[E]
 
     @property
     def commit(self) -> int | None:
@@ -180,6 +181,20 @@ class JobLedger(_Blocking):
     cancel_many = _blocking(AsyncJobLedger.cancel_many)
     retry_many = _blocking(AsyncJobLedger.retry_many)
     logs = _blocking(AsyncJobLedger.logs)
+
+    @_documented_as(AsyncJobLedger.watch)
+    def watch(
+        self,
+        state: str | Iterable[str] | None = None,
+        name: str | None = None,
+        *,
+        id_prefix: str | None = None,
+        after: int | None = None,
+    ) -> Watch[Job | LineageChanged]:
+        async def start() -> Any:
+            return await self._inner.watch(state, name, id_prefix=id_prefix, after=after)
+
+        return Watch(self._thread.run(start()), self._thread)
 
 
 @_documented_as(AsyncRunners)
@@ -315,8 +330,8 @@ class Database(Writes, _StoreWrites):
         return _PastView(self, self._thread.run(self._inner._past(at)))
 
     @_documented_as(AsyncDatabase.watch)
-    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> Watch:
-        async def start() -> AsyncWatch:
+    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> Watch[Event]:
+        async def start() -> AsyncWatch[Event]:
             return await self._inner.watch(prefix, after, through=through)
 
         return Watch(self._thread.run(start()), self._thread)

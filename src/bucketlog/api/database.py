@@ -45,8 +45,8 @@ from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes, own_line
 from bucketlog.checkout.long_reads import read_off_the_loop
-from bucketlog.errors import Corrupt, Diverged, Error, InvalidInput, NotLive, Unavailable
-from bucketlog.history.events import Commit, Difference, Reverted
+from bucketlog.errors import Diverged, Error, InvalidInput, NotLive, Unavailable
+from bucketlog.history.events import Commit, Difference, Event, Reverted
 from bucketlog.leases.fences import (
     ambient_fences,
     borrowed_clock,
@@ -336,24 +336,17 @@ class AsyncDatabase(AsyncAdministration):
 
     # History
 
-    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> AsyncWatch:
+    def watch(self, prefix: str = "", after: int | None = None, *, through: int | None = None) -> AsyncWatch[Event]:
         """Each change to a key with the prefix, from now or after a commit, for ever or through a commit.
 
         A rewind or recovery comes as a `LineageChanged`. Raises `HistoryGone` rather than skip a change.
         """
         from bucketlog.history.feed import Feed
 
-        checkout = self._checkout
-        start = partial(Feed, checkout, key_range(prefix), through=through)
+        start = partial(Feed, self._checkout, key_range(prefix), through=through)
         if through is not None:
             require_commit_number(through, "last commit")
-        if after is not None:
-            return AsyncWatch(self, start, require_commit_number(after, "commit to resume from"))
-        # The feed starts from this call, not from its first read.
-        with suppress(Corrupt):
-            if view := checkout.fresh_view(self._max_staleness):
-                return AsyncWatch(self, start, view.position)
-        return AsyncWatch(self, start, None)
+        return AsyncWatch.of(self, start, after)
 
     def log(
         self,

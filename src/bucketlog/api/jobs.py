@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered, ordered_as
 from bucketlog.api.results import epoch_seconds
-from bucketlog.api.streams import AsyncListing
+from bucketlog.api.streams import AsyncListing, AsyncWatch
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Holds, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
@@ -25,6 +25,7 @@ from bucketlog.protocol.proposals import Request
 if TYPE_CHECKING:
     from datetime import datetime
 
+    from bucketlog.history.events import LineageChanged
     from bucketlog.jobs.ledger.ledger import JobEntry
     from bucketlog.jobs.ledger.manage import JobEdit
     from bucketlog.jobs.model import Job, Output, Submission, When
@@ -142,6 +143,24 @@ class AsyncJobLedger:
 
         reader = OutputReader(self._database._checkout, partial(self._load, require_id(id), max_staleness=0), follow)
         return AsyncListing(self._database, reader.next_batch, None)
+
+    def watch(
+        self,
+        state: str | Iterable[str] | None = None,
+        name: str | None = None,
+        *,
+        id_prefix: str | None = None,
+        after: int | None = None,
+    ) -> AsyncWatch[Job | LineageChanged]:
+        """Each job as it ends in one of those states, from now or after a commit. Otherwise it is like `db.watch`."""
+        from bucketlog.history.feed import Feed
+        from bucketlog.jobs.ledger.ends import KEYS, Ends, require_ends
+        from bucketlog.jobs.model import require_id_prefix, require_label
+
+        name = None if name is None else require_label(name, "job name")
+        ends = Ends(require_ends(state), name, require_id_prefix(id_prefix))
+        start = partial(Feed, self._database._checkout, KEYS, through=None, events_in=ends.within)
+        return AsyncWatch.of(self._database, start, after)
 
     async def _in_full(self, job: Job | None) -> Job | None:
         from bucketlog.jobs.output.output import with_output

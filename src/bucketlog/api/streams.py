@@ -12,16 +12,19 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from bucketlog.api.results import Position
 from bucketlog.checkout.mark import Mark
-from bucketlog.errors import Error, HistoryGone
+from bucketlog.errors import Corrupt, Error, HistoryGone
 from bucketlog.history.events import Event
 from bucketlog.history.footing import Footing
+from bucketlog.protocol.documents import require_commit_number
 from bucketlog.protocol.position import Position as LogPosition
 
 if TYPE_CHECKING:
     from bucketlog.api.writes import AsyncWrites
     from bucketlog.history.feed import Feed
+    from bucketlog.jobs.model import Job
 
 T = TypeVar("T")
+E = TypeVar("E", bound="Event | Job")
 
 _PROMPT_S = 1.0  # the bucket's dates are no finer
 _ALREADY_READ = "This listing has already been read. Keep its list, or ask again."
@@ -74,7 +77,7 @@ class AsyncStream(AsyncIterator[T]):
         return item
 
 
-class AsyncWatch(AsyncStream[Event]):
+class AsyncWatch(AsyncStream[E]):
     """The change feed. Every change up to `commit` has been yielded, so `after=feed.commit` resumes it."""
 
     def __init__(
@@ -93,6 +96,18 @@ class AsyncWatch(AsyncStream[Event]):
         self._known_commit = 0  # which surely came before the call
         with suppress(Error):
             self._known_commit = database._checkout.position.commit
+
+    @classmethod
+    def of(
+        cls, database: "AsyncWrites", start: Callable[[int | LogPosition, Footing], "Feed"], after: int | None
+    ) -> Self:
+        """Without `after`, the feed starts from this call, not from its first read."""
+        if after is not None:
+            return cls(database, start, require_commit_number(after, "commit to resume from"))
+        with suppress(Corrupt):
+            if view := database._checkout.fresh_view(database._max_staleness):
+                return cls(database, start, view.position)
+        return cls(database, start, None)
 
     @property
     def commit(self) -> int | None:
@@ -129,7 +144,7 @@ class AsyncWatch(AsyncStream[Event]):
                 return found if older >= found.commit else max(older, self._known_commit)
         return self._known_commit
 
-    async def _next_batch(self) -> list[Event] | None:
+    async def _next_batch(self) -> list[E] | None:
         if (batch := await (await self._started()).next_batch()) is None:
             return None
         events, self._complete_through = batch
@@ -137,7 +152,7 @@ class AsyncWatch(AsyncStream[Event]):
             self._commit = self._complete_through
         return events
 
-    def _take(self) -> Event:
+    def _take(self) -> E:
         event = super()._take()
         if not self._left:
             self._commit = self._complete_through

@@ -1,8 +1,9 @@
 """The change feed: every change after a commit, in order, with no gap or repeat."""
 
 import math
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
+from typing import Any
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout
@@ -19,7 +20,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Changes, shared_prefix
 
-Batch = tuple[list[Event], int]  # with the commit through which the feed is then complete
+Batch = tuple[list[Any], int]  # with the commit through which the feed is then complete
 
 
 def decoded(changes: Changes, start: bytes, end: bytes, lineage: str, after: int = 0) -> list[Change]:
@@ -40,7 +41,10 @@ class Feed(reading.Resumable[Batch]):
         after: int | Position,
         footing: Footing,
         through: int | None,
+        events_in: Callable[[Changes, int], list[Any]] | None = None,
     ) -> None:
+        """`events_in` makes other events than changes, of a round's commits after the one that it is given."""
+        self._events_in = events_in
         self._checkout = checkout
         self._footing = footing  # from when it was asked for, which may be long before it is read
         self._start, self._end = keys
@@ -136,6 +140,8 @@ class Feed(reading.Resumable[Batch]):
         events: list[Event] = []
         if started:
             events.append(LineageChanged(frame.commit, lineage, started.cause, started.went_back_to))
+        elif self._events_in:
+            events += self._events_in(await self._sieve.changes(frame, self._start, self._end), self._commit)
         elif frame.is_reset:
             async with aclosing(archive.imported_by(frame.commit, self._import_from, self._end)) as imported:
                 async for changes in imported:

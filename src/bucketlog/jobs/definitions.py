@@ -55,6 +55,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     secrets: list[str] = []  # variables to mask there, besides those whose names suggest a secret
     limit: int | Literal["none"] | None = None  # how many run at once in the fleet
     limit_by: str | None = None  # an argument, each of whose values has that limit
+    on_failure: str | None = None  # the name of a job to submit whenever one of these ends as failed or lost
     env: dict[str, str] = {}  # variables for its process, over the runner's own
     fresh_folder: bool = False  # each attempt runs in an empty temporary folder, and not in the workspace
 
@@ -76,6 +77,8 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         for setting in "share_output", "fresh_folder":
             if not isinstance(value := getattr(self, setting), bool):
                 raise InvalidInput(f"`{setting}` must be true or false, not {value!r}.")
+        if self.on_failure is not None:
+            require_label(self.on_failure, "job name in `on_failure`")
         _require_variables(self.env)
         if callable(self.function) and (self.env or self.fresh_folder):
             raise InvalidInput('`env` and `fresh_folder` need a process: give a command, or "module:name".')
@@ -93,7 +96,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidInput("`limit_by` needs a `limit`, such as `limit = 1`.")
         if self.schedule is not None:
             from bucketlog.jobs.cron import require_fitting_steps, require_schedule
-            from bucketlog.jobs.ledger.submit import encode_args
+            from bucketlog.jobs.ledger.ledger import encode_args
 
             require_schedule(self.schedule, self.timezone)
             require_fitting_steps(self.schedule)

@@ -63,6 +63,7 @@ class Job(Struct, frozen=True):
     reason: str | None = None  # why it is pending, or which dependency cancelled it
     submitted_by: str | None = None  # an author. None for a schedule's job, and for one from before 0.5.0
     cancelled_by: str | None = None  # None if a dependency or a rewind cancelled it
+    is_hook: bool = False  # another job's `on_failure` submitted it
 
     def ran_on(self, runner: str) -> bool:
         """Whether the runner or machine of that name made one of its attempts."""

@@ -1,6 +1,6 @@
-"""What definitions may change in the store, which holds each name's schedule, limit and queue for the whole fleet.
+"""What definitions may change in the store, which holds each name's schedule, limit, queue and hook.
 
-`apply` may change all three, how long records are kept, and the channels. A runner may be on any branch, so it only
+`apply` may change all four, how long records are kept, and the channels. A runner may be on any branch, so it only
 tightens a limit, and gives a queue to a name that has none.
 """
 
@@ -14,7 +14,7 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, internal_writes, naming_writes
 from bucketlog.errors import Conflict, Error, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition, difference_warning
-from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes, submit
+from bucketlog.jobs.ledger import holds, hooks, keys, ledger, limits, routes, submit
 from bucketlog.jobs.ledger.holds import limit_of
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE
@@ -31,7 +31,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
 Definitions = Mapping[str, JobDefinition]
-Setting = Literal["schedule", "limit", "queue", "keep", "channel"]
+Setting = Literal["schedule", "limit", "queue", "on_failure", "keep", "channel"]
 
 
 class Limit(Struct, frozen=True):
@@ -45,8 +45,8 @@ class Limit(Struct, frozen=True):
 class SettingChange(Struct, frozen=True, omit_defaults=True):
     """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
 
-    `before` and `after` are each a `Schedule`, a `Limit`, a queue's name, a prefix's `keep` or a channel's
-    prefixes, or None.
+    `before` and `after` are each a `Schedule`, a `Limit`, a queue's or a hook's name, a prefix's `keep` or a
+    channel's prefixes, or None.
     """
 
     name: str
@@ -81,6 +81,7 @@ async def apply(
             *_applying_schedules(Planner(checkout.clock, view), jobs, prune),
             *_applying_limits(view, jobs, prune),
             *_applying_queues(view, jobs, prune),
+            *_applying_hooks(view, jobs, prune),
             *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
             *_applying_channels(view, channels, prune),
         ]
@@ -130,6 +131,8 @@ def _removal(change: SettingChange) -> str:
         case _ if after is None:
             return f"remove the {change.setting} of {name!r}"
         case "keep":  # a longer one saves records, and may be urgent
+            return ""
+        case "on_failure":
             return ""
         case "limit":
             return f"loosen the limit of {name!r} to {after.most:,}" * (not _is_as_tight(after, before))
@@ -193,6 +196,7 @@ async def introduce(checkout: Checkout, jobs: Definitions, served: Collection[st
         differing = {
             "limit": [name for name, job in jobs.items() if _limit_in(job) != limit_of(view, name)],
             "queue": [name for name, job in jobs.items() if routes.queue_of(view, name) not in (None, job.queue)],
+            "`on_failure`": [name for name, job in jobs.items() if hooks.hook_of(view, name) != job.on_failure],
         }
         return [difference_warning(setting, names) for setting, names in differing.items() if names]
 
@@ -229,6 +233,15 @@ def _applying_queues(view: LocalView, jobs: Definitions, prune: bool) -> Iterato
         after = jobs[name].queue if name in jobs else None if prune else before
         is_notable = not {before, after} <= {None, DEFAULT_QUEUE}
         yield _change(name, "queue", before, after, jobs) if is_notable else None, routes.setting(view, name, after)
+
+
+def _applying_hooks(view: LocalView, jobs: Definitions, prune: bool) -> Iterator[_Planned]:
+    for name in sorted({*jobs, *_names_under(view, hooks.HOOKS)}):
+        before = hooks.hook_of(view, name)
+        after = jobs[name].on_failure if name in jobs else None if prune else before
+        if before or after:
+            change = _change(name, "on_failure", before, after, jobs)
+            yield change, routes.setting_label(view, hooks.hook_key(name), after)
 
 
 def _applying_rules(

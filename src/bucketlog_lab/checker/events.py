@@ -102,6 +102,7 @@ class Logged(_Event):
     granted: list[str] = []  # leases, if known
     closed: list[str] = []
     jobs: dict[str, str] = {}  # the state that it stored for each job that it changed, if known
+    hooks: dict[str, str] = {}  # of those, each that is a hook, with the job that it is about
     rewound_to: int | None = None
     recovered_from: int | None = None  # the commits between that one and this are lost
 

@@ -1,7 +1,12 @@
-"""No job is granted a lease before its dependencies have ended, over its limit, or in a paused queue."""
+"""No job is granted a lease before its dependencies have ended, over its limit, or in a paused queue.
+
+Each failure or loss of a job with a hook submits that once, in the same commit.
+"""
 
 from bucketlog_lab.checker.events import Logged, Terms
 from bucketlog_lab.checker.history import History
+
+SET_HOOK = "set the hook of "  # and a name, which is also its jobs' group
 
 
 def check_pipelines(history: History) -> None:
@@ -20,6 +25,7 @@ class _Replay:
         self._leased: set[str] = set()
         self._relied_on: set[str] = set()  # lost, and another job has started or been cancelled for that
         self._paused: set[str] = set()
+        self._hooked: set[str] = set()  # groups
 
     def apply(self, entry: Logged) -> None:
         if entry.recovered_from is not None:
@@ -27,6 +33,9 @@ class _Replay:
         action, _, queue = entry.message.partition(" queue ")
         if action in ("pause", "resume"):
             self._paused = self._paused | {queue} if action == "pause" else self._paused - {queue}
+        if entry.message.startswith(SET_HOOK):
+            self._hooked.add(entry.message.removeprefix(SET_HOOK))
+        self._check_hooks(entry)
         before = {job: self._states.get(job) for job in entry.jobs}
         self._states |= entry.jobs
         self._leased -= {lease.removeprefix("job/") for lease in entry.closed}
@@ -38,6 +47,18 @@ class _Replay:
         for job, state in entry.jobs.items():
             if job in self._terms and state == "cancelled" != before[job] and not entry.message.startswith("cancel"):
                 self._check_cancel(entry, self._terms[job])
+
+    def _check_hooks(self, entry: Logged) -> None:
+        new = sorted(job for hook, job in entry.hooks.items() if hook not in self._states)
+        ended = (
+            job for job, state in entry.jobs.items() if state in ("failed", "lost") and state != self._states.get(job)
+        )
+        due = sorted(job for job in ended if job in self._terms and self._terms[job].group in self._hooked)
+        if entry.message.startswith("retry"):  # it may find a loss that no runner has stored yet
+            due = [job for job in sorted(set(new)) if job in entry.jobs and self._states.get(job) == "pending"]
+        if new != due:
+            self._history.fail("hook not once", f"commit {entry.commit} submitted hooks for {new}, and not for {due}")
+        self._relied_on |= {job for job in due if entry.jobs[job] == "lost"}
 
     def _check_grant(self, entry: Logged, terms: Terms) -> None:
         fail, what = self._history.fail, f"commit {entry.commit} granted job {terms.job}"

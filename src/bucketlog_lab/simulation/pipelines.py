@@ -4,12 +4,15 @@ import asyncio
 from contextlib import suppress
 from typing import Any
 
+from msgspec.structs import replace
+
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import InvalidInput
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import ledger, manage
+from bucketlog.jobs.ledger import hooks, ledger, manage, routes
 from bucketlog.jobs.model import WorkControl
 from bucketlog_lab.checker.events import Terms
+from bucketlog_lab.checker.pipelines import SET_HOOK
 from bucketlog_lab.simulation import holding
 from bucketlog_lab.simulation.client import SECRET, Activity, Client
 from bucketlog_lab.simulation.loop import running_loop
@@ -29,14 +32,18 @@ def definitions(client: Client) -> dict[str, JobDefinition]:
         if job.args["fails"] and job.attempt == 1:
             raise ValueError(SECRET)
 
+    async def notify(_: Any) -> None:
+        pass
+
     def defined(**settings: Any) -> JobDefinition:
         return JobDefinition(function=client.job(step), queue=QUEUE, share_output=True, **settings)
 
     return {
         "step": defined(),
-        "build": defined(attempts=1),
+        "build": defined(attempts=1, on_failure="notify"),
         "shard": defined(limit=_LIMITS["shard"], attempts=1),
         "deploy": defined(limit=_LIMITS["deploy"], limit_by="site"),
+        "notify": JobDefinition(function=client.job(notify), queue=QUEUE),
     }
 
 
@@ -95,8 +102,15 @@ async def _submit(client: Client, jobs: list[Any]) -> None:
         group = f"{name} {job['args']['site']}" if name == "deploy" else name
         client.record(Terms, **terms, queue=QUEUE, group=group, limit=_LIMITS.get(name, 0))
     with client.operation("submit"):
+        await checkout_of(client.node.db).update(_setting_hook, max_staleness_s=None)
         await client.node.db.commit(submit=client.rng.sample(jobs, len(jobs)))
         client.stage.pipeline_jobs += [job["id"] for job in jobs]
+
+
+def _setting_hook(view: Any) -> Any:
+    """Without `apply`, so that the limits are still the runners' to introduce."""
+    request = routes.setting_label(view, hooks.hook_key("build"), "notify")
+    return request and replace(request, message=f"{SET_HOOK}build")
 
 
 async def work_on_pipelines(client: Client) -> None:

@@ -276,6 +276,7 @@ class Witness:
                 granted=[name for name, value in leases.items() if value is not None],
                 closed=[name for name, value in leases.items() if value is None],
                 jobs={id: json.loads(value).get("state", "pending") for id, value in jobs.items() if value},
+                hooks={id: json.loads(it)["args"]["id"] for id, it in jobs.items() if it and b'"is_hook"' in it},
             )
             self._stage.events.append(entry)
             if entry.delete and note.message.startswith(EXPIRY):

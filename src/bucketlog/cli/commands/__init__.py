@@ -58,10 +58,13 @@ GROUPS = {
         Command("job show", "jobs.show", "Show a job and its attempts"),
         Command("job logs", "jobs.logs", "Print or follow a job's output"),
         Command("job wait", "jobs.wait", "Wait until a job has ended; exit 0 only if it is done"),
+        Command("job watch", "jobs.watch", "Print jobs as they end"),
         Command("job retry", "jobs.retry", "Make failed, lost or cancelled jobs pending again"),
         Command("job cancel", "jobs.cancel", "End pending or running jobs"),
         Command(
-            "apply", "schedules.apply_all", "Give the store the schedules, limits, queues and expiry in bucketlog.toml"
+            "apply",
+            "schedules.apply_all",
+            "Give the store the schedules, limits, hooks and other settings in bucketlog.toml",
         ),
         Command("job delete", "jobs.delete", "Remove an ended job, with its arguments and output"),
         Command("schedule list", "schedules.list_schedules", "List the store's schedules, with their next slots"),

@@ -8,11 +8,11 @@ from functools import partial
 from bucketlog.api.database import checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
-from bucketlog.cli.events import event_document
+from bucketlog.cli.events import print_feed
 from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, moment, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict
-from bucketlog.history.events import Commit, Difference, Event, LineageChanged, Reverted
+from bucketlog.history.events import Change, Commit, Difference, Reverted
 from bucketlog.history.reading import DroppedHistory, not_made
 
 _TERMINAL_COMMITS = 20
@@ -135,27 +135,9 @@ async def revert(session: Session) -> int:
     Option("--to COMMIT", "end after this commit", type=whole_number),
 )
 async def watch(session: Session) -> None:
-    args, console = session.args, session.console
+    args = session.args
     async with session.open(follow=True) as db:
-        feed = await db.watch(args.prefix, _after(args), through=args.to)
-        printed_through, is_printing = feed.commit, False
-        try:
-            console.note(f"Watching from after commit {feed.commit}.")
-            with console.while_read():
-                async for event in feed:
-                    is_printing = True
-                    if console.is_json:
-                        console.documents([event_document(event, feed)])
-                    else:
-                        console.lines([_watch_line(event)])
-                    printed_through, is_printing = feed.commit, False
-        except BaseException:
-            if not is_printing:  # the feed goes on past commits to other keys, and history may pass the last event
-                printed_through = feed.commit
-            session.advice = f"The same command with `--after {printed_through}` as its start resumes."
-            raise
-        finally:
-            await feed.aclose()
+        await print_feed(session, await db.watch(args.prefix, _after(args), through=args.to), _watch_line)
 
 
 def _after(args: Namespace) -> int | None:
@@ -184,9 +166,7 @@ def _compare(difference: Difference) -> Iterator[str]:
         yield f"  + {text.to_json(difference.value).decode()}"
 
 
-def _watch_line(event: Event) -> str:
-    if isinstance(event, LineageChanged):
-        return f"{event.commit}\t{event.cause}\tnew lineage {event.lineage}: records are as at {event.went_back_to}"
+def _watch_line(event: Change) -> str:
     if event.deleted:
         return f"{event.commit}\tdel\t{text.show_key(event.key)}"
     return f"{event.commit}\tput\t{text.show_key(event.key)}\t{text.to_json(event.value).decode()}"

@@ -1,4 +1,4 @@
-"""`job submit`, `list`, `show`, `logs`, `wait`, `retry`, `cancel` and `delete`."""
+"""`job submit`, `list`, `show`, `logs`, `wait`, `watch`, `retry`, `cancel` and `delete`."""
 
 import os
 from collections.abc import Awaitable, Callable, Iterator
@@ -9,6 +9,7 @@ from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.cli import text
 from bucketlog.cli.console import STDERR, STDOUT
+from bucketlog.cli.events import print_feed
 from bucketlog.cli.options import DRY_RUN, YES, Option, dated, moment, seconds, takes, whole_number
 from bucketlog.cli.session import TIMED_OUT, Session
 from bucketlog.errors import InvalidInput
@@ -136,6 +137,20 @@ async def wait(session: Session) -> int:
         message = f"Job {job.id} is still {job.state} after {text.duration(session.args.wait)}."
         return session.console.error("TimedOut", message, TIMED_OUT, id=job.id)
     return 0 if job.state == "done" else 1
+
+
+@takes(
+    Option("--state STATES", "only those that end as one of these, such as failed,lost"),
+    _NAME,
+    _ID_PREFIX,
+    Option("--after COMMIT", "resume: start with the commit after this one", type=whole_number),
+    example="bucketlog job watch --state failed,lost",
+)
+async def watch(session: Session) -> None:
+    args = session.args
+    async with session.open(follow=True) as db:
+        feed = await db.jobs.watch(args.state, args.name, id_prefix=args.id_prefix, after=args.after)
+        await print_feed(session, feed, lambda job: f"{job.commit}\t{job.state}\t{job.id}\t{job.name}")
 
 
 @takes(*_WHICH_JOBS, _RUNNER, example="bucketlog job retry --name test --since 2h")

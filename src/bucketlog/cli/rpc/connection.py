@@ -238,10 +238,11 @@ class Connection:
             self.running -= 1
             self.progress += 1
 
-    async def _send_events(self, id: object, feed: AsyncWatch) -> None:
+    async def _send_events(self, id: object, feed: AsyncWatch[Any]) -> None:
         sent = 0
         async for event in feed:
-            self._send(messages.notification("watch", {"id": id, **event_document(event, feed)}))
+            fields = {"job" if name == "id" else name: it for name, it in event_document(event, feed).items()}
+            self._send(messages.notification("watch", {"id": id, **fields}))
             await self._room_to_send()
             if (sent := sent + 1) % _EVENTS_BETWEEN_PAUSES == 0:
                 await asyncio.sleep(0)

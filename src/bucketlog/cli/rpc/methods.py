@@ -21,7 +21,17 @@ from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
 _ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
-_READS_OF_THE_COPY: Final = {"get", "get_many", "scan", "ls", "watch", "jobs.list", "jobs.show", *_ALWAYS_CURRENT}
+_READS_OF_THE_COPY: Final = {
+    "get",
+    "get_many",
+    "scan",
+    "ls",
+    "watch",
+    "jobs.list",
+    "jobs.show",
+    "jobs.watch",
+    *_ALWAYS_CURRENT,
+}
 _IN_LINE: Final = {"put", "patch", "add", "delete", "delete_prefix", "commit"}  # any other write waits for their ends
 _PLACES: Final = "at", "after"  # the parameters that turn such a read to the log
 _SPANS: Final = "delay", "ttl", "wait", "timeout", "max_staleness"
@@ -244,6 +254,7 @@ METHODS: Final = {
     **_of_ledger(Kind.READ, "list", "show"),
     "jobs.logs": Method(Kind.READ, lambda jobs, id: jobs.logs(id), "db.jobs"),
     **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "retry_many", "delete"),
+    **_of_ledger(Kind.WAIT, "watch"),
     "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
     **_of_runners(Kind.READ, "aside"),
     **_of_runners(Kind.WRITE, "list", "drain", "reload", "pause", "resume"),

@@ -96,6 +96,10 @@ class HoldsEdit:
     def find(self, id: str) -> JobRecord | None:
         return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
 
+    def read(self, key: bytes) -> Entry | None:
+        """A setting that the commit depends on."""
+        return self._get(key)
+
     def rely_on(self, id: str) -> None:
         """The ledger must still hold the job that now has that id, in whatever state."""
         if found := self._view.get(key := keys.job_key(id)):
@@ -485,7 +489,7 @@ def released_by(completion: Request) -> Iterator[tuple[bytes, JobEntry]]:
     for key, value in written.items():
         if value and key.startswith(keys.WAITING) and keys.running_key(other := keys.waiting_id(key)) not in written:
             job = ledger.decode(written[keys.job_key(other)] or b"", JobRecord)
-            if job.due_at is None and not job.failed_on:
+            if job.due_at is None and not (job.failed_on or job.is_hook):  # this runner may be at fault
                 yield key, JobEntry(other, job, 0)
 
 

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 from bucketlog.bucket.timekeeping import MARGIN_S
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, InvalidInput
 from bucketlog.jobs.ledger import keys, states
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.states import MOVES, STORED_AS, Move, Stage
-from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, Attempt, Job, JobState, Outcome, When
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, MAX_ARGS_BYTES, Attempt, Job, JobState, Outcome, When
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import records
-from bucketlog.protocol.documents import decode_value, require_commit_size
+from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
 from bucketlog.protocol.proposals import TERMS, Expectation, Request
 from bucketlog.protocol.records import Writes
 
@@ -27,7 +27,7 @@ T = TypeVar("T")
 
 DAY_S: Final = 86_400.0
 _AVOIDED_RUNNERS: Final = 5
-_SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by"
+_SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by", "is_hook"
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):
@@ -55,6 +55,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     keep_days: float = DEFAULT_KEEP_DAYS  # that `keep_until` was worked out from
     submitted_by: str | None = None
     cancelled_by: str | None = None
+    is_hook: bool = False
 
     @property
     def lane(self) -> keys.Lane:
@@ -211,6 +212,16 @@ def encode(value: object) -> bytes:
     return msgspec.json.encode(value)
 
 
+def encode_args(args: object) -> msgspec.Raw:
+    encoded = encode_value(args, "args")
+    if len(encoded) > MAX_ARGS_BYTES:
+        raise InvalidInput(
+            f"A job's arguments have {len(encoded):,} bytes; the limit is {MAX_ARGS_BYTES:,}. "
+            "Put them in a record, and pass its key."
+        )
+    return msgspec.Raw(encoded)
+
+
 def decode(value: bytes, shape: type[T]) -> T:
     try:
         return msgspec.json.decode(value, type=shape)
@@ -261,13 +272,6 @@ def transition(entry: JobEntry, stored: JobRecord, message: str) -> Request:
     elif entry.stored.state == "pending":
         changes[keys.waiting_key(entry.stored.lane, entry.id)] = None
     return Request(writes_of(changes | store(entry.id, stored)), expect=entry.unchanged(), message=message)
-
-
-def taking_back(entry: JobEntry | None, now: float) -> Request:
-    """Settles a claim whose grant has closed, or closes with this commit."""
-    if entry is None or entry.claim is None:
-        return Request()
-    return transition(entry, replace(entry, grant=None).settled(now), f"job {entry.id}: its lease ended")
 
 
 def writes_of(changes: Mapping[bytes, bytes | None]) -> Writes:

@@ -107,7 +107,8 @@ def submissions(changes: Changes) -> Iterator[JobEntry]:
     for key, value, commit in rows():
         if value and key.startswith(keys.JOB) and (keys.unmet_key(_id(key)), commit) not in deleted:
             job = ledger.decode(value, JobRecord)
-            if job.stage() in (Stage.PENDING, Stage.SKIPPED) and not job.attempts and job.ready_at is None:
+            is_new = job.stage() in (Stage.PENDING, Stage.SKIPPED) and not job.attempts and job.ready_at is None
+            if is_new and not job.is_hook:  # a failure stands, whatever becomes of the records that it saved
                 yield JobEntry(_id(key), job, commit)
 
 

@@ -15,7 +15,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import Conflict, Error, OutcomeUnknown, Unfinished
-from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger import hooks, keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.listing import entries, last_active_at, require_state, submissions
@@ -78,6 +78,8 @@ def retry(edit: HoldsEdit, entry: JobEntry, now: float) -> Request | None:
         return None
     is_delay_kept = entry.settled(now).state != "pending" and (stored.due_at or 0) > edit.time_reached - MARGIN_S
     edit.revive(entry.id, stored, stored.due_at if is_delay_kept else None)
+    if entry.claim:  # it is lost, and no runner has stored that yet
+        hooks.submit_hook(edit, entry, entry.settled(now))
     return Request(message=f"retry job {entry.id}")
 
 

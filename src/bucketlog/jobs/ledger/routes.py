@@ -33,7 +33,11 @@ def speaks_for(queue: str, served: Collection[str]) -> bool:
 
 
 def setting(state: State, name: str, queue: str | None) -> Request | None:
-    if decode(stored := state.get(key := route_key(name))) == queue:
+    return setting_label(state, route_key(name), queue)
+
+
+def setting_label(state: State, key: bytes, label: str | None) -> Request | None:
+    if decode(stored := state.get(key)) == label:
         return None
-    value = None if queue is None else ledger.encode(queue)
+    value = None if label is None else ledger.encode(label)
     return Request(ledger.writes_of({key: value}), expect=[(key, stored[1] if stored else 0)])

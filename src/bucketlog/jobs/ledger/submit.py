@@ -14,9 +14,8 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention, limit_of
-from bucketlog.jobs.ledger.ledger import JobRecord
+from bucketlog.jobs.ledger.ledger import JobRecord, encode_args
 from bucketlog.jobs.model import (
-    MAX_ARGS_BYTES,
     MAX_DEPENDENCIES,
     MAX_PRIORITY,
     MAX_WAIT_S,
@@ -29,7 +28,7 @@ from bucketlog.jobs.model import (
 )
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.retention import dated_rounds
-from bucketlog.protocol.documents import decode_value, encode_value, require_commit_size
+from bucketlog.protocol.documents import decode_value, require_commit_size
 from bucketlog.protocol.proposals import Request
 
 T = TypeVar("T")
@@ -193,16 +192,6 @@ async def save_with(checkout: Checkout, request: Request, jobs: NewJobs, save: C
             tried, addition = addition, await _read_addition(checkout, jobs)
             if conflict.ends_call or (addition.expect == tried.expect and not is_contention(conflict, request)):
                 raise
-
-
-def encode_args(args: object) -> msgspec.Raw:
-    encoded = encode_value(args, "args")
-    if len(encoded) > MAX_ARGS_BYTES:
-        raise InvalidInput(
-            f"A job's arguments have {len(encoded):,} bytes; the limit is {MAX_ARGS_BYTES:,}. "
-            "Put them in a record, and pass its key."
-        )
-    return msgspec.Raw(encoded)
 
 
 async def _read_addition(checkout: Checkout, jobs: NewJobs) -> Request:

@@ -6,7 +6,7 @@ Any runner may do any of them, since each commit has preconditions. They take tu
 import math
 from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import suppress
-from itertools import accumulate, islice
+from itertools import islice
 from typing import Any, Final
 
 from msgspec import Struct
@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Error
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import keys, ledger, pruning
-from bucketlog.jobs.ledger.holds import MOST_FURTHER_BYTES, HoldsEdit
+from bucketlog.jobs.ledger import hooks, keys, ledger, pruning
+from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.output import output
 from bucketlog.jobs.runner.board import Board
@@ -118,10 +118,12 @@ class Chores:
 
     async def requeue_orphans(self) -> None:
         ids, now = list(islice(self._board.orphans, _BATCH_JOBS)), self._checkout.clock.latest()
-        entries = await self._checkout.read(lambda view: list(ledger.load_all(view, ids)), None)
-        if requests := [ledger.taking_back(job, now) for job in entries if job.claim and not job.is_held]:
-            fitting = sum(size <= MOST_FURTHER_BYTES for size in accumulate(each.writes.size() for each in requests))
-            await self._checkout.commit(ledger.joined(*requests[: max(fitting, 1)]))
+
+        def settling(view: LocalView) -> Request:
+            return hooks.taking_back(view, (job for job in ledger.load_all(view, ids) if not job.is_held), now)
+
+        if (request := await self._checkout.read(settling, None)).writes.keys:
+            await self._checkout.commit(request)
 
     async def undo_holds(self) -> None:
         """Those that no completion undid: a takeover or a rewind ended the job, or two commits crossed."""

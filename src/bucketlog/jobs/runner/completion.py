@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
-from bucketlog.jobs.ledger import ledger, submit
+from bucketlog.jobs.ledger import hooks, ledger, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
@@ -67,11 +67,12 @@ def consequences(
     may_have_ties: bool = True,
     admits: bool = True,
 ) -> Request:
-    """The writes that submit a result's jobs, and tell the jobs which wait for this one that it is now `stored`."""
+    """The writes that submit a result's jobs and any hook, and tell those which wait that this is now `stored`."""
     edit = HoldsEdit(view, checkout.clock.latest())
     edit.assume(entry.id, ledger.transition(entry, stored, ""), may_have_ties)
     jobs = {id: replace(job, submitted_by=stored.submitted_by) for id, job in jobs.items()}
     submit.add_to(edit, view, submit.dated_by_runner(checkout, jobs))
+    hooks.submit_hook(edit, entry, stored)
     request = edit.request(admits=admits)
     require_commit_size(len(request.writes.keys), request.writes.size())
     return request

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, Error, InvalidInput
-from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger import hooks, keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry
 from bucketlog.jobs.ledger.stragglers import StragglerMark
@@ -42,7 +42,7 @@ async def time_out(checkout: Checkout, call: Call, mark: StragglerMark, ttl_s: f
             error = f"It ran past its timeout of {call.timeout_s:g} s, and its runner is blocked."
             attempt = claim.attempt("timeout", clock.job_time(), error=error)
         stored = record_after(checkout, entry.stored, claim, attempt, call.retry_delay_s)
-        return closing(grant, ledger.transition(entry, stored, f"job {id}: {attempt.outcome}"))
+        return closing(grant, hooks.ending(view, [(entry, stored, f"job {id}: {attempt.outcome}")], clock.latest()))
 
     def counting(view: LocalView) -> Request | None:
         """Its permit was taken back if its mark was gone for a while."""

@@ -27,7 +27,7 @@ from bucketlog.errors import (
 )
 from bucketlog.jobs import steering
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import holds, keys, ledger, limits, routes
+from bucketlog.jobs.ledger import holds, hooks, keys, ledger, limits, routes
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.stragglers import is_marked
 from bucketlog.jobs.model import (
@@ -133,7 +133,7 @@ async def work(
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES)) if grant.name.startswith(JOB_LEASES) else None
         if entry and entry.claim and sweeper.was_unused(grant):
             return ledger.transition(entry, entry.stored, f"job {entry.id}: not started")
-        return ledger.taking_back(entry, checkout.clock.latest())
+        return hooks.taking_back(view, [entry], checkout.clock.latest())
 
     def is_wanted(view: LocalView, grant: Grant) -> bool:
         entry = ledger.load(view, grant.name.removeprefix(JOB_LEASES))

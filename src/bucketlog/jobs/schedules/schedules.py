@@ -41,7 +41,7 @@ class ScheduleTerms(Struct, frozen=True, omit_defaults=True):
     def of(cls, job: JobDefinition) -> "ScheduleTerms | None":
         if job.schedule is None:
             return None
-        return cls(job.schedule, cron.zone_name(job.timezone), job.missed, submit.encode_args(job.args), job.overlap)
+        return cls(job.schedule, cron.zone_name(job.timezone), job.missed, ledger.encode_args(job.args), job.overlap)
 
     @property
     def depends_on_zone_data(self) -> bool:
