@@ -200,3 +200,14 @@ def test_a_failure_is_announced_and_watched(cli, teammate):
         watcher.terminate()
     assert next(feed).args == json.loads((cli.folder / "heard").read_text())
     cli("job", "watch", "--state", "running", code=2)
+
+
+def test_a_pipeline_is_waited_for_and_its_commands_commits_name_their_job(cli, teammate):
+    define(cli.folder, command=[*COMMAND, "put", "key", "1", "-m", "why"])
+    cli("job", "wait", "--id-prefix", "ci/", code=3)
+    cli("job", "wait", code=2)
+    teammate.jobs.submit("deploy", "ci/a", delay="0s")
+    cli("job", "wait", "--id-prefix", "ci/", "-w", "0", code=11)
+    cli("work", "--until-idle")
+    assert cli.json("job", "wait", "--id-prefix", "ci/")["state"] == "done"
+    assert "(job ci/a)  why" in cli("log").out

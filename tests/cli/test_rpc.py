@@ -163,7 +163,8 @@ async def test_no_wrong_type_of_parameter_is_taken_for_a_bug(client, node, other
     for name, method in METHODS.items():
         for parameter in method._names:
             for wrong in None, True, -1, 1.5, "x", [[]], {"a": {}}:
-                params = {needed: fitting.get(needed, 0) for needed in method._required} | {parameter: wrong}
+                params = {needed: fitting.get(needed, 0) for needed in method._required}
+                params |= ({"timeout": 0} if name == "jobs.wait_many" else {}) | {parameter: wrong}
                 (client := Client(node)).send(name, **params)
                 assert (await client.lines.get()).get("error", {}).get("code") != -32603, (name, params)
                 client.input.feed_eof()
@@ -534,3 +535,13 @@ async def test_jobs_can_be_watched(client, node, other):
     event = (await client.lines.get())["params"]
     assert event.items() >= {"event": "job", "state": "cancelled", "ends_commit": True}.items()
     assert (event["id"], event["job"]) == (1, "a")
+
+
+@with_a_client
+async def test_a_pipeline_can_be_replaced_and_waited_for(client, node, other):
+    await client.call("jobs.submit", name="job", id="old/a", group="pr")
+    assert [it["state"] for it in await client.call("jobs.wait_many", id_prefix="old/", timeout="1s")] == ["pending"]
+    waiting = client.send("jobs.wait_many", id_prefix="old/")
+    client.send("commit", submit=[{"name": "job", "id": "new/a", "group": "pr", "supersede": True}])
+    replies = {it["id"]: it["result"] for it in (await client.lines.get(), await client.lines.get())}
+    assert [it["superseded_by"] for it in replies[waiting]] == ["new/a"]

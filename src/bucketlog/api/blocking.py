@@ -175,6 +175,7 @@ class JobLedger(_Blocking):
     list = _blocking(AsyncJobLedger.list)
     show = _blocking(AsyncJobLedger.show)
     wait = _blocking(AsyncJobLedger.wait)
+    wait_many = _blocking(AsyncJobLedger.wait_many)
     cancel = _blocking(AsyncJobLedger.cancel)
     retry = _blocking(AsyncJobLedger.retry)
     delete = _blocking(AsyncJobLedger.delete)

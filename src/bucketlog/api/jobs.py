@@ -49,10 +49,13 @@ class AsyncJobLedger:
         delay: float = 0,
         after: Iterable[str] = (),
         when: When = "done",
+        group: str | None = None,
+        supersede: bool = False,
     ) -> Job:
         """The same id is the same job: if the ledger holds it, this returns it and writes nothing.
 
         It waits until the jobs in `after` are done, and is cancelled if one ends otherwise; or `when` they have ended.
+        With `supersede`, the same commit cancels the earlier jobs of its `group`.
         """
         from msgspec.structs import replace
 
@@ -62,7 +65,8 @@ class AsyncJobLedger:
 
         checkout = self._database._checkout
         wanted: Submission = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority}
-        jobs = submissions.prepare(checkout, [wanted | {"delay": delay, "after": after, "when": when}])
+        wanted |= {"delay": delay, "after": after, "when": when, "group": group, "supersede": supersede}
+        jobs = submissions.prepare(checkout, [wanted])
         [id] = jobs
         place = checkout.hold_line(Holds.UNTIL_COMMIT, stands_at=keys.job_key(id))
         await checkout.settle_abandoned_writes()
@@ -86,7 +90,7 @@ class AsyncJobLedger:
             return replace(entry.show(checkout.clock.time()), queue=route, created=True)
         # It may be pruned between the two reads.
         return await self._load(id, max_staleness=None) or await self.submit(
-            name, id, args, queue=queue, priority=priority, delay=delay, after=jobs[id].after, when=when
+            **wanted | {"id": id, "after": jobs[id].after}
         )
 
     async def list(
@@ -192,6 +196,24 @@ class AsyncJobLedger:
         async with checkout.keeping_to(timeout):
             job = await self._wait_until(id, lambda job: job.has_ended, left_s)
         return await self._in_full(job)
+
+    async def wait_many(self, id_prefix: str, timeout: float | None = None) -> builtins.list[Job]:
+        """The jobs whose ids start with that, once they have all ended, or as they stand after the timeout."""
+        from bucketlog.jobs import model
+
+        checkout = self._database._checkout
+        model.require_label(id_prefix, "job id's prefix", model.MAX_ID_BYTES)
+        if timeout is not None:
+            model.require_number(timeout, "timeout", 0, model.MAX_WAIT_S)
+        left_s = checkout.env.wait(model.MAX_WAIT_S if timeout is None else timeout)
+        async with checkout.keeping_to(timeout):
+            await checkout.sync()
+            while True:
+                jobs = await self.list(id_prefix=id_prefix)
+                if not ((unended := [job.id for job in jobs if not job.has_ended]) and left_s()):
+                    return jobs
+                # Any order of ends then takes few listings.
+                await self._wait_until(checkout.env.random.choice(unended), lambda job: job.has_ended, left_s)
 
     async def cancel(self, id: str) -> Job | None:
         """End a pending or running job. Nothing that it writes from now on is saved, and its runner stops it."""

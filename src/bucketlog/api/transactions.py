@@ -129,12 +129,15 @@ class Transaction:
         delay: float = 0,
         after: Iterable[str] = (),
         when: "When" = "done",
+        group: str | None = None,
+        supersede: bool = False,
     ) -> str:
         """Submit a job with this transaction's commit, and give its id. The options are those of `jobs.submit`."""
         from bucketlog.jobs.ledger.submit import add_submission
 
         job = {"name": name, "id": id, "args": args, "queue": queue, "priority": priority, "delay": delay}
-        return add_submission(self._checkout, self._jobs, job | {"after": after, "when": when})
+        job |= {"after": after, "when": when, "group": group, "supersede": supersede}
+        return add_submission(self._checkout, self._jobs, job)
 
     def _write(self, key: bytes, value: bytes | None) -> None:
         self._writes[key] = value

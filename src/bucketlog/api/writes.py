@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.handles import Handle, tracked
 from bucketlog.api.ordering import ordered_as
@@ -23,7 +25,8 @@ from bucketlog.checkout import (
     one_timeout,
 )
 from bucketlog.errors import Error, InvalidInput
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.history.messages import naming_job
+from bucketlog.leases.fences import ambient_fences, job_among
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.proposals import Request, parse_id
 
@@ -154,7 +157,9 @@ class AsyncWrites:
         return ambient_fences(self._checkout)
 
     async def _save(self, request: Request) -> Saved:
-        return Saved.of(await self._checkout.commit(request, self._fences()), bool(request.prefixes))
+        if id := job_among(fences := self._fences()):
+            request = replace(request, message=naming_job(request.message, id))
+        return Saved.of(await self._checkout.commit(request, fences), bool(request.prefixes))
 
 
 class AsyncWriteHandle(Handle):

@@ -18,6 +18,7 @@ from bucketlog.history.erasures import ERASED_KEY
 from bucketlog.history.events import Change, Commit
 from bucketlog.history.feed import decoded
 from bucketlog.history.later_writes import REVERTS
+from bucketlog.history.messages import message_and_job
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.history.second_passes import SECOND_PASSES
 from bucketlog.history.setting import HISTORY_KEY
@@ -159,8 +160,11 @@ class CommitLog(reading.Resumable[list[Commit]]):
             is_setting = note.message and (all(map(_is_setting, own.keys)) or RULES_KEY in own.keys)
             is_for_users = max(own.keys, default=b"") < SYSTEM or is_setting
             if count or (not wanted.is_narrow and (query.system or is_for_users)):
-                about = number, lineage, frame.time, note.author, note.message
-                commits.append(Commit(*about, "commit", users, system, is_partial=outline is not None, count=count))
+                message, job = message_and_job(note.message)
+                about = number, lineage, frame.time, note.author, message
+                commits.append(
+                    Commit(*about, "commit", users, system, is_partial=outline is not None, count=count, job=job)
+                )
         return commits
 
     async def _reset(self, frame: Frame, number: int, note: Note) -> Commit | None:

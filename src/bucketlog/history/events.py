@@ -41,6 +41,7 @@ class Commit(Struct, frozen=True):
     went_back_to: int | None = None
     is_partial: bool = False  # only its first keys are listed, and unless it is an import, without values
     count: int | None = None  # of the users' records that it changed; None for a reset that is not listed whole
+    job: str | None = None  # the id of the job that made it, as its result or while it ran
 
 
 class Difference(Struct, frozen=True, gc=False):

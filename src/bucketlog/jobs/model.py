@@ -64,6 +64,8 @@ class Job(Struct, frozen=True):
     submitted_by: str | None = None  # an author. None for a schedule's job, and for one from before 0.5.0
     cancelled_by: str | None = None  # None if a dependency or a rewind cancelled it
     is_hook: bool = False  # another job's `on_failure` submitted it
+    group: str | None = None
+    superseded_by: str | None = None  # the job of its group whose submission cancelled it
 
     def ran_on(self, runner: str) -> bool:
         """Whether the runner or machine of that name made one of its attempts."""
@@ -84,6 +86,8 @@ class Submission(TypedDict):
     delay: NotRequired[float]
     after: NotRequired[Iterable[str]]
     when: NotRequired[When]
+    group: NotRequired[str | None]
+    supersede: NotRequired[bool]
 
 
 class RunningJob(Struct, frozen=True, dict=True):

@@ -6,7 +6,7 @@ refused for good once one is lost. Labels only narrow that, so work that lacks o
 """
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import lru_cache
 from itertools import repeat
@@ -36,7 +36,7 @@ from bucketlog.leases.blocks import (
     resume_after_exec,
     without_opted_out,
 )
-from bucketlog.leases.grants import describe, lease_key
+from bucketlog.leases.grants import JOB_LEASES, describe, lease_key
 from bucketlog.leases.holders_above import (
     HOLDERS_VARIABLE,
     HoldersFence,
@@ -53,6 +53,7 @@ from bucketlog.leases.parents import FENCES_VARIABLE, InheritedFence, ParentLeas
 from bucketlog.leases.releases import ReleaseWait
 from bucketlog.local.descriptors import raise_if_shortage
 
+_JOB_GRANTS = lease_key(JOB_LEASES)
 _ADVICE = "If this write is no part of that work, make it under a lease or in `db.unfenced()`."
 
 
@@ -286,6 +287,18 @@ def ambient_fences(checkout: Checkout) -> list[Fence]:
 def _files_of_holders(folder: Path, *variables: str | None) -> tuple[str, ...] | None:
     """Most processes have nothing to do with leases, and need only see that none of these has appeared."""
     return None if inherited_leases(leases_folder_in(folder)) else possible_files()
+
+
+def job_among(fences: Sequence[Fence]) -> str | None:
+    """The id of the innermost job whose work a write under these is known to be."""
+    jobs = [it for it in fences if it.key.startswith(_JOB_GRANTS) and _is_certain(it)]
+    return max(jobs, key=lambda it: it.generation).key.removeprefix(_JOB_GRANTS).decode() if jobs else None
+
+
+def _is_certain(fence: Fence) -> bool:
+    if isinstance(fence, _Borrowed):
+        return fence._is_certain
+    return fence.parent.is_certain if isinstance(fence, InheritedFence) else not isinstance(fence, HoldersFence)
 
 
 def require_not_under(fences: list[Fence], name: str) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from unittest import mock
 
+from bucketlog.history.messages import message_and_job
 from bucketlog.writer.pending import Write
 from bucketlog_lab.checker.events import Offered
 from bucketlog_lab.checker.recorder import Sink
@@ -15,7 +16,7 @@ def recording_offers(sink: Sink, now: Callable[[], float]) -> Iterator[None]:
 
     def note_sent(write: Write, through: int) -> Callable[[], None]:
         if write.request and write.fences and write.is_large:
-            sink(Offered(at=now(), id=write.request.message))
+            sink(Offered(at=now(), id=message_and_job(write.request.message)[0]))
         return real(write, through)
 
     with mock.patch.object(Write, "note_sent", note_sent):

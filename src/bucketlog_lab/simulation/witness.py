@@ -8,6 +8,7 @@ import json
 from collections import defaultdict
 from functools import partial
 
+from bucketlog.history.messages import message_and_job
 from bucketlog.jobs.ledger import ledger
 from bucketlog.jobs.ledger.keys import JOB
 from bucketlog.jobs.output.output import prefix_of
@@ -269,7 +270,7 @@ class Witness:
                 at=true_time(),
                 commit=commit,
                 lineage=frame.lineage.hex(),
-                message=note.message,
+                message=message_and_job(note.message)[0],
                 author=note.author,
                 put={key: json.loads(value) for key, value in records.items() if value is not None},
                 delete=[key for key, value in records.items() if value is None],

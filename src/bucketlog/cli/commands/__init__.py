@@ -57,7 +57,7 @@ GROUPS = {
         Command("job list", "jobs.list_jobs", "List jobs, oldest first"),
         Command("job show", "jobs.show", "Show a job and its attempts"),
         Command("job logs", "jobs.logs", "Print or follow a job's output"),
-        Command("job wait", "jobs.wait", "Wait until a job has ended; exit 0 only if it is done"),
+        Command("job wait", "jobs.wait", "Wait until jobs have ended; exit 0 only if they are done"),
         Command("job watch", "jobs.watch", "Print jobs as they end"),
         Command("job retry", "jobs.retry", "Make failed, lost or cancelled jobs pending again"),
         Command("job cancel", "jobs.cancel", "End pending or running jobs"),

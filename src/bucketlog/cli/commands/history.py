@@ -173,7 +173,8 @@ def _watch_line(event: Change) -> str:
 
 
 def _heading(commit: Commit) -> Iterator[str]:
-    yield f"commit {commit.commit}  {text.moment(commit.time)}  {commit.author}  {commit.message}".rstrip()
+    maker = commit.author + f" (job {commit.job})" * bool(commit.job)
+    yield f"commit {commit.commit}  {text.moment(commit.time)}  {maker}  {commit.message}".rstrip()
     if commit.went_back_to is not None:
         yield f"    {commit.kind} to commit {commit.went_back_to}, starting lineage {commit.lineage}"
     elif commit.kind != "commit":

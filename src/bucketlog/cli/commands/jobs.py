@@ -35,6 +35,8 @@ _WHICH_JOBS = Option("[ID]", "the job's id; or give filters"), _STATE, _NAME, _I
     Option("--delay SECONDS", "do not start it sooner", type=seconds, default=0),
     Option("--after ID", "wait for this job; may be repeated", action="append", default=[]),
     Option("--when done|ended", "how those must end; done", choices=["done", "ended"], default="done"),
+    Option("--group GROUP", "such as a pull request, whose later jobs may replace this one"),
+    Option("--supersede", "cancel the group's earlier jobs, in the same commit"),
     example="""bucketlog job submit reindex --id reindex-2027-01 --args '{"shard": 3}'""",
 )
 async def submit(session: Session) -> None:
@@ -50,6 +52,8 @@ async def submit(session: Session) -> None:
             delay=args.delay,
             after=args.after,
             when=args.when,
+            group=args.group,
+            supersede=args.supersede,
         )
         session.console.done(job, job.id, even_if_quiet=True)
         news = f"Submitted in commit {job.commit}." if job.created else f"It was submitted before, and is {job.state}."
@@ -127,8 +131,16 @@ async def logs(session: Session) -> int:
     return 0
 
 
-@takes(_JOB_ID, Option("-w --wait SECONDS", "exit 11 if it has not ended after this long", type=seconds))
+@takes(
+    Option("[ID]", "the job's id; or give --id-prefix"),
+    Option("--id-prefix PREFIX", "wait for all the jobs whose ids start with this"),
+    Option("-w --wait SECONDS", "exit 11 if it has not ended after this long", type=seconds),
+)
 async def wait(session: Session) -> int:
+    if (session.args.id is None) == (session.args.id_prefix is None):
+        raise InvalidInput("Give either a job's id or --id-prefix.")
+    if session.args.id is None:
+        return await _wait_for_many(session)
     async with session.open(follow=True, max_staleness=5.0) as db:
         if (job := await db.jobs.wait(session.args.id, session.args.wait)) is None:
             return _absent(session, db)
@@ -137,6 +149,20 @@ async def wait(session: Session) -> int:
         message = f"Job {job.id} is still {job.state} after {text.duration(session.args.wait)}."
         return session.console.error("TimedOut", message, TIMED_OUT, id=job.id)
     return 0 if job.state == "done" else 1
+
+
+async def _wait_for_many(session: Session) -> int:
+    prefix, wait_s = session.args.id_prefix, session.args.wait
+    async with session.open(follow=True, max_staleness=5.0) as db:
+        if not (jobs := await db.jobs.wait_many(prefix, wait_s)):
+            message = f"No job's id starts with {prefix!r} at commit {db.position.commit}."
+            return session.absent(message, db.position, id_prefix=prefix)
+        for job in jobs:
+            session.console.done(job, f"Job {job.id} is {job.state}.")
+    if left := sum(not job.has_ended for job in jobs):
+        message = f"{left:,} of {text.counted(len(jobs), 'job')} had not ended after {text.duration(wait_s)}."
+        return session.console.error("TimedOut", message, TIMED_OUT, id_prefix=prefix)
+    return 0 if all(job.state == "done" for job in jobs) else 1
 
 
 @takes(
@@ -225,10 +251,12 @@ def _describe(job: Job) -> Iterator[str]:
         if job.after
         else None,
         "args": None if job.args is None else text.to_json(job.args).decode(),
+        "group": job.group,
         "queue": job.queue,
         "priority": job.priority,
         "submitted": text.moment(job.submitted_at) + f" by {job.submitted_by}" * bool(job.submitted_by),
         "cancelled": job.cancelled_by and f"by {job.cancelled_by}",
+        "superseded": job.superseded_by and f"by {job.superseded_by}",
         "due": job.due_at and text.moment(job.due_at),
         "commit": job.commit,
     }

@@ -20,7 +20,7 @@ from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_lis
 from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
-_ALWAYS_CURRENT: Final = {"sync", "jobs.wait"}
+_ALWAYS_CURRENT: Final = {"sync", "jobs.wait", "jobs.wait_many"}
 _READS_OF_THE_COPY: Final = {
     "get",
     "get_many",
@@ -226,6 +226,16 @@ async def _wait_for_job(client: Client, id: str, timeout: float | None = None) -
     return await client.usual_db.jobs.wait(id, timeout)
 
 
+async def _wait_for_jobs(client: Client, id_prefix: str, timeout: float | None = None) -> object:
+    if timeout is not None:
+        require_number(timeout, "timeout", 0, MAX_WAIT_S)
+    jobs = await client.db.jobs.list(id_prefix=id_prefix)
+    if not all(job.has_ended for job in jobs):
+        client.end_turn()
+        jobs = await client.usual_db.jobs.wait_many(id_prefix, timeout)
+    return await bounded_list(jobs)
+
+
 def _of_database(kind: Kind, *names: str, is_fenceable: bool = False) -> dict[str, Method]:
     return {name: Method(kind, getattr(AsyncDatabase, name), is_fenceable=is_fenceable) for name in names}
 
@@ -256,6 +266,7 @@ METHODS: Final = {
     **_of_ledger(Kind.WRITE, "submit", "cancel", "retry", "retry_many", "delete"),
     **_of_ledger(Kind.WAIT, "watch"),
     "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
+    "jobs.wait_many": Method(Kind.WAIT, _wait_for_jobs, None),
     **_of_runners(Kind.READ, "aside"),
     **_of_runners(Kind.WRITE, "list", "drain", "reload", "pause", "resume"),
 }

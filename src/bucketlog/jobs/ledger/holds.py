@@ -63,7 +63,7 @@ class HoldsEdit:
     """
 
     def __init__(self, view: LocalView, now: float, author: str | None = None) -> None:
-        self._view, self._now, self.author = view, now, author
+        self._view, self.now, self.author = view, now, author
         self._assumed: dict[bytes, bytes | None] = {}
         self._changes: dict[bytes, bytes | None] = {}
         self._expect: dict[bytes, int | bytes] = {}
@@ -72,6 +72,7 @@ class HoldsEdit:
         self._at_most: dict[bytes, int] = {}
         self._limits: dict[str, Limit | None] = {}
         self._changed_jobs: deque[str] = deque()
+        self._included: list[Request] = []
         self._stored_bytes = 0
         self._most_changes: float = math.inf
         self._places: dict[str, dict[str, list[bytes]]] = {}  # in the stored lines, by name and id
@@ -83,6 +84,10 @@ class HoldsEdit:
         if may_have_ties:
             self.follow_up(id)
 
+    def include(self, request: Request) -> None:
+        """Makes it part of what `request` gives."""
+        self._included.append(request)
+
     @property
     def is_full(self) -> bool:
         """Whether work that can wait should be left to another commit."""
@@ -91,7 +96,7 @@ class HoldsEdit:
     @property
     def time_reached(self) -> float:
         """`now` may be far too late, but not the log's time as well."""
-        return min(self._now, self._view.position.time)
+        return min(self.now, self._view.position.time)
 
     def find(self, id: str) -> JobRecord | None:
         return (found := self._get(keys.job_key(id))) and ledger.decode(found[0], JobRecord)
@@ -145,7 +150,7 @@ class HoldsEdit:
                 )
             raise Conflict(f"Runners are still releasing the jobs that waited for {id!r}. Try again once they have.")
         self.drop_holds(id, job)
-        self._changes |= dict.fromkeys([keys.job_key(id), keys.running_key(id)])
+        self._changes |= dict.fromkeys([keys.job_key(id), keys.running_key(id), *ledger.membership(id, job)])
 
     def drop_holds(self, id: str, job: JobRecord) -> None:
         """Frees a job that is being cancelled, made due or removed."""
@@ -191,7 +196,7 @@ class HoldsEdit:
         if self.is_full:
             return
         if (job := self.find(id := keys.waiting_id(key))) and job.due_at == due_at and self._delete(key):
-            self._release(id, job.delayed(self._now, left_s) if left_s > 0 else replace(job, due_at=None))
+            self._release(id, job.delayed(self.now, left_s) if left_s > 0 else replace(job, due_at=None))
 
     def recall(self, id: str) -> None:
         """Take a job that waits for a runner through the gates again, since one has shut behind it."""
@@ -248,13 +253,15 @@ class HoldsEdit:
             for numbers in (self._adds, self._at_least, self._at_most)
         )
         expect = list(self._expect.items())
-        return Request(ledger.writes_of(changes), expect, adds=adds, at_least=at_least, at_most=at_most)
+        request = Request(ledger.writes_of(changes), expect, adds=adds, at_least=at_least, at_most=at_most)
+        return ledger.joined(request, *self._included) if self._included else request
 
     def _allow_further_work(self) -> None:
         self._most_changes, self._stored_bytes = len(self._changes) + _MOST_FURTHER_CHANGES, 0
 
     def _store(self, id: str, job: JobRecord) -> None:
         self._changes[keys.job_key(id)] = record = ledger.encode(job)
+        self._changes |= ledger.membership(id, job)
         self._stored_bytes += len(record)
 
     def _move_on(self, id: str, job: JobRecord, sequence: int) -> None:
@@ -279,7 +286,7 @@ class HoldsEdit:
             self._joined.setdefault(gate, []).append(key)
 
     def _release(self, id: str, job: JobRecord) -> None:
-        self._move_on(id, replace(job, ready_at=round(self._now, 3)), len(self._changes))
+        self._move_on(id, replace(job, ready_at=round(self.now, 3)), len(self._changes))
 
     # Dependencies
 
@@ -307,7 +314,7 @@ class HoldsEdit:
 
     def _rely_on(self, id: str, job: JobRecord) -> None:
         if MOVES[job.stage()][Move.RELY] is not job.stage():
-            self._store(id, job.moved(Move.RELY, self._now))
+            self._store(id, job.moved(Move.RELY, self.now))
 
     def _ripe_ties(self, id: str, job: JobRecord | None) -> Iterator[bytes]:
         """Those of a job that has ended which can be undone now. Cancelling a dependent starts no code."""
@@ -355,7 +362,7 @@ class HoldsEdit:
     def _skip(self, id: str, job: JobRecord, reason: str) -> None:
         self.drop_holds(id, job)
         self._set_unmet(id, 0)
-        self._store(id, replace(job.moved(Move.SKIP, self._now), reason=reason))
+        self._store(id, replace(job.moved(Move.SKIP, self.now), reason=reason))
         self._changed_jobs.append(id)
 
     # Limits

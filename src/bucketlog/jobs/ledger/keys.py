@@ -23,6 +23,7 @@ LIMITS: Final = HOLDS + b"limit/"  # + name
 PERMITS: Final = HOLDS + b"permits/"  # + gate, which is a name and a group: how many are out
 LINES: Final = HOLDS + b"line/"  # + gate, NUL, order, NUL, id: a job that waits for a permit
 DELAYS: Final = HOLDS + b"delay/"  # + time, NUL, id: a job that will join a line
+GROUPS: Final = HOLDS + b"group/"  # + group, NUL, id: a job of it that can still run
 ORDERS: Final = HOLDS + b"order/"  # to the runners
 PAUSES: Final = ORDERS + b"pause/"  # + queue
 DRAINS: Final = ORDERS + b"drain/"  # + runner
@@ -108,6 +109,10 @@ def permit_key(id: str) -> bytes:
 
 def unmet_key(id: str) -> bytes:
     return UNMET + id.encode()
+
+
+def member_key(group: str, id: str) -> bytes:
+    return GROUPS + f"{group}\x00{id}".encode()
 
 
 def limit_key(name: str) -> bytes:

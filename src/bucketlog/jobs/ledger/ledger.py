@@ -27,7 +27,7 @@ T = TypeVar("T")
 
 DAY_S: Final = 86_400.0
 _AVOIDED_RUNNERS: Final = 5
-_SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by", "is_hook"
+_SHOWN_AS_STORED: Final = "after", "when", "reason", "submitted_by", "cancelled_by", "is_hook", "group", "superseded_by"
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):
@@ -56,6 +56,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     submitted_by: str | None = None
     cancelled_by: str | None = None
     is_hook: bool = False
+    group: str | None = None
+    supersedes: bool = False  # its submission cancels its group's earlier jobs
+    superseded_by: str | None = None
 
     @property
     def lane(self) -> keys.Lane:
@@ -76,6 +79,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """When a pending job last became ready, or will."""
         times = self.submitted_at, self.due_at, self.ready_at, *(each.ended_at for each in self.attempts)
         return max(filter(None, times))
+
+    def is_member_of(self, group: str | None) -> bool:
+        """Whether it can still run, with no retry by a person."""
+        return self.group == group and self.stage() in (Stage.PENDING, Stage.LOST)
 
     def delayed(self, now: float, delay_s: float) -> "JobRecord":
         return replace(self, delayed_at=round(now, 3), due_at=round(now + delay_s, 3))
@@ -101,7 +108,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
             return job
         if state != "pending":
             return job.ended(state, now, keep_days)
-        job = replace(job, state=state, keep_until=None, cancelled_by=None)
+        job = replace(job, state=state, keep_until=None, cancelled_by=None, superseded_by=None)
         return replace(job, excused=len(job.attempts), spared=0, was_retried=True) if move is Move.RETRY else job
 
     def depends_on(self, index: int, other: "JobRecord") -> bool:
@@ -256,12 +263,19 @@ def entry_of(state: records.State, id: str, stored: JobRecord, version: int) -> 
 
 def store(id: str, stored: JobRecord, sequence: int = 0) -> dict[bytes, bytes | None]:
     """The writes that put an unclaimed job in the ledger. `sequence` orders the jobs of one commit."""
-    changes: dict[bytes, bytes | None] = {keys.job_key(id): encode(stored)}
+    changes = {keys.job_key(id): encode(stored), **membership(id, stored)}
     if stored.state == "pending":
         avoided = [tag for runner in stored.failed_on for tag in keys.tags_of(runner)]
         times = (stored.due_at, stored.delay_began_at) if stored.due_at else (0, 0) if avoided else (0,)
         changes[keys.waiting_key(stored.lane, id)] = encode((*times, *avoided, sequence))
     return changes
+
+
+def membership(id: str, stored: JobRecord) -> dict[bytes, bytes | None]:
+    """It goes with each write of a job's record."""
+    if stored.group is None:
+        return {}
+    return {keys.member_key(stored.group, id): b"null" if stored.is_member_of(stored.group) else None}
 
 
 def transition(entry: JobEntry, stored: JobRecord, message: str) -> Request:

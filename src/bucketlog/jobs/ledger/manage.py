@@ -35,7 +35,9 @@ _BATCH_BYTES: Final = 4 << 20
 JobEdit = Callable[[HoldsEdit, JobEntry, float], Request | None]
 
 
-def cancellation(entry: JobEntry, now: float, by: str | None = None) -> Request | None:
+def cancellation(
+    entry: JobEntry, now: float, by: str | None = None, superseded_by: str | None = None
+) -> Request | None:
     """A running job's grant is written again.
 
     That closes the generation that fences the job's writes. But the grant stays open until its runner has ended the
@@ -43,7 +45,7 @@ def cancellation(entry: JobEntry, now: float, by: str | None = None) -> Request 
     """
     if (stored := entry.moved(Move.CANCEL, now)) == entry.settled(now):
         return None
-    stored = replace(stored, cancelled_by=by)
+    stored = replace(stored, cancelled_by=by, superseded_by=superseded_by)
     request = ledger.transition(entry, stored, f"cancel job {entry.id}")
     if not entry.is_held:
         return request

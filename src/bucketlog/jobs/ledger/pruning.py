@@ -80,6 +80,9 @@ def _expired(view: LocalView, ages: Ages) -> list[Expectation]:
     in_line = {keys.waiting_id(key) for key, _, _ in view.scan(keys.LINES, prefix_end(keys.LINES))}
     found: list[Expectation] = []
     found += [job for job, id in zip(old, ids, strict=True) if not (id in in_line or _is_entangled(view, id))]
+    gone = {key for key, _ in found}
+    members = view.scan(keys.GROUPS, prefix_end(keys.GROUPS))  # a lost job is one to the last
+    found += [(key, version) for key, _, version in members if keys.job_key(keys.waiting_id(key)) in gone]
     counts, *orders = (view.scan(it, prefix_end(it)) for it in (keys.PERMITS, keys.DRAINS, keys.RELOADS))
     found += [(key, version) for key, count, version in counts if count == b"0"]
     ordered = ((key, ledger.decode(at, float), version) for key, at, version in chain(*orders))

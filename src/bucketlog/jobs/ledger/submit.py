@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bucketlog.bucket.timekeeping import MARGIN_S, SETTLE_S, Timekeeper
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict, InvalidInput, Unavailable
-from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.ledger import groups, keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention, limit_of
 from bucketlog.jobs.ledger.ledger import JobRecord, encode_args
 from bucketlog.jobs.model import (
@@ -71,7 +71,7 @@ def adding(view: LocalView, jobs: NewJobs, latest: float) -> Request:
     edit = HoldsEdit(view, latest)
     add_to(edit, view, jobs)
     request = edit.request()
-    require_commit_size(request.key_count() - len(request.expect), request.writes.size())
+    require_commit_size(replace(request, expect=[], ranges=[]).key_count(), request.writes.size())
     return request
 
 
@@ -101,6 +101,7 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 f"There is no job {id!r} to wait for, so nothing was written. It was never submitted, or has been "
                 "pruned. Submit it first, or in the same commit."
             )
+    groups.supersede(edit, view, jobs, sequences)
     for id in [*(id for id in sequences if id not in needs), *filter(needs.__contains__, in_order)]:
         edit.add(id, jobs[id], sequences[id])
 
@@ -115,7 +116,7 @@ async def view_for(checkout: Checkout, jobs: NewJobs, max_staleness_s: float | N
     def unless_in_doubt(view: LocalView) -> LocalView | None:
         ledger.fetch_together(view, _with_dependencies(jobs))
         limits = (limit_of(view, name) for name in {job.name for job in jobs.values()})
-        doubts = (job.after or view.get(keys.job_key(id)) for id, job in jobs.items())
+        doubts = (job.after or job.supersedes or view.get(keys.job_key(id)) for id, job in jobs.items())
         return None if max_staleness_s != 0 and (any(limits) or any(doubts)) else view
 
     return await checkout.read(unless_in_doubt, max_staleness_s) or await checkout.read(lambda view: view, 0)
@@ -207,6 +208,9 @@ def _new_job(submission: Any, clock: Timekeeper, author: str) -> JobRecord:
     require_number(delay := in_units(delay, "delay"), "delay", 0, MAX_WAIT_S)
     if (when := submission.get("when", "done")) not in get_args(When):
         raise InvalidInput(f'`when` must be "done" or "ended", not {when!r}.')
+    group, supersedes = submission.get("group"), submission.get("supersede", False)
+    if not isinstance(supersedes, bool) or (supersedes and group is None):
+        raise InvalidInput("`supersede` is true or false, and needs the `group` whose earlier jobs it is to cancel.")
     job = JobRecord(
         require_label(submission["name"], "job name"),
         round(clock.job_time(), 3),
@@ -216,6 +220,8 @@ def _new_job(submission: Any, clock: Timekeeper, author: str) -> JobRecord:
         after=_dependencies(submission.get("after", ())),
         when=when,
         submitted_by=author,
+        group=None if group is None else require_label(group, "group"),
+        supersedes=supersedes,
     )
     return job.delayed(clock.delays_begin(), _CLOCK_LAG_S + delay) if delay else job
 

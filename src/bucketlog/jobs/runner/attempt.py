@@ -41,7 +41,7 @@ from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import Call, Child
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.cancel_watch import CancelWatch
-from bucketlog.jobs.runner.completion import Result, Verdict, consequences, record_after, short, verdict_on
+from bucketlog.jobs.runner.completion import Result, Verdict, consequences, named, record_after, short, verdict_on
 from bucketlog.jobs.runner.custody import Custody, OwnJob, RunnerFenced
 from bucketlog.jobs.runner.execution import Ending, Executor
 from bucketlog.jobs.runner.matching import Offer
@@ -545,6 +545,7 @@ class LiveAttempt:
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
             may_have_ties, admits = board.may_have_ties(self.id, view), next(plans) == 0
             holds = consequences(self._checkout, view, job.entry, stored, jobs, may_have_ties, admits)
+            saved = named(saved, jobs, self.id, attempt.outcome)
             return stored, ledger.joined(saved, holds, self._tracking(attempt), self._freeing_slot(attempt.outcome))
 
         stored = await custody.close(completion, has_result=result is not None)

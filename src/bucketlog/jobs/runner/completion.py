@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Conflict
+from bucketlog.history.messages import naming_job
 from bucketlog.jobs.ledger import hooks, ledger, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
@@ -76,6 +77,13 @@ def consequences(
     request = edit.request(admits=admits)
     require_commit_size(len(request.writes.keys), request.writes.size())
     return request
+
+
+def named(result: Request, jobs: submit.NewJobs, id: str, outcome: Outcome) -> Request:
+    """A result that changes something names its job in the log, whatever message it has."""
+    if not (result.message or result.changes() or result.prefixes or jobs):
+        return result
+    return replace(result, message=naming_job(result.message or f"job {id}: {outcome}", id))
 
 
 def is_refusal(conflict: Conflict, completion: Request, last_refused: Request | None) -> bool:

@@ -16,7 +16,7 @@ from bucketlog.jobs.ledger.stragglers import StragglerMark
 from bucketlog.jobs.output.result_file import ResultFile
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import Call, Child
-from bucketlog.jobs.runner.completion import Verdict, consequences, is_refusal, record_after, short, verdict_on
+from bucketlog.jobs.runner.completion import Verdict, consequences, is_refusal, named, record_after, short, verdict_on
 from bucketlog.jobs.runner.execution import Ending, take_result
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
@@ -111,6 +111,7 @@ async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: V
         stored = record_after(checkout, entry.stored, claim, attempt, child.retry_delay_s)
         saved, jobs = result or (Request(), {})
         holds = await checkout.read(partial(consequences, checkout, entry=entry, stored=stored, jobs=jobs), None)
+        saved = named(saved, jobs, child.id, outcome)
         request = ledger.joined(saved, holds, ledger.transition(entry, stored, f"job {child.id}: {outcome}"))
         try:
             grants, parents = (child.fences, child.parents) if result else ([], [])
