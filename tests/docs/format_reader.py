@@ -12,7 +12,9 @@ from zstandard import DICT_TYPE_RAWCONTENT, ZstdCompressionDict, ZstdDecompresso
 FRONT, INDEX, SEGMENT, ATTACHMENT, MANIFEST, DIRECTORY = 1, 2, 3, 4, 5, 14
 
 PAGE = Path(__file__).parents[2].joinpath("docs/format.md").read_text(encoding="utf-8")
-WORDS = "".join(map(str.strip, PAGE.split("stands for the byte `FF`:\n\n")[1].split("\n\n")[0].splitlines()))
+WORDS = "".join(map(str.strip, PAGE.split("stands for the byte `FF`:\n\n")[1].split("\n\n")[0].splitlines())).replace(
+    "␀", "\0"
+)
 expand = ZstdDecompressor(ZstdCompressionDict(WORDS.encode().replace(b"|", b"\xff"), DICT_TYPE_RAWCONTENT)).decompress
 
 

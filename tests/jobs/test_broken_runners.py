@@ -109,10 +109,10 @@ async def test_it_tries_one_job_now_and_then_and_comes_back_once_mended(world):
     await submit(db, 80)
     await asyncio.sleep(20)
     before = len(fleet.on("broken"))
-    await asyncio.sleep(130)
+    await asyncio.sleep(190)
     assert before <= 6 and len(fleet.on("broken")) == before + 2
     fleet.broken.clear()
-    await asyncio.sleep(200)
+    await asyncio.sleep(320)
     assert await db.runners.aside() == [] and len(fleet.on("broken")) > before + 10
 
 

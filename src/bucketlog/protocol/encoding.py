@@ -151,6 +151,10 @@ _ROUND_DICTIONARY: Final = (
     b',"queue":"default","priority":0}],"keep_until":,3,7.0,0,"default",0]'
     b"start job : done\xffjobs/wait/\xffjobs/idle/\xffjobs/run/\xffleases/job/\xffjobs/id/"
 )
+# Format 4's. References count back from the end, so rounds of earlier formats read the same with these in front.
+_LATER_WORDS: Final = (
+    b',"priority":0,"is_output_late":false}],"keep_until":,"submitted_by":",0,"default",0,false]: done\0job'
+)
 _MOST_DICTIONARY_BYTES: Final = 8 << 10  # a larger round repeats them itself
 
 
@@ -162,7 +166,7 @@ class _Contexts(threading.local):
         dense = zstandard.ZstdCompressionParameters.from_level(7, source_size=128 << 10, min_match=6)
         self.dense_compressor = zstandard.ZstdCompressor(compression_params=dense)
         self.decompressor = zstandard.ZstdDecompressor()
-        words = zstandard.ZstdCompressionDict(_ROUND_DICTIONARY, zstandard.DICT_TYPE_RAWCONTENT)
+        words = zstandard.ZstdCompressionDict(_LATER_WORDS + _ROUND_DICTIONARY, zstandard.DICT_TYPE_RAWCONTENT)
         self.dictionary_compressor = zstandard.ZstdCompressor(level=7, dict_data=words)
         self.round_decompressor = zstandard.ZstdDecompressor(words)
 

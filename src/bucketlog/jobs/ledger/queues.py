@@ -13,7 +13,7 @@ from bucketlog.jobs.ledger.holds import awaited_by, limit_of
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.ledger import Capabilities, JobClaim, JobEntry
 from bucketlog.jobs.ledger.listing import failures
-from bucketlog.jobs.ledger.track_records import STREAK, TrackRecords, Work, next_try_at
+from bucketlog.jobs.ledger.track_records import STREAK, TrackRecords, Work, began_at, next_try_at
 from bucketlog.jobs.model import DEFAULT_QUEUE, Aside, Job, Queue
 from bucketlog.leases.grants import MAX_TTL_S, is_recovering
 from bucketlog.local.view import LocalView
@@ -139,7 +139,7 @@ class Survey:
         evidence = cache(self._evidence)
         for (work, suspect), streak in self._tracks.suspects(self._now, machine).items():
             failing, unspoilt = evidence(work)
-            sound = (self._tracks.succeeded(work, self._now, streak[0]) | unspoilt) - failing - {suspect}
+            sound = (self._tracks.succeeded(work, self._now, began_at(streak)) | unspoilt) - failing - {suspect}
             if len(sound) >= len(failing) + (suspect not in failing):
                 reason = f"Its last {STREAK} failed, and other machines' do not. It tries one now and then."
                 found.append(Aside(suspect, work[0], reason, streak[0], next_try_at(streak)))

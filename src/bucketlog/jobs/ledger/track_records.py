@@ -5,6 +5,7 @@ wrong date costs at most a wait.
 """
 
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Final
 
 from xxhash import xxh32_hexdigest
@@ -22,6 +23,7 @@ _KEPT_S: Final = 3600
 _WITNESSES: Final = 4  # machines whose successes are noted
 _RECENT_S: Final = 600
 _FIRST_WAIT_S, _LONGEST_WAIT_S = 60, 600
+_MOST_FAILURES: Final = STREAK + 4  # enough tries to reach the longest wait
 
 
 class TrackRecords:
@@ -51,17 +53,17 @@ class TrackRecords:
     def streak(self, work: Work, machine: str, now: float) -> list[int]:
         """The dates of its last few failures in a row, oldest first."""
         dates = self._failures.get(work, {}).get(machine, {}).values()
-        return sorted(at for at in dates if abs(now - at) < _KEPT_S)[-STREAK:]
+        return sorted(at for at in dates if abs(now - at) < _KEPT_S)
 
     def suspects(self, now: float, machine: str | None = None) -> dict[tuple[Work, str], list[int]]:
         """The full streaks, of that machine or of all."""
         places = ((work, it) for work, failed in self._failures.items() for it in ([machine] if machine else failed))
-        return {place: streak for place in places if len(streak := self.streak(*place, now)) == STREAK}
+        return {place: streak for place in places if len(streak := self.streak(*place, now)) >= STREAK}
 
     def failing(self, work: Work, now: float) -> set[str]:
         """The machines with a full streak, other than those that have not tried for long."""
         streaks = ((machine, self.streak(work, machine, now)) for machine in self._failures.get(work, ()))
-        return {machine for machine, it in streaks if len(it) == STREAK and now - it[-1] < 2 * _LONGEST_WAIT_S}
+        return {machine for machine, it in streaks if len(it) >= STREAK and now - it[-1] < 2 * _LONGEST_WAIT_S}
 
     def succeeded(self, work: Work, now: float, since: float | None = None) -> set[str]:
         """Some of the machines that have done that work since then, or lately."""
@@ -72,11 +74,13 @@ class TrackRecords:
         """For an attempt's completion. They are patches, since a machine's attempts may end together."""
         failed, key = self._failures.get(work, {}), keys.track_key(work, machine)
         if outcome in ("failed", "timeout"):
-            return _adding(key, failed.get(machine, {}), xxh32_hexdigest(id.encode()), now, STREAK)
+            return _adding(key, failed.get(machine, {}), xxh32_hexdigest(id.encode()), now, _MOST_FAILURES)
         if outcome != "done" or not failed:
             return Request()
         clearing = Request(ledger.writes_of({key: None} if machine in failed else {}))
-        starts = [streak[0] for other in failed if other != machine and (streak := self.streak(work, other, now))]
+        starts = [
+            began_at(streak) for other in failed if other != machine and (streak := self.streak(work, other, now))
+        ]
         if not starts or machine in (noted := self.succeeded(work, now, max(starts))) or len(noted) >= _WITNESSES:
             return clearing
         successes = self._successes.get(work, {})
@@ -84,8 +88,14 @@ class TrackRecords:
 
 
 def next_try_at(streak: list[int]) -> int:
-    """Each failed try stretches the streak, and so the next wait."""
-    return streak[-1] + min(max(streak[-1] - streak[0], _FIRST_WAIT_S), _LONGEST_WAIT_S)
+    """Each failed try doubles the wait. Jobs that were running together are no tries."""
+    tries = sum(later - earlier >= _FIRST_WAIT_S for earlier, later in pairwise(streak[STREAK - 1 :]))
+    return streak[-1] + min(_FIRST_WAIT_S << tries, _LONGEST_WAIT_S)
+
+
+def began_at(streak: list[int]) -> int:
+    """An earlier success says nothing of the jobs that it is failing now."""
+    return streak[-STREAK:][0]
 
 
 def outdated(state: State, now: float) -> Iterable[Expectation]:
