@@ -211,3 +211,11 @@ def test_a_pipeline_is_waited_for_and_its_commands_commits_name_their_job(cli, t
     cli("work", "--until-idle")
     assert cli.json("job", "wait", "--id-prefix", "ci/")["state"] == "done"
     assert "(job ci/a)  why" in cli("log").out
+
+
+def test_a_jobs_own_path_finds_its_program(cli, teammate):
+    (program := cli.folder / "tools/only-here").parent.mkdir()
+    program.symlink_to(shutil.which("true"))
+    define(cli.folder, command=["only-here"], **{"env.PATH": str(program.parent)})
+    teammate.jobs.submit("deploy")
+    assert cli.json("work", "--until-idle")["done"] == 1

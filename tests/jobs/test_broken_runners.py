@@ -1,12 +1,14 @@
 """A broken runner does little harm, and jobs that fail everywhere bench nobody. Times here are virtual."""
 
 import asyncio
+from random import Random
 
 import pytest
 from job_world import outcomes, until
 
 from bucketlog import InvalidInput, JobDefinition, WorkControl
 from bucketlog.api.database import checkout_of
+from bucketlog.checkout.fetching import Fetching
 from bucketlog.jobs.ledger import keys
 from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation import true_time, virtual
@@ -296,3 +298,26 @@ async def test_status_tells_a_failing_runner_from_failing_jobs(world):
     await fleet.start_all("a", "b")
     await db.runners.pause("b")
     assert await problems() == [("paused runner", "b"), ("failing runner", "broken")]
+
+
+@virtual
+async def test_a_runner_on_demand_takes_no_job_while_it_fetches_what_decides_its_standing(world, monkeypatch):
+    db, fleet = await director(world), Fleet(world, 1000)
+    [first, _] = await fleet.start_all("broken", "a")
+    noise = Random(0)
+    await db.commit(submit=[{"name": "test", "id": f"j{n}", "args": noise.randbytes(45_000).hex()} for n in range(40)])
+    await asyncio.sleep(5)
+    first.control.drain()
+    await first.working
+    await db.snapshot()
+    before, fetch = fleet.on("broken"), Fetching.fetch
+
+    async def slow_fetch(self, miss):
+        """Only the first is slow, which is for the job that runs elsewhere."""
+        monkeypatch.undo()
+        await asyncio.sleep(5)
+        await fetch(self, miss)
+
+    monkeypatch.setattr(Fetching, "fetch", slow_fetch)
+    await (await fleet.start("broken", on_demand=True, max_jobs=1, idle_timeout=10)).working
+    assert fleet.on("broken") == before

@@ -559,8 +559,8 @@ class Runner:
             raise Conflict("This runner may claim no more jobs.")
         if self._reload_order() > self._reloaded:
             raise Conflict("This runner must first reload its definitions.")
-        if self._standing.is_on_trial(name) and any(attempt.name == name for attempt in self._attempts):
-            raise Conflict(f"This runner tries only one job of {name!r} at a time.")
+        if not self._standing.allows(name, (attempt.name for attempt in self._attempts)):
+            raise Conflict(f"This runner may have to leave {name!r} to others.")
         route = self._board.marks.get(routes.route_key(name))
         queue = entry.stored.queue or routes.decode(route)
         if not queue or leave is None or (isinstance(definition.limit, int) and (keys.limit_key(name), 0) in leave):

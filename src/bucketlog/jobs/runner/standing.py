@@ -1,8 +1,8 @@
 """Keeps a runner from the jobs that the store says its machine should not take: it is paused, or keeps failing."""
 
 import math
-from collections.abc import Collection
-from typing import Final
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any, Final
 
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.ledger import keys
@@ -21,7 +21,7 @@ class Standing:
     def __init__(self, checkout: Checkout, board: Board, readiness: Readiness, reporter: Reporter, runner: str) -> None:
         self._checkout, self._board, self._readiness, self._reporter = checkout, board, readiness, reporter
         self._machine = keys.machine_of(runner)
-        self._grounds: object = None
+        self._grounds: tuple[object, Mapping[Any, list[int]]] = None, {}  # of the last review
         self._asides: dict[str | None, Aside] = {}
         self.look_again_at = math.inf
 
@@ -39,8 +39,12 @@ class Standing:
         names = {it.job for it in self._asides.values() if it.job and (time < (it.until or 0) or it.job in busy_with)}
         self._readiness.withhold(names, is_paused=None in self._asides)
 
-    def is_on_trial(self, name: str) -> bool:
-        return name in self._asides
+    def allows(self, name: str, busy_with: Iterable[str]) -> bool:
+        """Not before a review has seen its latest failures, which may have to wait for a fetch."""
+        streaks = self._board.tracks.suspects(self._checkout.clock.fine_time(), self._machine)
+        if any(place[0][0] == name and self._grounds[1].get(place) != it for place, it in streaks.items()):
+            return False
+        return not (name in self._asides and name in busy_with)
 
     def _tell(self, asides: dict[str | None, Aside]) -> None:
         for name, aside in (self._asides | asides).items():
