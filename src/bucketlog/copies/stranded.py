@@ -12,6 +12,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Diverged
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive
+from bucketlog.history.messages import message_and_job
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.local.merge import select
 from bucketlog.local.view import LocalView
@@ -92,8 +93,9 @@ class Stranded:
         async with aclosing(self._frames()) as frames:
             async for frame in frames:
                 about = {
-                    number: {"time": frame.time, "author": note.author, "message": note.message, "kind": "commit"}
+                    number: {"time": frame.time, "author": note.author, "message": message, "kind": "commit"}
                     for number, note in frame.commit_notes()
+                    for message, _ in [message_and_job(note.message)]
                 }
                 if not frame.is_reset:
                     payloads = await read_attachments(self._client, self._checkout.store_id, [frame])
