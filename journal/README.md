@@ -153,3 +153,5 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The rules of recovery](rules-of-recovery.md) | What a recovery takes for proof, and when it counts | |
 | [What a call holds, and what it costs](cost-of-a-call.md) | One object for a commit, its timeout, and what each cut of its CPU gained | |
 | [Retiring a place](retiring-a-place.md) | How a failover differs from a rehearsal, and how its old place is closed | |
+| [Broken runners](broken-runners.md) | Where a retry goes, and when a machine stands aside | |
+| [Hooks and groups](hooks-and-groups.md) | How a failure is announced once, and a newer run replaces an older | |
