@@ -53,7 +53,7 @@ def draft_of(head: Head, commits: int, rng: Random) -> Draft:
 
 def measure(name: str, rates: list[int], settings: Settings) -> None:
     """`rates` has each second's commits. The figures are for the last third."""
-    rng, tuning, combining = Random(1), Tuning(), CombinerInfo(b"c" * 8, crowd=50)
+    rng, tuning, combining = Random(1), Tuning(sections_after_s=0), CombinerInfo(b"c" * 8, crowd=50)
     keeper, head = SectionKeeper(tuning), first_head(genesis(b"s" * 16, b"l" * 8, 0.0))
     costs, sizes, shifts, hops = list[float](), list[int](), 0, 0
     for rate in (rate for rate in rates for _ in range(ROUNDS_PER_S)):

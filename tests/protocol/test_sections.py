@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -301,6 +302,32 @@ def test_beyond_the_cap_the_largest_lose_their_oldest_entries():
     assert isinstance(read(log, quiet.id, log.heads[-60].position), Verified)
     assert isinstance(read(log, busy.id, log.heads[-60].position), Gap)
     require_true(log, busy, held := log.heads[-4].position, read(log, busy.id, held))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_section_or_former_place_is_overwritten_under_any_tuning(seed, caplog):
+    draw = Random(seed).choice
+    tuned = {"section_least_bytes": draw([0, 500]), "sections_most_bytes": draw([9000, 30_000, 8 << 20])}
+    log, offsets = SectionedLog(seed, section_quiet_s=draw([2, 60]), section_moved_s=draw([1, 30]), **tuned), {}
+    for _ in range(100):
+        log.declared = log.declared if draw(range(15)) else draw([DECLARED, {"teams": Channel(["teams/*/"], 7)}])
+        log.keeper = log.keeper if draw(range(9)) else SectionKeeper(log.tuning)
+        held, data = log.head.position, log.add_random(1).head.encode()
+        assert HeadBytes(data).whole() == log.head and log.head.sections_end <= log.tuning.sections_most_bytes
+        for id, row in log.rows.items():
+            header = read_section(data[row.offset :], id, held).header
+            assert len(read_section(data[row.offset :], id, log.heads[0].position).rounds) == header.rounds
+            if (last := offsets.get(id, row.offset)) != row.offset:
+                assert read_section(data[last:], id, held) in (Moved(row.offset), Lacking.SECTION)
+        offsets = {id: row.offset for id, row in log.rows.items()}
+    assert not caplog.records
+
+
+def test_a_builder_that_cannot_upload_them_leaves_them_out():
+    log = SectionedLog().add_random(3)
+    before, frame = log.heads[-2], log.head.frames[-1]
+    terms = before, frame, frame.inline_changes(), before.index, log
+    assert log.keeper.after(*terms).sections_end and not log.keeper.after(*terms, most_bytes=5000).sections_end
 
 
 def test_a_section_holds_four_polls_worth():

@@ -154,7 +154,8 @@ class Head(Struct, frozen=True):
         front, end = wrap(Kind.FRONT, *ids, pack(header), format), self.sections_end
         before = []
         if end:
-            covered = (front.ljust(HEADER_ROOM, b"\0") + self.sections).ljust(end - SECTIONS_CHECKSUM_BYTES, b"\0")
+            size = end - SECTIONS_CHECKSUM_BYTES  # exactly, so that no fault of theirs can shift the rest
+            covered = (front.ljust(HEADER_ROOM, b"\0") + self.sections).ljust(size, b"\0")[:size]
             before = [covered, xxh3_64_digest(covered)]
         front += wrap(Kind.INDEX, *ids, index, format)
         frames = (each.data for each in self.frames)

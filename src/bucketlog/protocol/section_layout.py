@@ -130,7 +130,7 @@ class Layout(NamedTuple):
         """After one more round. A log that has been quiet for a while has none: everyone can afford all of it."""
         now = frame.time
         busy_at = now if is_busy else self.busy_at
-        if not (channels.scopes and (is_busy or (self.sections and now < busy_at + tuning.section_quiet_s))):
+        if not (channels.scopes and (is_busy or (self.sections and abs(now - busy_at) < tuning.section_quiet_s))):
             return Layout()
         keep_s = min(_LONGEST_KEEP_S, max(tuning.section_keep_s, _KEPT_POLLS * pace_ms / 1000))
         ticks = _ticked(self.ticks, frame, keep_s)
