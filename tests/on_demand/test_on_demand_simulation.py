@@ -69,9 +69,13 @@ def its_runs_answer_for_every_key(*_):
     return True
 
 
-def a_missed_layer_is_left_out(over_own_tables, stage, manifest):
-    layers = [*manifest.layers[:-1], *(replace(layer, tables=[]) for layer in manifest.layers[-1:])]
-    return over_own_tables(stage, replace(manifest, layers=layers))
+def a_missed_layer_is_left_out(build_on, stage, state, tables, manifests, gaps):
+    def without_last(manifest):
+        return replace(
+            manifest, layers=[*manifest.layers[:-1], *(replace(it, tables=[]) for it in manifest.layers[-1:])]
+        )
+
+    return build_on(stage, state, tables, {ref: without_last(it) for ref, it in manifests.items()}, gaps)
 
 
 def planted(owner, function, bug, breaks, needs, **settings):
@@ -94,7 +98,7 @@ PLANTS = {
     "a false absence outside the kept runs": planted_in_a_move(SplitTables, "_is_kept", its_runs_answer_for_every_key),
     "a gap under a layer": planted_in_a_move(
         OnDemandStage,
-        "_over_own_tables",
+        "_build_on",
         a_missed_layer_is_left_out,
         {"pause", "old disk"},
         layer_log_bytes=1,

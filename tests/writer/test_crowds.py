@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from contextlib import suppress
 
 from listening import start_listening
 from msgspec.structs import replace
@@ -9,10 +10,12 @@ from upkeep_helpers import spares_in
 from writer.test_combining import front, s3_world, start_writers, the_combiner, total
 
 from bucketlog.api.database import checkout_of
+from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.protocol.records import Writes
+from bucketlog.protocol.segments import decode_outline
 from bucketlog.tuning import Tuning
 from bucketlog.writer import listener, timing
 from bucketlog.writer.vocabulary import InboxMode
@@ -106,6 +109,13 @@ async def test_a_crowd_that_exits_leaves_head_small(monkeypatch):
         assert await total(world) == 360
 
 
+def is_outlined(world, segment):
+    with suppress(Corrupt):
+        data = world.bucket.read(names.outline_of(segment.key)) or b""
+        return bool(decode_outline(segment, front(world).position.store_id, data))
+    return False
+
+
 @virtual
 async def test_a_crowds_merges_are_outlined_later(monkeypatch):
     tuning = Tuning(seal_bytes=100, merge_least_bytes=4000, merge_most_bytes=40_000, outlined_bytes=0)
@@ -115,14 +125,14 @@ async def test_a_crowds_merges_are_outlined_later(monkeypatch):
         index = HeadBytes(world.bucket.read(names.HEAD)).whole().index
         uploaded = {key for key in world.bucket.objects if "/segments/" in key} - set(spares_in(world.bucket))
         assert len(index.segments) < len(uploaded) / 2
-        assert not any(key.endswith(".outline") for key in world.bucket.objects)
+        assert not any(is_outlined(world, segment) for segment in index.segments)
         await asyncio.gather(*writing)
         for n in range(40):
             await nodes[0].run(nodes[0].db.put("later", n))
             await asyncio.sleep(2)
         segments = HeadBytes(world.bucket.read(names.HEAD)).whole().index.segments
         crowds = [segment for segment in segments if segment.first_round <= index.sealed_through]
-        bare = [segment for segment in crowds if names.outline_of(segment.key) not in world.bucket.objects]
+        bare = [segment for segment in crowds if not is_outlined(world, segment)]
         assert len(bare) <= 1 < len(crowds)  # one may not fit into its neighbour
         assert sum(segment.size for segment in bare) <= tuning.merge_most_bytes / 4
 

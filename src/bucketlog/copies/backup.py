@@ -519,7 +519,7 @@ class Copier:
     async def _copy_segment(self, ref: SegmentRef) -> None:
         self._note_attachments(await self._copy(ref.key, partial(decode_segment, ref, self._store_id)))
         if ref.size >= self._to.env.tuning.outlined_bytes:
-            with suppress(Missing, DamagedObject):  # it only speeds up reading the history
+            with suppress(Missing, DamagedObject):  # it only saves downloads
                 await self._copy(names.outline_of(ref.key), partial(unwrap, Kind.OUTLINE, self._store_id))
         self._note_sound(ref)
 

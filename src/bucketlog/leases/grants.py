@@ -22,6 +22,8 @@ USER_LEASES: Final = "lock/"
 JOB_LEASES: Final = "job/"
 STRAGGLER_LEASES: Final = USER_LEASES + "code of job "  # locks, so that a person can wait for one or break it
 MAINTENANCE: Final = "upkeep"
+LAYERS: Final = MAINTENANCE + "/layers"  # apart, since a large base takes minutes
+UPKEEP_LEASES: Final = LAYERS, MAINTENANCE
 KINDS: Final = "lock", "job", MAINTENANCE
 
 TOO_LATE: Final = "no renewal was confirmed in time"
@@ -113,7 +115,7 @@ def describe(name: str) -> str:
     """The lease, as messages call it."""
     if name.startswith(JOB_LEASES):
         return f"the lease of job {name.removeprefix(JOB_LEASES)!r}"
-    return "the maintenance lease" if name == MAINTENANCE else f"the lease {name.removeprefix(USER_LEASES)!r}"
+    return "the maintenance lease" if name in UPKEEP_LEASES else f"the lease {name.removeprefix(USER_LEASES)!r}"
 
 
 def require_ttl(ttl_s: object, max_ttl_s: float = MAX_TTL_S) -> float:

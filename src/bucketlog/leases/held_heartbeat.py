@@ -7,7 +7,7 @@ from typing import Generic, Protocol, TypeVar
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Moment
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline, Timing
-from bucketlog.leases.grants import MAINTENANCE, Grant
+from bucketlog.leases.grants import UPKEEP_LEASES, Grant
 from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed, finish_mark
 from bucketlog.leases.lapsed_renewal import LapsedRenewal
 from bucketlog.leases.notes import LapsedHeartbeat
@@ -183,7 +183,7 @@ class HeldHeartbeat(Generic[L]):
 
     def _is_upkeep_stalled(self) -> bool:
         """Upkeep needs the loop. While that is blocked, renewals would only keep other checkouts from doing it."""
-        if self.first.name != MAINTENANCE:
+        if self.first.name not in UPKEEP_LEASES:
             return False
         now, asked_at = self.checkout.env.now(), self._loop_asked_at
         if asked_at == math.inf:

@@ -13,7 +13,7 @@ from bucketlog.local.compaction import first_to_merge
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.files import Files
 from bucketlog.local.holding import Keep, kept_ranges
-from bucketlog.local.merge import Stream, merge, newest_by_key, select, within
+from bucketlog.local.merge import Stream, merge, newest_by_key, select, within, without_deletions
 from bucketlog.local.remote_table import seal_on_demand, without_misses
 from bucketlog.local.state import CopyState, ManifestRef
 from bucketlog.local.table import Table
@@ -33,10 +33,9 @@ _MOST_SMALL_RUNS: Final = 8
 _SMALL_RUN_BYTES: Final = 256 << 10
 
 
-def can_add_runs(state: CopyState, tables: Tables, index: Index) -> bool:
-    """False if the copy must start again from published tables, which is also how it erases."""
-    is_erased = state.rests_on_erased or state.folded_round < index.history_round
-    return state.keep is not None and not is_erased and len(tables.levels) < _MOST_LEVELS
+def can_add_runs(tables: Tables) -> bool:
+    """False if the copy must start again from published tables."""
+    return len(tables.levels) < _MOST_LEVELS
 
 
 def reaches_kept(ref: PartRef, keep: Keep) -> bool:
@@ -55,7 +54,7 @@ def move_by_tail(files: Files, index: Index) -> bool:
     def move(state: CopyState) -> bool:
         tables, keep = files.tables(state), state.keep
         is_in_tail = state.base.round < goal.round <= state.position.round and not snapshot.reset_commit
-        if keep is None or not (is_in_tail and can_add_runs(state, tables, index)):
+        if keep is None or not (is_in_tail and can_add_runs(tables)):
             return False
         tail = Rounds.joined(files.tail(state.base, state.position))
         rounds = Rounds.of([frame for frame in tail.frames if frame.round <= goal.round], tail.attachments)
@@ -70,8 +69,33 @@ def move_by_tail(files: Files, index: Index) -> bool:
     return files.consistently(move)
 
 
+def run_of_kept(table_set: TableSet, rounds: Rounds, keep: Keep) -> list[Table]:
+    """With every deletion, since the tables beneath it need not have been fetched."""
+    return _write_synced(table_set, _kept_changes(rounds, keep))
+
+
+def fold_kept(files: Files, index: Index) -> bool:
+    """Copy out the kept records, so that a purge can delete every older file. False unless that has erased."""
+
+    def fold(state: CopyState) -> bool:
+        keys = [snapshot.key for snapshot in index.snapshots]
+        if state.keep is not None and state.rests_on_erased and state.manifest and state.snapshot in keys:
+            # What it fetches from now on may hold values that were deleted after its snapshot's base.
+            base = replace(index, snapshots=index.snapshots[: keys.index(state.snapshot) + 1]).base
+            if base.position.round < state.history_round:
+                return False
+            tables, part_set, run_set = files.tables(state), files.new_table_set(), files.new_table_set()
+            records = without_deletions(merge(kept_streams([*tables.parts, *tables.runs], state.keep)))
+            parts = seal_on_demand(part_set, _write_synced(part_set, until(files.closed, records)))
+            runs = seal_on_demand(run_set, [], state.base)
+            files.move_base(state, replace(state, parts=parts, runs=runs, folded_round=base.position.round), Rounds())
+        return not files.state().rests_on_erased
+
+    return files.consistently(fold)
+
+
 def merge_kept_runs(files: Files, quick: bool) -> None:
-    """Small ones, since no fold will take them in. Unless it must be `quick`, others too, as in a full copy."""
+    """Small ones, since only an erasure folds them. Unless it must be `quick`, others too, as in a full copy."""
 
     def merge_runs(state: CopyState) -> None:
         tables = files.tables(state)
@@ -105,7 +129,11 @@ def _kept_changes(rounds: Rounds, keep: Keep) -> Stream:
 
 def _write(table_set: TableSet, parts: Sequence[Table], older: Sequence[Table], changes: Stream) -> list[Table]:
     beneath = Tables(without_misses(parts), without_misses(older))
-    made = write_layer(table_set, _without_idle_deletions(beneath, changes))
+    return _write_synced(table_set, _without_idle_deletions(beneath, changes))
+
+
+def _write_synced(table_set: TableSet, changes: Stream) -> list[Table]:
+    made = write_layer(table_set, changes)
     with disk_errors(table_set.path):
         for table in made:
             sync(table.path)
@@ -113,7 +141,7 @@ def _write(table_set: TableSet, parts: Sequence[Table], older: Sequence[Table], 
 
 
 def _without_idle_deletions(beneath: Tables, changes: Stream) -> Stream:
-    """Each is looked up, since no fold will ever drop it."""
+    """Each is looked up, since only an erasure would drop it."""
     last_blocks: dict[Table, Changes] = {}
     for batch in changes:
         pairs = zip(batch.keys, batch.values, strict=True)

@@ -1,5 +1,6 @@
 """A copy on demand that is built beside the live one: a snapshot's tables by name, and the rounds after it."""
 
+from collections.abc import Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -9,7 +10,8 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.folder import keep_from_git
 from bucketlog.local.holding import Keep, Need, kept_ranges
-from bucketlog.local.kept_runs import can_add_runs, reaches_kept
+from bucketlog.local.kept_runs import reaches_kept, run_of_kept
+from bucketlog.local.missed_changes import Leg, legs_to_newest
 from bucketlog.local.pieces import PieceCache
 from bucketlog.local.remote_manifest import RemoteManifest
 from bucketlog.local.remote_table import KeptTable, link_pieces
@@ -19,17 +21,19 @@ from bucketlog.local.switching import switch_to
 from bucketlog.local.table import Table
 from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables
-from bucketlog.protocol.frames import require_chained
+from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import JOB_RECORDS, Manifest, PartRef, reaching, total_digest
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM
 
 
 class OnDemandStage:
     """Fetch `need` of each of the `tables_to_fetch`, and then `publish` it. Every method blocks."""
 
-    def __init__(self, local: LocalCopy, head: Head, keep: Keep, *, repair: bool) -> None:
+    def __init__(self, local: LocalCopy, head: Head, keep: Keep, *, repair: bool, afresh: bool = False) -> None:
+        """`afresh` builds on none of the live copy's own runs."""
         self._local = local
         self._head = head
         self._keep = keep
@@ -43,26 +47,24 @@ class OnDemandStage:
         self._table_sets = local.files.new_table_set(), local.files.new_table_set()
         self._replaces: Keep | None = None
         self._held: dict[bytes, Table] = {}
+        self.legs: list[Leg] = []  # from the live copy's tables to the snapshot
         self._extensible: tuple[CopyState, Tables] | None = None  # a live copy whose own runs may stay
         self.held_rounds = Rounds()  # from the snapshot to `head`, if the live copy has them all
         with suppress(Corrupt):
             if (state := local.files.database.state()) and state.keep is not None:
-                self._take_from(state)
+                self._take_from(state, afresh)
 
-    def _take_from(self, state: CopyState) -> None:
+    def _take_from(self, state: CopyState, afresh: bool) -> None:
         files, after = self._local.files, self.snapshot.position
         self._replaces = state.keep
         tables = files.tables(state)
         self._held = {table.ref.checksum: table for table in (*tables.parts, *tables.runs) if table.ref.key}
         if not self._repair:
-            if state.manifest and state.keep == self._keep and can_add_runs(state, tables, self._head.index):
-                self._extensible = state, tables
+            if state.keep == self._keep and not afresh:
+                self.legs = legs_to_newest(state, tables, self._head.index, files.env.tuning)
+                self._extensible = (state, tables) if self.legs else None
             rounds = Rounds.joined(files.tail(after, self._head.position))
             self.held_rounds = rounds if rounds.suffice_for(self._keep) else Rounds()
-
-    @property
-    def may_build_on_copy(self) -> bool:
-        return self._extensible is not None
 
     def remote_manifest(self, snapshot: SnapshotRef) -> RemoteManifest:
         round = self._extensible[0].folded_round if self._extensible else self._folded_round
@@ -70,18 +72,20 @@ class OnDemandStage:
             snapshot, PieceCache(self._local.env, self._local.folder, snapshot.position.store_id, round)
         )
 
-    def tables_to_fetch(self, manifest: Manifest) -> list[KeptTable]:
-        """Those that reach into what is kept, unless the live copy already has that of them."""
-        snapshot, wanted = self.snapshot, []
+    def tables_to_fetch(
+        self, manifests: Mapping[SnapshotRef, Manifest], gaps: Mapping[SnapshotRef, Rounds]
+    ) -> list[KeptTable]:
+        """Those that reach into what is kept, unless the live copy already has that of them.
+
+        It needs the snapshot's manifest, and for each of the `legs` a manifest or the log.
+        """
+        snapshot, manifest, wanted = self.snapshot, manifests[self.snapshot], []
         if not snapshot.reset_commit and total_digest(manifest.tables) != snapshot.position.digest:
             raise bad_snapshot()
         manifest = manifest.at_version(snapshot.reset_commit)
-        parts, runs = self._refs = self._over_own_tables(manifest) or (manifest.parts, manifest.layer_tables)
-        if manifest.live is not None:
-            self._refs = _less_live_ranges(parts), _less_live_ranges(runs) + manifest.live
+        self._refs = _with_live_records(manifest.parts, manifest.layer_tables, manifest)
         if self._extensible:
-            own = [run for run in self._extensible[1].runs if not run.ref.key and run.ref in self._refs[1]]
-            link_pieces(own, self._table_sets[1])
+            self._build_on(*self._extensible, manifests, gaps)
         cache = PieceCache(self._local.env, self._local.folder, snapshot.position.store_id, self._folded_round)
         for table_set, refs, is_run in zip(self._table_sets, self._refs, (False, True), strict=True):
             for ref in {ref.checksum: ref for ref in refs if ref.key and reaches_kept(ref, self._keep)}.values():
@@ -95,19 +99,29 @@ class OnDemandStage:
         self._held, self._extensible = {}, None
         return wanted
 
-    def _over_own_tables(self, manifest: Manifest) -> tuple[list[PartRef], list[PartRef]] | None:
-        """The live copy's parts and runs, under just the layers that end after them. None if those leave a gap."""
-        if not self._extensible:
-            return None
-        (state, tables), snapshots = self._extensible, self._head.index.snapshots
-        layers = [layer for layer in manifest.layers if layer.end and layer.end.round > state.base.round]
-        has_reset = any(each.reset_commit and each.position.round >= state.base.round for each in snapshots)
-        if has_reset or not layers or layers[0].after_round > state.base.round:
-            return None
-        self._folded_round = state.folded_round
-        self._manifest = ManifestRef(self.snapshot.checksum, self.snapshot.size, self.snapshot.root)
-        runs = [*(run.ref for run in tables.runs), *(ref for layer in layers for ref in layer.tables)]
-        return [part.ref for part in tables.parts], [ref for ref in runs if reaches_kept(ref, self._keep)]
+    def _build_on(
+        self,
+        state: CopyState,
+        tables: Tables,
+        manifests: Mapping[SnapshotRef, Manifest],
+        gaps: Mapping[SnapshotRef, Rounds],
+    ) -> None:
+        """Take the live copy's parts and runs, under just what came after them, unless the layers leave a gap."""
+        parts, runs = [part.ref for part in tables.parts], [run.ref for run in tables.runs]
+        for start, goal in self.legs:
+            if goal.is_base:
+                _require_leading(gaps[goal].frames, start, goal.position)
+                runs += [run.ref for run in run_of_kept(self._table_sets[1], gaps[goal], self._keep)]
+                continue
+            layers = [layer for layer in manifests[goal].layers if layer.end and layer.end.round > start.round]
+            if not layers or layers[0].after_round > start.round:
+                return
+            runs += [ref for layer in layers for ref in layer.tables]
+            parts, runs = _with_live_records(parts, runs, manifests[goal])
+        self._refs = parts, [ref for ref in runs if reaches_kept(ref, self._keep)]
+        self._folded_round, self._manifest = state.folded_round, ManifestRef.of(self.snapshot)
+        for table_set, held, refs in zip(self._table_sets, (tables.parts, tables.runs), self._refs, strict=True):
+            link_pieces([table for table in held if not table.ref.key and table.ref in refs], table_set)
 
     def publish(self, rounds: Rounds, confirmation: Confirmation | None) -> bool:
         """`rounds` lead from the snapshot to `head`. False if the live copy has moved on, and cannot be replaced."""
@@ -129,6 +143,21 @@ class OnDemandStage:
             fits = snapshot.position == self._head.position and not snapshot.reset_commit
         if not fits or any(frame.needs_snapshot for frame in frames[1:]):
             raise bad_snapshot()
+
+
+def _require_leading(frames: list[Frame], start: Position, end: Position) -> None:
+    require_chained(frames)
+    is_plain = bool(frames) and not any(frame.is_reset for frame in frames)
+    if not (is_plain and frames[0].follows(start) and frames[-1].chain == end.chain):
+        raise bad_snapshot()
+
+
+def _with_live_records(
+    parts: list[PartRef], runs: list[PartRef], manifest: Manifest
+) -> tuple[list[PartRef], list[PartRef]]:
+    if manifest.live is None:
+        return parts, runs
+    return _less_live_ranges(parts), _less_live_ranges(runs) + manifest.live
 
 
 def _less_live_ranges(tables: list[PartRef]) -> list[PartRef]:

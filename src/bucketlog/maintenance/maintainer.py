@@ -4,12 +4,13 @@ Whoever sealed the newest segment has just seen all of `head`, can write, and is
 The others step in only if a chore stays due through a random wait, which few draw short.
 In a large store, one that is far from the bucket first gives the nearer ones time to take a snapshot.
 One on demand does so for the full ones.
-The lease only spares them duplicate work. Safety rests on the edits of the index, which any of them may propose.
+The leases only spare them duplicate work. Safety rests on the edits of the index, which any of them may propose.
 """
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
@@ -19,7 +20,7 @@ from bucketlog.maintenance.ages.noting import keep_noting_ages, note_ages_if_due
 from bucketlog.maintenance.chores import Chore, chores_for, due_chores, is_sealer, owes_a_pass, prefixes_to_sweep
 from bucketlog.maintenance.expiry.expirer import Expirer, sweep_if_due
 from bucketlog.maintenance.merging import merge_segments
-from bucketlog.maintenance.snapshots_due import calls_for_base
+from bucketlog.maintenance.snapshots_due import calls_for_base, calls_for_layer, is_layer_due
 from bucketlog.maintenance.under_way import upkeep_under_way
 from bucketlog.maintenance.waiting import far_wait_s, on_demand_wait_s, rest_after, staggered_s
 from bucketlog.protocol.head import Head, HeadHeader
@@ -50,7 +51,9 @@ class Maintainer:
         self._act_at: float | None = None
         self._crowded_since = math.inf
         self._waits_for_generation: int | None = None  # None while it waits only to look
-        self._examined = 0  # the last generation whose heartbeat it read
+        self._examined: dict[str, int] = {}  # of each lease, the last generation whose heartbeat it read
+        self._examine_again_at = math.inf
+        self._next_look_at = 0.0  # while it waits for a holder
         self._seen_due: dict[str, tuple[Position | None, float]] = {}  # the last of a kind, and when the next fell due
         self._expirer = Expirer(checkout)
 
@@ -84,18 +87,30 @@ class Maintainer:
             return bool(self._has_chores(head, is_sealer=True) and await self._keep_up())
         waits_for_calm = self._waits_for_calm(health.header)
         is_due = self._has_chores(head) if head else owes_a_pass(self._checkout)
-        if not (is_due or self._has_moved_far(self._looked_at, health.header)):
-            self._act_at = None
+        has_moved_far = self._has_moved_far(self._looked_at, health.header)
+        has_room = not (health.is_awake and health.is_behind)  # on its link
+        if not (is_due or has_moved_far):
+            self._act_at, self._examine_again_at = None, math.inf
         elif self._act_at is None or (is_due and self._holder() != self._waits_for_generation):
             self._wait_for_others(is_due)
-        elif now >= self._act_at and not (health.is_awake and health.is_behind):  # with no room on its link
-            self._act_at = None
+        elif has_room and now >= min(self._act_at, self._examine_again_at):
+            self._act_at, self._examine_again_at = None, math.inf
             if is_due and self._waits_for_generation is not None:
                 return await self._keep_up()
             if not waits_for_calm:
-                self._head = await self._checkout.head(only_index=True)
-                self._looked_at = self._head.header()
+                await self._look()
+        elif has_room and has_moved_far and not waits_for_calm and self._may_miss_a_layer():
+            await self._look()
         return False
+
+    def _may_miss_a_layer(self) -> bool:
+        """One may fall due during its long wait for the holder of a lease."""
+        takes_layers = self._head is not None and self._head.index.takes_layers(self._tuning)
+        return takes_layers and bool(self._waits_for_generation) and self._env.now() >= self._next_look_at
+
+    async def _look(self) -> None:
+        self._head = await self._checkout.head(only_index=True)
+        self._looked_at, self._next_look_at = self._head.header(), self._env.now() + self._tuning.upkeep_stagger_s
 
     def _waits_for_calm(self, header: HeadHeader) -> bool:
         """Only for so long, since a large fleet's everyday writers are a crowd too."""
@@ -138,17 +153,23 @@ class Maintainer:
         longest_s = self._tuning.upkeep_stagger_s
         self._waits_for_generation = self._holder() if is_due else None
         if self._waits_for_generation:
+            self._next_look_at = self._env.now() + longest_s
             longest_s *= _STAGGERS_WHILE_HELD
         wait_s = staggered_s(self._env, longest_s) if is_due else self._env.random.uniform(0.25, 1) * longest_s
         self._act_at = self._env.now() + wait_s
 
     def _holder(self) -> int:
-        """The generation of the lease, or of the wait after a recovery; 0 if it is free."""
+        """The generation of the lease that it needs next, or of the wait after a recovery; 0 if it is free."""
+        head = self._head
+        is_layer = head and calls_for_layer(self._checkout, head) and not self._leaves_to_others(Chore.SNAPSHOT, head)
+        return self._generation(grants.LAYERS if is_layer else grants.MAINTENANCE)
+
+    def _generation(self, lease: str) -> int:
         view = self._checkout.local.view()
-        return version_of(view, grants.lease_key(grants.MAINTENANCE)) or version_of(view, grants.RECOVERY)
+        return version_of(view, grants.lease_key(lease)) or version_of(view, grants.RECOVERY)
 
     async def _keep_up(self) -> bool:
-        generation = self._holder()
+        generations = {lease: self._generation(lease) for lease in grants.UPKEEP_LEASES}
         await self._checkout.require_home()
         if not self._checkout.health.swapped_round:  # a whole fleet sees a chore fall due, but not that it was done
             self._head = await self._checkout.head(only_index=True)
@@ -158,12 +179,11 @@ class Maintainer:
         with upkeep_under_way(self._checkout):
             done = await keep_up(self._checkout, leaves=self._leaves_to_others)
         self._head = self._checkout.health.head or self._head
-        if not done and generation and self._holder() == generation:
-            # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
-            is_first_look, self._examined = self._examined != generation, generation
-            if is_first_look:
-                self._waits_for_generation = generation
-                self._act_at = self._env.now() + _ttl_s(self._tuning) * 1.1
+        for lease, generation in generations.items():
+            if generation and generation == self._generation(lease) != self._examined.get(lease):
+                # It has now seen the heartbeat, so one more look after the TTL can take over from a dead holder.
+                self._examined[lease] = generation
+                self._examine_again_at = self._env.now() + _ttl_s(self._tuning) * 1.1
         return bool(done)
 
 
@@ -176,7 +196,7 @@ async def keep_up(
     fences: Sequence[Fence] = (),
     leaves: Callable[[Chore, Head], bool] = lambda *_: False,
 ) -> list[Chore]:
-    """Do what is due, and say what was done. Nothing is, if another process holds the lease for `wait_s`."""
+    """Do what is due, and say what was done. A chore is left if another process holds its lease for `wait_s`."""
     from bucketlog.leases.acquire import acquire
 
     done: list[Chore] = []
@@ -184,34 +204,48 @@ async def keep_up(
     def own_chores(head: Head) -> list[Chore]:
         return [chore for chore in chores_for(checkout, head, only_overdue, eager) if not leaves(chore, head)]
 
+    def is_only_layer(head: Head) -> bool:
+        is_due = is_layer_due(head, checkout.clock.time(), checkout.env.tuning, only_overdue)
+        return is_due and not calls_for_base(checkout, head, only_overdue, eager)
+
+    def wants_layer(head: Head) -> bool:
+        return Chore.SNAPSHOT in own_chores(head) and calls_for_layer(checkout, head, only_overdue, eager)
+
+    async def make_layer() -> None:
+        if wants_layer(head := await checkout.head()):
+            done.append(await _do(checkout, head, Chore.SNAPSHOT, False, fences))
+
     async def do_the_rest() -> None:
         for chore in Chore:  # each may make the next due, and the last holder may just have done them all
-            if chore in own_chores(head := await checkout.head()):
-                done.append(
-                    await _do(checkout, head, chore, calls_for_base(checkout, head, only_overdue, eager), fences)
-                )
+            if chore not in left and chore in own_chores(head := await checkout.head()):
+                as_base = calls_for_base(checkout, head, only_overdue, eager)
+                done.append(await _do(checkout, head, chore, as_base, fences))
 
-    try:
-        head = await checkout.head()
-        chores = own_chores(head)
-        if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
-            done.append(await _do(checkout, head, chores.pop(0), False, fences))
-        if chores:
-            lease = await acquire(checkout, grants.MAINTENANCE, _ttl_s(checkout.env.tuning), wait_s)
-            working, lost = asyncio.create_task(do_the_rest()), asyncio.create_task(lease.lost())
+    async def holding(name: str, work: Callable[[], Coroutine[None, None, None]]) -> None:
+        with suppress(LeaseHeld):
+            lease = await acquire(checkout, name, _ttl_s(checkout.env.tuning), wait_s)
+            working, lost = asyncio.create_task(work()), asyncio.create_task(lease.lost())
             try:
                 if working in (await asyncio.wait([working, lost], return_when=asyncio.FIRST_COMPLETED))[0]:
                     working.result()
             finally:
                 await stop(working, lost)
                 await lease.abandon()
-    except LeaseHeld:
-        pass
+
+    try:
+        head = await checkout.head()
+        chores, left = own_chores(head), {Chore.SNAPSHOT} if is_only_layer(head) else set()
+        if Chore.MERGE in chores and is_sealer(checkout, head):  # a lease would triple its rounds, and spare nobody
+            done.append(await _do(checkout, head, chores.pop(0), False, fences))
+        if wants_layer(head):
+            await holding(grants.LAYERS, make_layer)
+        if set(chores) - left:
+            await holding(grants.MAINTENANCE, do_the_rest)
     except Unavailable as error:
         if not done:
             raise
         raise Unfinished(f"Upkeep did the {' and '.join(done)}, and then failed{checkout.client.reason()}.") from error
-    return done
+    return list(dict.fromkeys(done))
 
 
 def _ttl_s(tuning: Tuning) -> float:

@@ -94,8 +94,8 @@ async def upload_merged(
 
     merged, data = await env.offload(encode)
     await client.create(key, data)
-    # An outline decodes every record, which would hold up the combiner of a crowd.
-    if not is_crowded and merged.size >= env.tuning.outlined_bytes:
-        outline = await env.offload(lambda: encode_outline(merged, store_id, frames))
+    if merged.size >= env.tuning.outlined_bytes:
+        # To outline the keys it decodes every record, which would hold up the combiner of a crowd.
+        outline = await env.offload(lambda: encode_outline(merged, store_id, frames, only_stamps=is_crowded))
         await client.create(names.outline_of(key), outline)
     return MergeSegments(merged)

@@ -4,13 +4,15 @@ import math
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from bucketlog.bucket.client import Missing, Retry
 from bucketlog.checkout import Checkout, Fence, internal_writes
 from bucketlog.errors import Conflict, Corrupt, HistoryGone, OutcomeUnknown, Unavailable
 from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.local.view import LocalView
-from bucketlog.maintenance.snapshots_due import calls_for_base, is_base_old
+from bucketlog.maintenance.snapshots_due import calls_for_base, is_base_old, is_upkeep_held
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
@@ -110,6 +112,8 @@ async def take_snapshot(
             if uploaded:
                 edit = uploaded.edit(at := uploaded.manifest.position, head.index, checkout.clock.time())
                 with checkout.noting_damage():
+                    if not edit.snapshot.is_base and is_upkeep_held(checkout):
+                        edit = replace(edit, snapshot=replace(edit.snapshot, is_provisional=True))
                     await checkout.commit(Request(edit=edit, lineage=at.lineage), fences)
                     return report(at, at.commit, uploaded.manifest)
         except Conflict:  # overtaken by another snapshot, a reset or a collection

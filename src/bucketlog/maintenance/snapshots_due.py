@@ -1,8 +1,10 @@
 """When one version of `head` calls for a layer, or for a new base."""
 
 from bucketlog.checkout import Checkout
+from bucketlog.leases.grants import MAINTENANCE, lease_key
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import DEFAULT_HISTORY_S, SnapshotRef
+from bucketlog.protocol.records import version_of
 from bucketlog.tuning import Tuning
 
 OVERDUE = 4  # times what makes a chore due
@@ -19,6 +21,17 @@ def calls_for_base(checkout: Checkout, head: Head, only_overdue: bool = False, e
     return not head.index.takes_layers(tuning) or is_base_due(head, now, tuning, head.header().is_crowded(now, tuning))
 
 
+def calls_for_layer(checkout: Checkout, head: Head, only_overdue: bool = False, eager: bool = False) -> bool:
+    """A base that is due takes its place, unless somebody may already be making that."""
+    if not is_layer_due(head, checkout.clock.time(), checkout.env.tuning, only_overdue):
+        return False
+    return not calls_for_base(checkout, head, only_overdue, eager) or is_upkeep_held(checkout)
+
+
+def is_upkeep_held(checkout: Checkout) -> bool:
+    return bool(version_of(checkout.local.view(), lease_key(MAINTENANCE)))
+
+
 def is_base_old(head: Head, now: float, history_s: float, tuning: Tuning) -> bool:
     """A history of that length needs the next now, or it will keep deleted values for much longer."""
     return abs(now - head.index.base.time) >= history_s / tuning.kept_snapshots
@@ -27,7 +40,8 @@ def is_base_old(head: Head, now: float, history_s: float, tuning: Tuning) -> boo
 def is_layer_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
     """One large write makes it overdue only later: its writer's exit should not wait for what others will do."""
     newest, log_bytes = head.index.snapshots[-1], head.replay_bytes()
-    if not head.index.takes_layers(tuning) or abs(now - newest.time) < tuning.layer_every_s:
+    is_set_back = head.index.layered_round > newest.position.round  # by a base that was long in the making
+    if not head.index.takes_layers(tuning) or (abs(now - newest.time) < tuning.layer_every_s and not is_set_back):
         return False
     factor = OVERDUE if only_overdue or head.header().is_crowded(now, tuning) else 1
     if newest.commit == head.position.commit or log_bytes < tuning.layer_log_bytes * factor:

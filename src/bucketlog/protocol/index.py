@@ -50,6 +50,7 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
     layer_bytes: int = 0
     checksum: bytes = b""  # of the manifest; older formats have none
     root: bytes = b""  # points to the manifest's root, if it is in pieces
+    is_provisional: bool = False  # a layered one that was made during other upkeep, so a slow base may yet replace it
 
     @property
     def commit(self) -> int:
@@ -152,7 +153,9 @@ class AddSnapshot(_Edit, frozen=True, tag="AddSnapshot"):
 def _without_replaced(snapshots: list[SnapshotRef]) -> list[SnapshotRef]:
     bases = [at for at, ref in enumerate(snapshots) if ref.is_base][-_APPROACHED_BASES:]
     newest = len(snapshots) - _NEWEST_KEPT
-    return [ref for at, ref in enumerate(snapshots) if not ref.is_dispensable or at >= newest or at + 1 in bases]
+    settled = max((at for at, ref in enumerate(snapshots) if not ref.is_provisional), default=0)
+    kept = {settled, *(at - 1 for at in bases)}  # a base that is under way will follow the settled one
+    return [ref for at, ref in enumerate(snapshots) if not ref.is_dispensable or at >= newest or at in kept]
 
 
 class MergeSegments(_Edit, frozen=True, tag="MergeSegments"):

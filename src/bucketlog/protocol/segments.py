@@ -1,15 +1,20 @@
 """A segment is an immutable copy of consecutive frames."""
 
 from collections.abc import Sequence
+from typing import Final
 
 from msgspec import Struct
+from xxhash import xxh3_64_digest
 
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, compress, expand, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import PAYLOAD_AT, Kind, compress, expand, pack, unpack, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.outlines import Outline, SegmentOutline
 from bucketlog.protocol.records import SYSTEM
+
+_STAMPED: Final = b"\0"  # no compressed payload starts so
+_STAMP_BYTES: Final = 8
 
 
 class SegmentRef(Struct, frozen=True, array_like=True, gc=False):
@@ -44,7 +49,23 @@ def decode_run(first_round: int, last_chain: bytes, data: bytes) -> list[Frame]:
     return frames
 
 
-def encode_outline(ref: SegmentRef, store_id: bytes, frames: Sequence[Frame]) -> bytes:
+def stamp(ref: SegmentRef, chain: bytes) -> bytes:
+    """It shows by itself that a round of that very segment goes on from that chain."""
+    return xxh3_64_digest(ref.key.encode() + chain)
+
+
+def stamp_offset(ref: SegmentRef, round: int) -> int:
+    """In the object of the segment's outline."""
+    return PAYLOAD_AT + len(_STAMPED) + _STAMP_BYTES * (round - ref.first_round)
+
+
+def encode_outline(ref: SegmentRef, store_id: bytes, frames: Sequence[Frame], *, only_stamps: bool = False) -> bytes:
+    stamps = b"".join(stamp(ref, frame.previous) for frame in frames)
+    outline = b"" if only_stamps else compress(pack(_outline_of(ref, frames)))
+    return wrap(Kind.OUTLINE, store_id, frames[-1].lineage, _STAMPED + stamps + outline)
+
+
+def _outline_of(ref: SegmentRef, frames: Sequence[Frame]) -> SegmentOutline:
     keys, authors, others = set[bytes](), set[str](), []
     for frame in frames:
         keys.update(frame.inline_changes().keys)
@@ -53,12 +74,14 @@ def encode_outline(ref: SegmentRef, store_id: bytes, frames: Sequence[Frame]) ->
             if note.attachment or frame.is_reset:
                 others.append(note.outline.keys if note.outline else Outline([b""]))
     own = Outline.of(sorted(key for key in keys if key < SYSTEM), most_prefixes=256, most_filtered=len(keys))
-    outline = SegmentOutline(ref.key, sorted(authors), [own, *others])
-    return wrap(Kind.OUTLINE, store_id, frames[-1].lineage, compress(pack(outline)))
+    return SegmentOutline(ref.key, sorted(authors), [own, *others])
 
 
 def decode_outline(ref: SegmentRef, store_id: bytes, data: bytes) -> SegmentOutline:
-    outline = unpack(expand(unwrap(Kind.OUTLINE, store_id, data)), SegmentOutline)
+    """Raises `Corrupt` too if it has only stamps."""
+    payload = unwrap(Kind.OUTLINE, store_id, data)
+    start = stamp_offset(ref, ref.last_round + 1) - PAYLOAD_AT if payload.startswith(_STAMPED) else 0
+    outline = unpack(expand(payload[start:]), SegmentOutline)
     if outline.segment != ref.key:
         raise Corrupt("the outline is of another segment")
     return outline

@@ -21,6 +21,7 @@ from bucketlog.replica.routes import Routes
 from bucketlog.stored_log.lost_snapshots import LostSnapshots
 from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.stored_log.stamps import is_stamped
 from bucketlog.tasks import Progress
 
 if TYPE_CHECKING:
@@ -205,7 +206,7 @@ class CatchUp:
         return await self._is_in_history(client, held, head) or await self._is_remembered(client, held, head)
 
     async def _is_in_history(self, client: BucketClient, held: Position, head: Head) -> bool:
-        if divergence.require_ancestor(held, head):
+        if divergence.require_ancestor(held, head) or await is_stamped(client, head, held):
             return True
         try:
             async with aclosing(read_rounds(client, head, held.round, held.round + 1)) as batches:

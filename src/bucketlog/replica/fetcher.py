@@ -77,8 +77,9 @@ class Fetcher:
         """Like `move_on`, but while the copy's own tail will do, it reads only the index of `head`."""
         async with self._moving:
             head, state = self._lost.left_out_of(await self._index_of_head()), self._local.files.state()
-            is_there = state.snapshot == head.index.snapshots[-1].key
-            if state.rests_on_erased or not (is_there or await self._move_by_tail(head)):
+            newest = head.index.snapshots[-1]  # a base may have replaced later layers, and then the next is soon due
+            is_there = state.snapshot == newest.key or state.base.round > newest.position.round
+            if not ((is_there or await self._move_by_tail(head)) and await self._erase(head)):
                 await self._restore(lambda: self._local.keep_prefixes)
         if state.keep == ():  # then every read of a record needs it, and a job's start would wait
             await self._fetch_manifest()
@@ -101,6 +102,14 @@ class Fetcher:
         from bucketlog.local.kept_runs import move_by_tail
 
         return bool(await self._rewrite(partial(move_by_tail, self._local.files, head.index)))
+
+    async def _erase(self, head: Head) -> bool:
+        """False if the copy still rests on what has been erased. It makes no request."""
+        from bucketlog.local.kept_runs import fold_kept
+
+        if not self._local.files.state().rests_on_erased:
+            return True
+        return bool(await self._rewrite(partial(fold_kept, self._local.files, head.index)))
 
     async def _rewrite(self, work: Callable[[], T]) -> T | None:
         """None if the copy is damaged. The next read of `head` repairs it."""
@@ -126,15 +135,17 @@ class Fetcher:
             head = self._lost.left_out_of(await self._whole_head())
             state = self._local.files.state()
             is_newer = state.snapshot != began.snapshot or state.snapshot == head.index.snapshots[-1].key
-            will_do = state.keep == keep() and not (state.manifest and state.rests_on_erased)
-            if state.keep is None or (will_do and (is_newer or await self._move_by_tail(head))):
+            if state.keep is None:
+                return
+            if state.keep == keep() and (is_newer or await self._move_by_tail(head)) and await self._erase(head):
                 return
             try:
                 await self._replica.catch_up.rebuild(head, keep())
             except Missing:
                 if self._lost.left_out_of(await self._whole_head()).index == head.index:
                     raise
-            if (now := self._local.files.state()).table_sets != state.table_sets and now.keep == keep():
+            now = self._local.files.state()
+            if now.table_sets != state.table_sets and now.keep == keep() and await self._erase(head):
                 return
             await retry.pause()
 

@@ -13,6 +13,7 @@ from bucketlog.local.tail import SPARED
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, PAYLOAD_AT
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import SegmentRef, decode_run, decode_segment
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tasks import run_each
@@ -27,12 +28,18 @@ _ATTACHMENTS_AT_ONCE = 32  # most are small, so a far checkout waits on round tr
 
 
 async def read_rounds(
-    client: Reader, head: Head, after: int, through: int | None = None, *, after_bytes: int = 0
+    client: Reader,
+    head: Head,
+    after: int,
+    through: int | None = None,
+    *,
+    after_bytes: int = 0,
+    last_at: Position | None = None,
 ) -> AsyncGenerator[list[Frame], None]:
     """Non-empty batches of the rounds in (after, through], in order. Use it under `contextlib.aclosing`.
 
-    `after_bytes` is the log's size at `after`, if that is known. Raises `Missing` when a segment seems to be gone:
-    start again from a newer head.
+    `after_bytes` is the log's size at `after`, and `last_at` the position at `through`, if those are known.
+    Raises `Missing` when a segment seems to be gone: start again from a newer head.
     """
     last = head.position.round if through is None else min(through, head.position.round)
     if after >= last:
@@ -51,8 +58,11 @@ async def read_rounds(
         if starts and isinstance(client, SharedObjects):
             is_cut = ref.last_round >= first_inline and head.frames
             end = head.frames[0].start - starts[ref.key] if is_cut else ref.size - ENVELOPE_BYTES
+            chain = head.frames[0].previous if is_cut else ref.last_chain
+            if last_at and last_at.round <= min(ref.last_round, last_sealed):
+                end, chain = last_at.log_bytes - starts[ref.key], last_at.chain
             span = range(PAYLOAD_AT + max(0, after_bytes - starts[ref.key]), PAYLOAD_AT + end)
-            ends = max(after + 1, ref.first_round), head.frames[0].previous if is_cut else ref.last_chain
+            ends = max(after + 1, ref.first_round), chain
             if 0 < len(span) < ref.size * _MOST_FOR_A_RANGE - ENVELOPE_BYTES:
                 with suppress(Corrupt):
                     return await client.read_range(ref.key, span, partial(decode_run, *ends))
@@ -77,6 +87,13 @@ async def read_rounds(
 async def list_rounds(client: Reader, head: Head, after: int, through: int) -> list[Frame]:
     """Like `read_rounds`, for as many as fit in memory."""
     async with aclosing(read_rounds(client, head, after, through)) as batches:
+        return [frame async for frames in batches for frame in frames]
+
+
+async def list_between(client: Reader, head: Head, start: Position, end: Position) -> list[Frame]:
+    """Like `list_rounds`, but it may read only those bytes of a long segment."""
+    rounds = read_rounds(client, head, start.round, end.round, after_bytes=start.log_bytes, last_at=end)
+    async with aclosing(rounds) as batches:
         return [frame async for frames in batches for frame in frames]
 
 
