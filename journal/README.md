@@ -123,7 +123,9 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Honest benchmarks](honest-benchmarks.md) | When a commit counts as visible, and how floors are modelled | |
 | [Benchmarks for scale](benchmarks-for-scale.md) | How a store is aged and 10,000 checkouts are modelled, and what binds them | |
 | [The large fleet](large-fleet.md) | What fills laptops' links, and which targets are missed | Its figures, by [kept runs](kept-runs.md). |
-| [Kept runs](kept-runs.md) | How a laptop moves to a newer snapshot without downloading it, and what else was cut from its link | |
+| [Kept runs](kept-runs.md) | How a laptop moves to a newer snapshot without downloading it, and what else was cut from its link | It now [passes a base, and erases, without a download](waking.md). |
+| [A manifest in pieces](manifests-in-pieces.md) | Why long lists are ranges of the manifest, and not objects | |
+| [Waking](waking.md) | How a laptop passes a new base, proves its place and erases, and why layers have a lease | |
 | [Many machines](many-machines.md) | What limits each workload | |
 | [Format 3 on separate machines](format-3-on-separate-machines.md) | The reference fleet, 10,000 checkouts and faults at the peak | |
 | [The cost of the fixes](cost-of-the-fixes.md) | What the bug fixes of 0.2.0 to 0.3.0 did to speed and the bill | |
