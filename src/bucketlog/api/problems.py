@@ -142,9 +142,8 @@ class _JobProblems:
                 message = (
                     f"The limit of {name.decode()!r}, {limit.most:,} at once"
                     f"{f' for each {limit.by!r}' if limit.by else ''}, holds back {counted(len(waiting), 'job')}."
-                    f"{self._owner(waiting)}"
                 )
-                message += f" It is held by {_some(held_by)}." * bool(held_by)
+                message += f" It is held by {_some(held_by)}." * bool(held_by) + self._owner(waiting)
                 yield Problem(
                     "held limit", name.decode(), message, "`bucketlog job cancel ID` ends a holder that hangs."
                 )
