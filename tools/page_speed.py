@@ -72,6 +72,7 @@ def measure(folder, url, ended=1_000_000, pending=0):
     ):
         try:
             base = server.stdout.readline().strip().removesuffix("health")
+            print(f"{'records, as it reads jobs':28}{time_until_shown(base + 'records', newest):6.2f} s")
             print(f"{'the first view of jobs':28}{time_until_shown(base + 'health', newest):6.2f} s")
             numbers = count()
             for view in VIEWS.split():

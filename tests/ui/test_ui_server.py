@@ -173,3 +173,16 @@ async def test_the_critical_path_follows_what_ended_last(db, looking):
     async with looking() as page:
         path = re.search(r'<p id="critical">.*?</p>', await page("pipeline?prefix=p/"))[0]
         assert words_of(path) == "Critical path base → p/2 → p/3"
+
+
+async def test_records_that_the_log_has_lost_stop_being_shown(db, looking, store, url):
+    await db.put("a", 1)
+    earlier = store.read(f"{url}/head")
+    await db.put("b", "the lost value")
+    await db.close()
+    async with looking() as page:
+        await page("records", until="the lost value")
+        store.write(f"{url}/head", earlier)
+        await page("records", until="This checkout has diverged", code=None)
+        text = await page("records", until="could not be read")
+        assert "the lost value" not in text and 'class="none"' not in text

@@ -54,9 +54,10 @@ def out_of_reach(status: Status, state: SyncState, problem: str) -> Status:
 def _of_upkeep(checkout: Checkout, status: Status, head: Head | None) -> Iterator[Problem]:
     for url, command in status.unretired.items():
         yield Problem("old place", url, f"{url} may be open.", f"Run `{command}`.")
-    for name, late_s in status.overdue_schedules.items():
-        message = f"The schedule {name!r} has had no runner for {duration(late_s)}."
-        yield Problem("overdue schedule", name, message, "Start a runner that defines it.")
+    if late := status.overdue_schedules:
+        names = sorted(late, key=late.__getitem__, reverse=True)
+        message = f"No runner has submitted {_some([f'{name!r} for {duration(late[name])}' for name in names])}."
+        yield Problem("overdue schedule", names[0], message, "Start a runner that defines it.")
     if (mirror := status.mirror) and mirror.problem:
         yield Problem("mirror", mirror.url, f"The mirror is {mirror.state}: {mirror.problem}")
     if head and not status.copy_of and (chores := due_chores(checkout, head, is_sealer=False, only_overdue=True)):
@@ -77,7 +78,7 @@ def _of_runners(asides: list[Aside], suspects: Iterable[tuple[Work, str]]) -> It
             yield Problem("paused runner", it.machine, f"{it.machine} takes no jobs. {it.reason}", advice)
         else:
             failing[it.job].discard(it.machine)
-            advice = f"`bucketlog job retry --runner {quote(it.machine)}` runs its failed jobs again."
+            advice = f"See `bucketlog runner pause {quote(it.machine)}`, and `bucketlog job retry --runner`."
             yield Problem(
                 "failing runner", it.machine, f"{it.machine} leaves {it.job!r} jobs to others. {it.reason}", advice
             )
@@ -160,8 +161,9 @@ class _JobProblems:
 
     def _backlogs(self) -> Iterator[Problem]:
         """A paused queue explains a long wait, but not a flood."""
+        first_jobs = {job.id: job for job in self._jobs(key for _, key in self._oldest.values())}
         for (queue, name), ready in sorted(self._ready.items(), key=lambda item: -len(item[1])):
-            oldest = next(self._jobs([self._oldest[queue, name][1]]), None)
+            oldest = first_jobs.get(keys.waiting_id(self._oldest[queue, name][1]))
             wait_s = self._now - oldest.stored.waiting_since if oldest else 0
             if len(ready) >= _MANY_JOBS or (wait_s >= _LONG_WAIT_S and queue not in self._paused):
                 message = f"The queue {queue!r} has {counted(len(ready), f'{name!r} job')} ready to start."

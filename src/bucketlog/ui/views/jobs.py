@@ -54,7 +54,9 @@ def summary(chosen: Selection, *columns: str) -> Context:
 def _matching(table: Jobs, look: Look) -> Column:
     mask = table.columns["is_current"]
     for column in filter(look.text, LABELS):
-        mask = mask & table.having(column, look.text(column))
+        text = look.text(column)
+        is_one_runner = column == "runner" and text not in table.codes  # it stands for its machine
+        mask = mask & table.having(column, (is_one_runner and keys.machine_of(text)) or text)
     if part := look.text("id"):
         mask = mask & np.fromiter((part in id for id in table.ids), bool, len(mask))
     return mask
