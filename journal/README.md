@@ -157,3 +157,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Retiring a place](retiring-a-place.md) | How a failover differs from a rehearsal, and how its old place is closed | |
 | [Broken runners](broken-runners.md) | Where a retry goes, and when a machine stands aside | |
 | [Hooks and groups](hooks-and-groups.md) | How a failure is announced once, and a newer run replaces an older | |
+| [The page](the-page.md) | One list of what is wrong, and how a million jobs are counted for each refresh | |
