@@ -45,3 +45,17 @@ def test_deleting_a_prefix_counts_and_asks_first(cli, teammate):
         assert (terminal.finish(), teammate.scan().count()) == (code, left)
     terminal = cli.on_terminal("del", "--prefix", "tm", "--yes")
     assert terminal.finish() == 0 and b"Deleted 1 record in commit 3" in terminal.seen
+
+
+def test_patch_takes_conditions_and_edits_lists(cli, teammate):
+    teammate.commit(put={"issues/7": {"status": "open", "labels": ["ci"], "n": 1}, "issues/8": {"n": 2}})
+    claim = "patch", "issues/7", "--if", "status=open", '{"assignee": "me"}', "--if", "assignee missing"
+    cli(*claim)
+    assert cli.error(*claim, code=4)["key"] == "issues/7"
+    cli("patch", "issues/7", "--append", "labels=env=prod", "--append", "labels=7", "--remove", "labels=ci")
+    cli("patch", "issues/9", "--append", "labels=bug", "--if-exists", code=4)
+    for words in (), ("null", "--append", "labels=x"), ("--append", "labels="):
+        cli("patch", "issues/7", *words, code=2)
+    found = cli("-q", "scan", "--where", "labels has env=prod", "--where", "assignee ~ ME", "--fields", "labels")
+    assert found.out == 'issues/7\t{"labels":["env=prod",7]}\n'
+    assert cli("-q", "scan", "--sort", "-n,status", "--keys").out == "issues/8\nissues/7\n"

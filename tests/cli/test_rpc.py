@@ -545,3 +545,14 @@ async def test_a_pipeline_can_be_replaced_and_waited_for(client, node, other):
     client.send("commit", submit=[{"name": "job", "id": "new/a", "group": "pr", "supersede": True}])
     replies = {it["id"]: it["result"] for it in (await client.lines.get(), await client.lines.get())}
     assert [it["superseded_by"] for it in replies[waiting]] == ["new/a"]
+
+
+@virtual
+async def test_conditions_edits_of_lists_and_sorts():
+    with World() as world:
+        client = Client(await world.start("a"))
+        await client.call("commit", put={"a": {"n": 1}, "b": {"n": 2}})
+        claim = {"key": "a", "append": {"labels": ["bug"]}, "where": [["labels", "missing"]], "if_exists": True}
+        assert "commit" in await client.call("patch", **claim) and await client.call("patch", **claim) == "Conflict"
+        assert [record["key"] for record in await client.call("scan", sort=["-n"])] == ["b", "a"]
+        assert [record["key"] for record in await client.call("scan", where=[["labels", "has", "bug"]])] == ["a"]

@@ -10,16 +10,18 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from bucketlog.protocol import conditions
 from bucketlog.protocol.budget import Budget, Cost
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.forejudge import Findings, Forejudgement, forejudge, without_terms
 from bucketlog.protocol.frames import Verdict, attachment_payload, encode_attachment, inline_writes
 from bucketlog.protocol.head import first_head
 from bucketlog.protocol.json_text import merge_patch
-from bucketlog.protocol.judge import Judge, RecentRounds, derive
+from bucketlog.protocol.judge import Judge, RecentRounds, derive, patched
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
 from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes, digest_bytes, record_hash
+from bucketlog.tuning import Tuning
 from bucketlog.writer.verdicts import with_effects
 
 START = genesis(bytes(16), bytes(8), 0.0)
@@ -122,6 +124,71 @@ def test_a_prefix_is_deleted_as_it_stands_at_that_place_and_before_the_commits_o
     assert judged({"p/old": 1, "p/n": 9, "p": 0}, *requests)[1] == {"p": 0, "p/kept": 2, "p/n": 1, "p/later": 3}
 
 
+def test_of_two_claims_in_one_round_the_first_wins():
+    claims = ({"patch": {"k": {"by": name}}, "where": {"k": [("by", "missing")]}} for name in "ab")
+    assert judged({"k": {"by": None}}, *claims) == ([None, (Verdict.UNMET, b"k")], {"k": {"by": "a"}})
+
+
+@pytest.mark.parametrize(
+    ("request_", "is_met"),
+    [
+        ({"exists": ["null"]}, True),
+        ({"exists": ["absent"], "put": {"absent": 1}}, False),
+        ({"where": {"absent": [("a", "missing"), (".", "missing")]}}, True),
+        ({"where": {"absent": [("a", "!=", 1)]}}, False),
+        ({"where": {"k": [("a.b", "has", 1.0), ("t", "~", "STRASSE")]}, "delete_prefix": ["k"]}, True),
+        ({"where": {"k": [("a.b", "has", True)]}}, False),
+        ({"where": {"k": [("t", "in", [])]}}, False),
+    ],
+)
+def test_a_condition_is_on_the_value_before_the_changes(request_, is_met):
+    (verdict,), _ = judged({"null": None, "k": {"a": {"b": [1]}, "t": "die Straße"}}, request_)
+    assert (verdict and verdict[0]) == (None if is_met else Verdict.UNMET)
+
+
+@pytest.mark.parametrize(
+    ("target", "edits", "result"),
+    [
+        ('{"l":["a"]}', {"append": {"l": ["b", "a", "b"]}}, '{"l":["a","b"]}'),
+        ('{"l":[1.0,true,1,2]}', {"remove": {"l": 1}}, '{"l":[true,2]}'),
+        ('{"l":[1,2]}', {"remove": {"l": 1}, "append": {"l": 1}}, '{"l":[2,1]}'),
+        (
+            '{"l":[{"a":1,"b":2},[1]]}',
+            {"append": {"l": [{"b": 2, "a": 1}]}, "remove": {"l": [[1]]}},
+            '{"l":[{"a":1,"b":2}]}',
+        ),
+        ('{"n":1.10,"l":[1e400]}', {"append": {"l": None}}, '{"n":1.10,"l":[1e400,null]}'),
+        ('{"l":5}', {"patch": {"l": None, "x": 1}, "append": {"l": 1}}, '{"x":1,"l":[1]}'),
+        ("null", {"append": {"a.b": 1, "a.c": 2}}, '{"a":{"b":[1],"c":[2]}}'),
+        ('{"a.b":[],"a":{"b":[]}}', {"append": {"a.b": 1}}, '{"a.b":[1],"a":{"b":[]}}'),
+        ('{"l":null}', {"remove": {"l": 1, "a.b": 1}}, '{"l":null}'),
+        ("[1]", {"append": {".": 2}}, "[1,2]"),
+        ("null", {"remove": {".": 2}}, "[]"),
+        ("null", {"remove": {"l": 2}}, "{}"),
+        ('{"l":"bug"}', {"append": {"l": 1}}, None),
+        ('{"l":{}}', {"remove": {"l": 1}}, None),
+        ("5", {"append": {"l": 1}}, None),
+        ("{}", {"append": {"a.b": 1, "a": 1}}, None),
+        ("{}", {"append": {"a": 1, "a.b": 1}}, None),
+    ],
+)
+def test_edits_of_lists(target, edits, result):
+    ((_, patch),) = build_request(**{name: {"k": it} for name, it in edits.items()}).patches
+    assert patched(target.encode(), patch) == (result and result.encode())
+
+
+@pytest.mark.parametrize("term", [{"append": {"k": {"l": 1}}}, {"where": {"k": [("l", "has", 1)]}}])
+def test_a_term_that_would_decode_a_long_list_is_sent_back_before_it_does(term, monkeypatch):
+    monkeypatch.setattr(conditions, "hashable", None)
+    assert judged({"k": {"l": [[]] * 100_000}}, term, budget=Budget.of(Tuning()))[0] == [(Verdict.TOO_COSTLY, None)]
+
+
+@pytest.mark.parametrize("operand", [b"[", b"[]", b'["a","no",1]', b"[1,2,3]", b'[{},{"l":1},[]]', b"[" * 5000, b"7"])
+def test_a_malformed_term_is_refused(operand):
+    assert built(None, (b"", Request(conditions=[(b"k", operand)]))) == ([Verdict.MALFORMED], [])
+    assert operand == b"7" or built(None, (b"", Request(patches=[(b"k", operand)]))) == ([Verdict.MALFORMED], [])
+
+
 def reads(most):
     return Budget(write=Cost(most, math.inf))
 
@@ -133,7 +200,8 @@ def test_a_prefix_with_many_records_is_sent_back_to_be_judged_ahead():
 
 
 KEYS = st.sampled_from([b"a", b"b", b"c", b"d", b"p/1", b"p/2", b"p/3", b"p/4"])
-VALUES = st.sampled_from([b"1", b"2", b"-3", b'{"x":1}', None])
+VALUES = st.sampled_from([b"1", b"2", b"-3", b'{"x":1}', b'{"l":[1,2]}', None])
+CONDITIONS = st.lists(st.sampled_from([("x", "==", 1), ("x", "missing"), ("l", "has", 2), (".", ">", 0)]), max_size=2)
 CHANGES = st.dictionaries(KEYS, VALUES, max_size=6)
 ROUTES = ["attached", "inline", "plain"]
 BOUNDS = st.dictionaries(KEYS, st.sampled_from([b"-5", b"0", b"2", b"9"]), max_size=1)
@@ -150,6 +218,10 @@ def requests(draw):
         dict.fromkeys(keys["add"], 1),
         patch={key: {"y": 2} for key in keys["patch"]},
         delete_prefix=draw(st.sampled_from([[], ["p/"]])),
+        append={key: {draw(st.sampled_from("lllx")): 3} for key in keys["patch"] if draw(st.booleans())},
+        remove={key: {"l": 2} for key in keys["patch"] if draw(st.booleans())},
+        where=draw(st.dictionaries(KEYS.map(bytes.decode), CONDITIONS, max_size=1)),
+        exists=draw(st.sampled_from([[], [], [], ["a"], ["p/1"]])),
     )
     return replace(request, at_least=list(draw(BOUNDS).items()), at_most=list(draw(BOUNDS).items()))
 
@@ -198,7 +270,10 @@ def test_judging_ahead_gives_what_judging_in_the_round_would(first, meanwhile, s
         assert len(set(zip(changes.keys, changes.versions, strict=True))) == len(changes.keys) == frame.change_count
         return draft.digest, late.after(*msgspec.structs.astuple(changes)), told
 
-    assert effects(ahead) == effects(plain)
+    def unmet(draft):
+        return [note.key if it is Verdict.UNMET else None for it, note in zip(draft.verdicts, draft.notes, strict=True)]
+
+    assert effects(ahead) == effects(plain) and unmet(ahead) == unmet(plain)
 
 
 @pytest.mark.parametrize(("count", "changed", "verdict"), [(2, b"q", 0), (2, b"p/3", 2), (2, b"p/1", 2), (3, b"q", 2)])

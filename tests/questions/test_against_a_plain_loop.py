@@ -22,6 +22,7 @@ indexes.both = {prefix = "a/", fields = ["t", "n"]}
 indexes.numbers = {fields = ["n"]}
 indexes.mixed = {fields = ["any", "in.c"]}
 indexes.nested = {fields = ["in.c", "."]}
+indexes.lists = {prefix = "a/3", fields = ["any", "é"]}
 """
 
 

@@ -1,5 +1,7 @@
 """An index spares work, and no state of its files changes an answer."""
 
+import asyncio
+
 import pytest
 from upkeep_helpers import ON_REQUEST, bulk_import
 
@@ -147,3 +149,35 @@ async def test_the_answer_is_the_same_when_it_cannot_be_used(world, monkeypatch,
         (node.machine.path / "bucketlog.toml").write_text("[" if trouble == "not TOML" else "[indexes.a]")
     assert await ask(node) == await ask(node) == FOUND
     assert caplog.text.count("No index is used") == (trouble in ("not TOML", "no fields"))
+
+
+@virtual
+async def test_it_finds_the_members_of_a_list_and_reads_only_those_records(world, monkeypatch):
+    node, tested, matches = await start(world), [], Filter.matches
+    await bulk_import(node.db, {"k/a": {"owner": ["x", "y"], "n": 1}, "k/b": {"owner": [*range(999)], "n": 1}})
+    assert await ask(node, [("owner", "has", 998)]) == ["k/b"]
+    monkeypatch.setattr(Filter, "matches", lambda self, batch: tested.extend(batch[0]) or matches(self, batch))
+    assert await ask(node, [("owner", "has", "y"), ("n", "==", 1)]) == ["k/a"]
+    assert tested == [b"k/a", b"k/b"]  # a list that long may have any member
+
+
+@virtual
+async def test_a_laptop_indexes_the_prefix_that_it_keeps_and_fetches_nothing_for_that(world, built):
+    full = await start(world)
+    await full.db.commit(put={f"k/{n}": {"owner": "team7", "n": n} for n in range(100, 900)})
+    await full.db.snapshot()
+    await (node := world.machine("laptop").new_node()).run(node.join(on_demand=True, keep=["k/0"]))
+    await node.run(node.open())
+    (node.machine.path / "bucketlog.toml").write_text(INDEX)
+    await node.db.commit(patch={"k/001": {"owner": "team7", "n": 99}, "k/067": {"n": 0}})
+    outage = world.bucket.inject("outage", "GET", "lineages/")
+    assert [record.key async for record in node.db.scan("k/0", where=WHERE)] == ["k/001", *FOUND[1:]] and built
+    world.bucket.heal(outage)
+    assert (await node.db.scan("k/", where=WHERE)).count() == 804
+    await full.db.delete("k/077")
+    await full.db.snapshot(full=True)
+    await full.db.gc(keep_history=0)
+    before = files_in(node.machine.path)
+    await asyncio.sleep(300)
+    assert [record.key async for record in node.db.scan("k/0", where=WHERE)] == ["k/001", *FOUND[2:]]
+    assert before and not set(before) & set(files_in(node.machine.path))

@@ -12,9 +12,11 @@ from upkeep_helpers import ON_REQUEST, bulk_import
 import bucketlog
 from bucketlog import Corrupt, Error, InvalidInput, aio
 from bucketlog.local.table import Table
+from bucketlog.protocol.conditions import Condition
 from bucketlog.questions import parallel, passes
-from bucketlog.questions.conditions import Condition, parse_condition
+from bucketlog.questions.conditions import parse_condition
 from bucketlog.questions.filters import Filter
+from bucketlog.questions.sorting import Sorter
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -47,13 +49,30 @@ async def filled(world):
         ("logged in=true", ("logged in", "==", True)),
         ("note=x in [1]", ("note", "==", "x in [1]")),
         ('first name in ["a=b", 1]', ("first name", "in", ["a=b", 1])),
+        ("labels has bug", ("labels", "has", "bug")),
+        ("labels has env=prod", ("labels", "has", "env=prod")),
+        ("ids has 7", ("ids", "has", 7)),
+        ('"user has car"=true', ("user has car", "==", True)),
+        ("it has = 1", ("it has", "==", 1)),
+        ("assignee missing", ("assignee", "missing")),
+        ("status=is missing", ("status", "==", "is missing")),
+        ("parts missing=2", ("parts missing", "==", 2)),
+        ("title ~ is missing", ("title", "~", "is missing")),
+        ("title ~ a=b", ("title", "~", "a=b")),
+        ("title~404", ("title", "~", "404")),
+        ('title ~ " a"', ("title", "~", " a")),
+        ("a~b=1", ("a~b", "==", 1)),
+        ("home=~/x", ("home", "==", "~/x")),
     ],
 )
 def test_the_shells_conditions(text, condition):
     assert parse_condition(text) == condition
 
 
-@pytest.mark.parametrize("text", ["", "owner", "=a", "a=>1", "a=<1", "a<>1", "a===1", "a in b", "a in [b]", "a<null"])
+@pytest.mark.parametrize(
+    "text",
+    ["", "owner", "=a", "a=>1", "a=<1", "a<>1", "a===1", "a in b", "a in [b]", "a<null", "a has", "a =~ b", "a !~ b"],
+)
 def test_a_condition_that_may_be_a_slip_is_refused(text):
     with pytest.raises(InvalidInput):
         parse_condition(text)
@@ -226,3 +245,28 @@ def test_the_blocking_api_now_and_in_the_past(url, tmp_path):
         assert (past.ls(), db.ls(), db.view().ls(limit=0)) == (["a/", "b"], ["b"], [])
         assert (past.scan(where=[("n", ">", 0)]).sum("n"), db.scan().sum(".")) == (0.3, 5)
         assert past.scan(where=[("n", ">", 0)]) and not db.scan(where=[("n", ">", 0)])
+
+
+@virtual
+async def test_a_sort_with_a_limit_holds_few_records_and_warns_of_a_field_that_none_has(world, monkeypatch):
+    db, held, add = (await world.start("a")).db, [], Sorter.add
+    monkeypatch.setattr(Sorter, "add", lambda self, *args: add(self, *args) or held.append(len(self._rows[0])))
+    await bulk_import(db, {f"k/{n:04}": {"n": n % 2000} for n in range(6000)})
+    scan = await db.scan(sort=["typo", "-n"], limit=4)
+    assert list(scan.keys()) == ["k/1999", "k/3999", "k/5999", "k/1998"] and len(held) > 3 and max(held) <= 8
+    assert scan.warnings == ["Nothing was sorted by 'typo': none of the records found has that field."]
+
+
+@virtual
+async def test_a_transactions_sorted_scan_depends_on_its_whole_range(world):
+    db, seen = (await world.start("a")).db, []
+    await db.commit(put={"k/1": {"n": 5}, "k/2": {"n": 6}})
+
+    async def note_least(transaction):
+        seen.extend(transaction.scan("k/", sort=["n"], limit=1).keys())
+        if len(seen) == 1:
+            await (await world.start("b")).db.put("k/3", {"n": 0})
+        transaction.put("least", seen[-1])
+
+    await db.transact(note_least)
+    assert seen == ["k/1", "k/3"]

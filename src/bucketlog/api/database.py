@@ -171,20 +171,23 @@ class AsyncDatabase(AsyncAdministration):
         at: At | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        sort: Iterable[str] | None = None,
         type: Any = None,
     ) -> PendingScan:
         """The records whose keys have the prefix, from `start` up to but not including `end`, all from one commit.
 
         `where` keeps those that meet each (field, operator, value), and `fields` gives only those of each value.
+        `sort` orders them by those fields, from the greatest if a dash comes before the name, and then by key.
         `at` names an earlier commit, for which it fetches only what the scan needs.
         """
         require_limit(limit)
         conditions: Any = None
-        if where is not None or fields is not None:  # read once, since the scan may be tried again
+        order: Any = None
+        if where is not None or fields is not None or sort is not None:  # read once, since the scan may be tried again
             from bucketlog.questions.search import Question
 
-            question = Question.of(key_range(prefix, start, end), reverse, limit, where, fields)
-            conditions, fields = question.conditions, question.fields
+            question = Question.of(key_range(prefix, start, end), reverse, limit, where, fields, sort)
+            conditions, fields, order = question.conditions, question.fields, question.order
         scan = partial(
             View.scan,
             prefix=prefix,
@@ -194,9 +197,10 @@ class AsyncDatabase(AsyncAdministration):
             limit=limit,
             where=conditions,
             fields=fields,
+            sort=order,
             type=type,
         )
-        reach = *key_range(prefix, start, end), reverse, None if conditions else limit
+        reach = *key_range(prefix, start, end), reverse, None if conditions or order else limit
         return PendingScan(lambda view: scan(self._view_of(view, at)), at, partial(self._read_at, reach))
 
     async def ls(self, prefix: str = "", *, limit: int | None = None, at: At | None = None) -> Names:

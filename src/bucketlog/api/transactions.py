@@ -81,13 +81,14 @@ class Transaction:
         limit: int | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        sort: Iterable[str] | None = None,
         type: Any = None,
     ) -> Scan:
-        """The transaction conflicts with any change in the range, up to the last record that `limit` lets in."""
+        """The transaction conflicts with any change in the range, up to the last that an unsorted `limit` lets in."""
         low, high = documents.key_range(prefix, start, end)
         documents.require_limit(limit)
-        if where is not None or fields is not None:
-            return self._search(low, high, reverse, limit, where, fields, type)
+        if where is not None or fields is not None or sort is not None:
+            return self._search(low, high, reverse, limit, where, fields, sort, type)
         if low >= high or limit == 0:
             return Scan(iter(()), self.commit, self.lineage)
         unread, hidden, check = self._survey(low, high, reverse, limit)
@@ -149,14 +150,22 @@ class Transaction:
             self._ranges[anchor] = check
 
     def _search(
-        self, low: bytes, high: bytes, reverse: bool, limit: int | None, where: object, fields: object, type: Any
+        self,
+        low: bytes,
+        high: bytes,
+        reverse: bool,
+        limit: int | None,
+        where: object,
+        fields: object,
+        sort: object,
+        type: Any,
     ) -> Scan:
         """It depends on the records that do not match too, since a change could make one match."""
         view = self._with_own_writes(low, high)
-        scan = view._scan_of(view._search((low, high), reverse, limit, where, fields), type)
+        scan = view._scan_of(view._search((low, high), reverse, limit, where, fields, sort), type)
         if low >= high or limit == 0:
             return scan
-        if limit and len(keys := list(chain.from_iterable(scan._source.map(itemgetter(0))))) == limit:
+        if limit and sort is None and len(keys := list(chain.from_iterable(scan._source.map(itemgetter(0))))) == limit:
             low, high = (keys[-1], high) if reverse else (low, keys[-1] + b"\0")
         self._uncounted.add((low, high, reverse))
         return scan

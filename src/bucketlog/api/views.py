@@ -75,17 +75,19 @@ class View:
         limit: int | None = None,
         where: Where | None = None,
         fields: Iterable[str] | None = None,
+        sort: Iterable[str] | None = None,
         type: Any = None,
     ) -> Scan:
         """The records whose keys have the prefix, from `start` up to but not including `end`.
 
         `where` keeps those that meet each (field, operator, value), and `fields` gives only those of each value.
+        `sort` orders them by those fields, from the greatest if a dash comes before the name, and then by key.
         """
         require_limit(limit)
         keys = key_range(prefix, start, end)
-        search = partial(self._search, keys, reverse, limit, where, fields)
+        search = partial(self._search, keys, reverse, limit, where, fields, sort)
         may_fetch = not self._view.always_holds(*keys)
-        if where is None and fields is None:
+        if where is None and fields is None and sort is None:
             scan = Scan(
                 self._batches(*keys, reverse, limit),
                 self.commit,
@@ -98,7 +100,7 @@ class View:
             scan = self._scan_of(search(), type)
         if may_fetch:
             next(self._batches(*keys, reverse, 1), None)  # here, where the read can be tried again
-            scan._fetch = partial(self._fetch_range, *keys, reverse, None if where else limit)
+            scan._fetch = partial(self._fetch_range, *keys, reverse, None if where or sort else limit)
         return scan
 
     async def fetch(self, *keys: str, prefix: str | None = None) -> None:
@@ -130,11 +132,17 @@ class View:
             raise self._damaged(error) from error
 
     def _search(
-        self, keys: tuple[bytes, bytes], reverse: bool, limit: int | None, where: object, fields: object
+        self,
+        keys: tuple[bytes, bytes],
+        reverse: bool,
+        limit: int | None,
+        where: object,
+        fields: object,
+        sort: object = None,
     ) -> "Search":
         from bucketlog.questions.search import Question, Search
 
-        question = Question.of(keys, reverse, limit, where, fields)
+        question = Question.of(keys, reverse, limit, where, fields, sort)
         return Search(self._view, question, self._env, self._folder, self._damaged)
 
     def _scan_of(self, search: "Search", type: Any = None) -> Scan:

@@ -78,10 +78,33 @@ class AsyncWrites:
         with naming_writes():
             return await delete_in_steps(self._checkout, self._save, whole, on_step)
 
-    async def patch(self, key: str, fields: object, *, if_version: int | None = None, message: str = "") -> Saved:
-        """Merge fields into a record, as RFC 7386 says: None removes one. Patches do not conflict with one another."""
+    async def patch(
+        self,
+        key: str,
+        fields: object = None,
+        *,
+        append: Mapping[str, object] | None = None,
+        remove: Mapping[str, object] | None = None,
+        where: Iterable[Sequence[Any]] | None = None,
+        if_exists: bool = False,
+        if_version: int | None = None,
+        message: str = "",
+    ) -> Saved:
+        """Merge fields into a record, as RFC 7386 says: None removes one. Patches do not conflict with one another.
+
+        Then take the members in `remove` out of those fields' lists, and add any in `append` that they lack. Raises
+        `Conflict` unless the record meets `where`, as for a scan, at the commit's place in the order.
+        """
         expect = _expect(key, if_version)
-        return await self.commit(patch={key: fields}, expect=expect, message=message)
+        return await self.commit(
+            patch=None if fields is None and (append or remove) else {key: fields},
+            append=None if append is None else {key: append},
+            remove=None if remove is None else {key: remove},
+            where=None if where is None else {key: where},
+            exists=[key] if if_exists else None,
+            expect=expect,
+            message=message,
+        )
 
     async def add(
         self,
@@ -109,13 +132,18 @@ class AsyncWrites:
         at_least: Mapping[str, float | Decimal] | None = None,
         at_most: Mapping[str, float | Decimal] | None = None,
         delete_prefix: Iterable[str] | None = None,
+        append: Mapping[str, Mapping[str, object]] | None = None,
+        remove: Mapping[str, Mapping[str, object]] | None = None,
+        where: Mapping[str, Iterable[Sequence[Any]]] | None = None,
+        exists: Iterable[str] | None = None,
         submit: "Iterable[Submission] | None" = None,
         message: str = "",
     ) -> Saved:
         """One atomic commit, if every key in `expect` has that version (0 for absent). It may submit jobs too.
 
         `delete_prefix`, `add` and `patch` work on whatever the records are at the commit's place in the order, and the
-        prefixes go first. `at_least` and `at_most` bound numbers as they are after all of its changes.
+        prefixes go first. `at_least` and `at_most` bound numbers as they are after all of its changes. `append`,
+        `remove` and `where` are as in `patch`, by key. `where` and `exists` are about the records before its changes.
         """
         request = build_request(
             put,
@@ -127,6 +155,10 @@ class AsyncWrites:
             at_least=at_least,
             at_most=at_most,
             delete_prefix=delete_prefix,
+            where=where,
+            exists=exists,
+            append=append,
+            remove=remove,
         )
         if submit is None:
             return await self._save(request)

@@ -112,6 +112,15 @@ def condition(text: str) -> Sequence[Any]:
         raise ArgumentTypeError(error.problem) from None
 
 
+def list_member(text: str) -> tuple[str, Any]:
+    from bucketlog.questions.conditions import json_or_text
+
+    field, _, value = text.partition("=")
+    if not (field and value):  # more often an unset variable than a wish
+        raise ArgumentTypeError(f"""expected FIELD=VALUE, such as labels=bug, or 'labels=""', not {text!r}""")
+    return field, json_or_text(value)
+
+
 def field_names(text: str) -> list[str]:
     if not all(names := [name.strip() for name in text.split(",")]):
         raise ArgumentTypeError(f"expected the names of fields, such as test,ms, not {text!r}")

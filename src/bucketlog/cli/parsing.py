@@ -57,6 +57,8 @@ def parse(words: list[str], environ: Mapping[str, str] = os.environ) -> tuple[Co
     command, words = _find_command(words)
     at = words.index("--") if "--" in words else len(words)
     words, literal = words[:at], words[at + 1 :]
+    while "--sort" in words[:-1] and re.match("-[^-].", words[(at := words.index("--sort")) + 1]):
+        words[at : at + 2] = [f"--sort={words[at + 1]}"]  # or `-updated` would be taken for an option
     # argparse drops or misreads some words after `--`, so they are marked with a byte that no argument can hold.
     operands = [] if command.handler().runs_child else [_LITERAL + word for word in literal]
     arguments, extra = _parser(command).parse_known_intermixed_args([*words, *operands], Namespace(child=literal))

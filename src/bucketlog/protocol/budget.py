@@ -8,6 +8,7 @@ from bucketlog.tuning import Tuning
 BYTES_PER_READ: Final = 16 << 10  # a larger record counts as several
 READS_PER_SCAN: Final = 4  # to find where it starts
 
+_BYTES_PER_MEMBER: Final = 64
 _READS_PER_KEY: Final = 2  # one to find or derive it, and one to take it out of the digest
 
 
@@ -18,6 +19,11 @@ class Cost(NamedTuple):
 
 UNLIMITED: Final = Cost(math.inf, math.inf)
 _CHEAP: Final = Cost(64, 64 << 10)
+
+
+def decoding_cost(text: bytes) -> int:
+    """In bytes of plain JSON, where each member becomes an object, and may take a step of Python."""
+    return len(text) + _BYTES_PER_MEMBER * sum(map(text.count, b",[{"))
 
 
 class Budget(NamedTuple):

@@ -1,36 +1,30 @@
-"""Users' keys, values and commits: their limits, and their form in the log."""
+"""Users' keys and commits: their limits, and their form in the log."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from typing import Any, Final, TypeGuard
 
-import msgspec
-
 from bucketlog.errors import InvalidInput
-from bucketlog.protocol.json_text import RepeatedField, as_builtins, decode_input, encode_input
+from bucketlog.protocol.json_text import RepeatedField, decode_input
 from bucketlog.protocol.json_text import decode_value as decode_value
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import MAX_NUMBER_BYTES, SYSTEM, Writes, prefix_end
 from bucketlog.protocol.records import MAX_VALUE_BYTES as MAX_VALUE_BYTES
+from bucketlog.protocol.records import SYSTEM, Writes, prefix_end
+from bucketlog.protocol.values import MAX_KEY_BYTES as MAX_KEY_BYTES
+from bucketlog.protocol.values import MAX_NESTING as MAX_NESTING
+from bucketlog.protocol.values import encode_text as encode_text
+from bucketlog.protocol.values import encode_value as encode_value
+from bucketlog.protocol.values import require_value_limits as require_value_limits
+from bucketlog.protocol.values import too_deep
 
-MAX_KEY_BYTES: Final = 4096
-MAX_NESTING: Final = 200
 MAX_COMMIT_RECORDS: Final = 1_000_000
 MAX_COMMIT_BYTES: Final = 128 << 20
+MAX_CONDITIONS: Final = 32  # on one key: each decodes its record
 MAX_MESSAGE_BYTES: Final = 4096
 MAX_VERSION: Final = 2**63 - 1
 
-
-def encode_text(text: object, what: str, max_bytes: int = MAX_KEY_BYTES) -> bytes:
-    if not isinstance(text, str):
-        raise InvalidInput(f"A {what} must be text, not {type(text).__name__}.")
-    try:
-        encoded = text.encode()
-    except UnicodeEncodeError:
-        raise InvalidInput(f"The {what} {text[:80]!r} is not valid Unicode text.") from None
-    if len(encoded) > max_bytes:
-        raise InvalidInput(f"The {what} {text[:40]!r}... has {len(encoded):,} bytes; the limit is {max_bytes:,}.")
-    return encoded
+_CHANGES: Final = "put", "delete", "delete_prefix", "add", "patch", "append", "remove"
+_TRANSACTION_FIELDS: Final = "expect", "where", "exists", *_CHANGES, "at_least", "at_most", "submit", "message"
 
 
 def encode_key(key: object) -> bytes:
@@ -46,30 +40,6 @@ def key_range(prefix: str = "", start: str | None = None, end: str | None = None
     return max(low, encode_text(start or "", "range start")), min(prefix_end(low), high)
 
 
-def encode_value(value: object, of: str) -> bytes:
-    """Compact JSON. `of` names the value in messages."""
-    try:
-        encoded = encode_input(value)
-    except RecursionError:
-        raise _too_deep(f"The value of {of!r}") from None
-    except (TypeError, ValueError) as error:
-        raise InvalidInput(f"The value of {of!r} is not a JSON document: {error}.") from None
-    return require_value_limits(value, encoded, of)
-
-
-def require_value_limits(value: object, encoded: bytes, of: str) -> bytes:
-    if len(encoded) > MAX_VALUE_BYTES:
-        raise InvalidInput(f"The value of {of!r} has {len(encoded):,} bytes; the limit is {MAX_VALUE_BYTES:,}.")
-    if len(encoded) > 2 * MAX_NESTING and _is_too_deep(value, encoded):
-        raise _too_deep(f"The value of {of!r}")
-    if len(encoded) > MAX_NUMBER_BYTES:
-        try:
-            decode_value(encoded)
-        except msgspec.ValidationError:
-            raise InvalidInput(f"The value of {of!r} has a number of over {MAX_NUMBER_BYTES:,} characters.") from None
-    return encoded
-
-
 def parse_json(text: str | bytes, what: str, *, may_quote: bool = True) -> Any:
     data = text.encode() if isinstance(text, str) else text
     try:
@@ -77,7 +47,7 @@ def parse_json(text: str | bytes, what: str, *, may_quote: bool = True) -> Any:
     except RepeatedField as error:
         raise InvalidInput(f"{what} repeats a field: {error.name[:80]!r}. Give each once in its object.") from None
     except RecursionError:
-        raise _too_deep(what) from None
+        raise too_deep(what) from None
     except ValueError as error:
         raise InvalidInput(f"{what} is not JSON: {_located(error, data, may_quote)}.") from None
 
@@ -103,6 +73,10 @@ def build_request(
     at_least: Mapping[str, float | Decimal] | None = None,
     at_most: Mapping[str, float | Decimal] | None = None,
     delete_prefix: Iterable[str] | None = None,
+    where: Mapping[str, Iterable[Sequence[Any]]] | None = None,
+    exists: Iterable[str] | None = None,
+    append: Mapping[str, Mapping[str, object]] | None = None,
+    remove: Mapping[str, Mapping[str, object]] | None = None,
 ) -> Request:
     put, expect, add = _mapping(put, "put"), _mapping(expect, "expect"), _mapping(add, "add")
     patch, at_least, at_most = _mapping(patch, "patch"), _mapping(at_least, "at_least"), _mapping(at_most, "at_most")
@@ -123,14 +97,44 @@ def build_request(
     writes.keys += deleted
     writes.values += [None] * len(deleted)
     adds, patches = _amounts(add), [(encode_key(key), encode_patch(key, fields)) for key, fields in patch.items()]
+    if append is not None or remove is not None:
+        patches = _with_list_edits(patches, _mapping(append, "append"), _mapping(remove, "remove"))
     if adds or patches or (put and deleted):
         _require_distinct(writes.keys + [key for key, _ in adds + patches])
     message = require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
     request = Request(writes, [*expectations], adds=adds, message=message, patches=patches, prefixes=prefixes)
     request.at_least, request.at_most = _amounts(at_least), _amounts(at_most)
+    if where is not None or exists is not None:
+        request.conditions = _conditions(_mapping(where, "where"), _list(exists, "exists", "keys"))
     require_commit_size(0, size + request.operand_size())
     return request
+
+
+def _with_list_edits(
+    patches: list[tuple[bytes, bytes]], append: Mapping[str, Any], remove: Mapping[str, Any]
+) -> list[tuple[bytes, bytes]]:
+    from bucketlog.protocol.list_edits import encode_edits
+
+    by_key, edited = dict(patches), dict.fromkeys([*append, *remove])
+    require_commit_size(len(edited), 0)
+    for key in edited:
+        encoded = encode_key(key)
+        by_key[encoded] = encode_edits(key, by_key.get(encoded), remove.get(key, {}), append.get(key, {}))
+    return list(by_key.items())
+
+
+def _conditions(where: Mapping[str, Any], exists: Iterable[str]) -> list[tuple[bytes, bytes]]:
+    """In the order of their keys, so that a refusal names the same one if they are judged ahead."""
+    from bucketlog.protocol.conditions import EXISTS, require_conditions
+
+    terms = {(encode_key(key), EXISTS) for key in exists}
+    for key, given in where.items():
+        if len(conditions := require_conditions(given)) > MAX_CONDITIONS:
+            raise InvalidInput(f"A commit may have at most {MAX_CONDITIONS} conditions on one key, such as {key!r}.")
+        terms.update((encode_key(key), each.encode()) for each in conditions)
+    require_commit_size(len(terms), 0)
+    return sorted(terms)
 
 
 def parse_transaction(text: str | bytes) -> dict[str, Any]:
@@ -139,12 +143,13 @@ def parse_transaction(text: str | bytes) -> dict[str, Any]:
 
 
 def require_transaction(document: object) -> dict[str, Any]:
-    fields = "expect", "put", "delete", "delete_prefix", "add", "patch", "at_least", "at_most", "submit", "message"
     if not isinstance(document, dict):
-        raise InvalidInput(f"A transaction is a JSON object with any of: {', '.join(fields)}.")
+        raise InvalidInput(f"A transaction is a JSON object with any of: {', '.join(_TRANSACTION_FIELDS)}.")
     for name in document:
-        if name not in fields:
-            raise InvalidInput(f"A transaction has no field {name!r}. Its fields are: {', '.join(fields)}.")
+        if name not in _TRANSACTION_FIELDS:
+            raise InvalidInput(
+                f"A transaction has no field {name!r}. Its fields are: {', '.join(_TRANSACTION_FIELDS)}."
+            )
     return document
 
 
@@ -223,19 +228,3 @@ def _require_distinct(keys: list[bytes]) -> None:
         if key in seen:
             raise InvalidInput(f"{key.decode()!r} is in more than one of put, delete, add and patch. Give it once.")
         seen.add(key)
-
-
-def _is_too_deep(value: object, encoded: bytes) -> bool:
-    if encoded.count(b"[") + encoded.count(b"{") <= MAX_NESTING:
-        return False
-    level = [value]
-    for _ in range(MAX_NESTING + 1):
-        containers = [item for item in map(as_builtins, level) if isinstance(item, dict | list | tuple)]
-        if not containers:
-            return False
-        level = [child for item in containers for child in (item.values() if isinstance(item, dict) else item)]
-    return True
-
-
-def _too_deep(what: str) -> InvalidInput:
-    return InvalidInput(f"{what} is nested more than {MAX_NESTING} levels deep, which is the limit.")

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from bucketlog.errors import Corrupt
 from bucketlog.protocol.encoding import compress, expand, pack, unpack
 from bucketlog.protocol.frames import Verdict
-from bucketlog.protocol.judge import Judge, Prefixes, Refusal, Remainder, Settled, derive
+from bucketlog.protocol.judge import Judge, Prefixes, Refusal, Remainder, Settled, derive, unheld
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.proposals import KEYED_TERMS, TERMS, Request, is_met
+from bucketlog.protocol.proposals import KEYED_TERMS, PRECONDITIONS, TERMS, Request, is_met
 from bucketlog.protocol.records import END, Entry, State, Writes, content_hash, digest_bytes, prefix_end, record_hash
 
 GetMany = Callable[[list[bytes]], list[Entry | None]]  # of sorted keys
@@ -75,6 +75,7 @@ def forejudge(
     written, prefixes, judge = results or _by_key(request.writes), Prefixes(request.prefixes), Judge(state, at)
     derived, failures = derive(request, lambda key: found[key][0] if key in found else None, written)
     unmet = [key for key, expected in request.expect if not is_met(expected, found.get(key))]
+    unmet += [key for key, condition in request.conditions if unheld(condition, found.get(key))]
     broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
     lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
     results.update(derived)
@@ -138,7 +139,7 @@ class Forejudgement:
         findings, results = self._findings, self.results
         changed = sorted(self._changed | self._concerning(written))
         keys = sorted({*findings.open, *changed})
-        # Under a prefix a result does not depend on the old record, so only the digest and `expect` need that.
+        # Under a prefix a result does not depend on the old record, so only the digest and preconditions need that.
         cleared = {key for key in keys if self._prefixes.over(key) is not None}
         inline = _by_key(request.writes)
         inline |= {key: self._derived[key] for key in keys if key in cleared and key in self._derived}
@@ -153,7 +154,10 @@ class Forejudgement:
                     inline[key] = None
         terms = {
             name: [
-                (key, term) for key in keys if name == "expect" or key not in cleared for term in by_key.get(key, ())
+                (key, term)
+                for key in keys
+                if name in PRECONDITIONS or key not in cleared
+                for term in by_key.get(key, ())
             ]
             for name, by_key in self._terms.items()
         }

@@ -74,6 +74,8 @@ class Verdict(enum.IntEnum):
     UNLISTED = 12  # it came through an endpoint that the store does not list
     UNKNOWN_TERM = 13  # it is a later release's, and asks for something that this judge cannot check
     LACKS_FEATURE = 14  # its writer lacks one that the store lists
+    UNMET = 15  # one of its conditions on that key's value
+    NOT_A_LIST = 16
 
 
 class Note(Struct, array_like=True, gc=False, omit_defaults=True):

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bucketlog.protocol import names
-from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent
+from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent, decoding_cost
 from bucketlog.protocol.features import FEATURES_KEY, unknown
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
@@ -119,6 +119,24 @@ class Prefixes:
         return self.outermost[at - 1] if at and key.startswith(self.outermost[at - 1]) else None
 
 
+def patched(target: bytes, patch: bytes) -> bytes | None:
+    """By a JSON Merge Patch, or by one with edits of lists. None if one of those is no list. Raises `ValueError`."""
+    if not patch.startswith(b"["):
+        return merge_patch(target, patch)
+    from bucketlog.protocol.list_edits import edited
+
+    return edited(target, patch)
+
+
+def unheld(condition: bytes, entry: Entry | None) -> Verdict | None:
+    from bucketlog.protocol.conditions import holds
+
+    try:
+        return None if holds(condition, entry[0] if entry else None) else Verdict.UNMET
+    except (ValueError, RecursionError):
+        return Verdict.MALFORMED
+
+
 def derive(
     request: Request, before: Callable[[bytes], bytes | None], written: Mapping[bytes, bytes | None]
 ) -> tuple[dict[bytes, bytes | None], list[Refusal]]:
@@ -140,11 +158,13 @@ def derive(
     for key, patch in request.patches:
         target = old(key) or b"null"
         try:
-            derived[key] = patched = merge_patch(target, patch)
+            derived[key] = result = patched(target, patch)
         except (ValueError, RecursionError):
             failures.append((Verdict.MALFORMED, key))
             continue
-        if len(patched) > MAX_VALUE_BYTES:
+        if result is None:
+            failures.append((Verdict.NOT_A_LIST, key))
+        elif len(result) > MAX_VALUE_BYTES:
             failures.append((Verdict.CONFLICT, key))
     after = {**written, **derived} if request.at_least or request.at_most else {}
     for wrong_side, bounds in (-1, request.at_least), (1, request.at_most):
@@ -223,6 +243,9 @@ class Judge:
         for check in request.ranges:
             if not self.is_unchanged(check):
                 return Verdict.CONFLICT, check.start
+        for key, condition in request.conditions:
+            if verdict := unheld(condition, self._decoding(key, condition) if condition else self._get(key)):
+                return verdict, key
         return None
 
     def build(
@@ -349,6 +372,9 @@ class Judge:
                 written = dict(zip(uploaded.keys, uploaded.values, strict=True)) | written
             cleared = dict.fromkeys(self._keys_under(request.prefixes))
             doomed = {key: None for key in cleared if key not in written}
+            for key, patch in request.patches:
+                if patch.startswith(b"["):
+                    self._decoding(key, patch)
             derived, failures = derive(request, self._value, written)
             if failures:
                 return self._refuse(draft, proposal, *failures[0])
@@ -378,6 +404,12 @@ class Judge:
             return None
         self._spend(len(entry[0]))
         return entry[0]
+
+    def _decoding(self, key: bytes, operand: bytes) -> Entry | None:
+        """Pays beforehand, for a term that decodes all of the record and of its operand."""
+        entry = self._expected[key] = self._get(key)
+        self._spend(decoding_cost(operand) + (decoding_cost(entry[0]) if entry else 0))
+        return entry
 
     def _apply(self, keys: list[bytes], values: list[bytes | None], commit: int, size: int) -> bool:
         """All of them, or none. False if no copy could hold one. `size` is what the commit adds to their own."""

@@ -25,10 +25,12 @@ from bucketlog.protocol.tables import POINTER
 
 Expectation = tuple[bytes, int | bytes]  # a key, with its version (0 for absent) or what its value starts with
 
-KEYED_TERMS: Final = "expect", "adds", "patches", "at_least", "at_most"  # a request's lists of a key and an operand
+PRECONDITIONS: Final = "expect", "conditions"  # on the records as they were before the request
+KEYED_TERMS: Final = *PRECONDITIONS, "adds", "patches", "at_least", "at_most"  # its lists of a key and an operand
 TERMS: Final = *KEYED_TERMS, "ranges", "prefixes"  # its lists that make a judge read records, fences apart
 
-JUDGED: Final = Verdict.CONFLICT, Verdict.NOT_A_NUMBER, Verdict.MALFORMED, Verdict.TOO_LATE  # refusals that stand
+_CONFLICTS: Final = Verdict.CONFLICT, Verdict.UNMET, Verdict.NOT_A_NUMBER, Verdict.NOT_A_LIST
+JUDGED: Final = *_CONFLICTS, Verdict.MALFORMED, Verdict.TOO_LATE  # refusals that stand
 ENDED: Final = Verdict.LEASE_LOST, Verdict.OLD_LINEAGE  # which stand for the same fences and lineage
 TAG_BYTES: Final = 5
 LONGEST_WAIT_MS: Final = 20_000
@@ -72,7 +74,7 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     last_round: int | None = None  # refused in any later round
     edit: Edit | None = None  # changes the index instead of any record
     attachment: str = ""  # set by the writer, in place of large `writes`
-    patches: list[tuple[bytes, bytes]] = []  # a key that is not in `writes` or `adds`, and a JSON Merge Patch
+    patches: list[tuple[bytes, bytes]] = []  # a key that is not in `writes` or `adds`, and what `patched` takes
     at_least: list[tuple[bytes, bytes]] = []  # a key, and a JSON number that bounds its value after the changes
     at_most: list[tuple[bytes, bytes]] = []
     prefixes: list[bytes] = []  # whatever is under them is deleted, before the other changes
@@ -81,6 +83,7 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     forejudged: Forejudged | None = None  # set by the writer, in place of the terms that make a judge read records
     uses: list[str] = []  # features. The commit lists those that the store does not yet
     later_terms: dict[str, Any] | None = None  # where a later release of this format adds its own, by name
+    conditions: list[tuple[bytes, bytes]] = []  # a key, and what its value must meet. See `conditions.py`
 
     def changes(self) -> list[bytes]:
         """The keys that it changes, apart from its attachment's and those under its prefixes."""
@@ -103,7 +106,7 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
         size = sum(map(len, self.prefixes))
         for key, _ in self.expect:
             size += len(key)
-        for key, operand in self.adds + self.patches + self.at_least + self.at_most:
+        for key, operand in self.adds + self.patches + self.at_least + self.at_most + self.conditions:
             size += len(key) + len(operand)
         return size
 
@@ -112,7 +115,7 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
         count = len(self.writes.keys) + len(self.expect) + len(self.adds) + len(self.patches)
         for check in self.ranges:
             count += 1 + check.count
-        return count + len(self.at_least) + len(self.at_most) + len(self.prefixes)
+        return count + len(self.at_least) + len(self.at_most) + len(self.prefixes) + len(self.conditions)
 
     def is_guarded(self) -> bool:
         """Whether another's commit can make it a conflict."""

@@ -10,7 +10,7 @@ from typing import Any, Final
 from msgspec import UNSET, UnsetType
 
 from bucketlog.local.view import Columns
-from bucketlog.questions.fields import encode_decimally
+from bucketlog.protocol.fields import encode_decimally
 from bucketlog.questions.tabular import DECIMAL_DIGITS, ColumnType, Digits, Shape
 
 Buffers = list[bytes | None]  # of one column: which cells are not null, and then the values

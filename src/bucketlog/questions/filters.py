@@ -6,8 +6,8 @@ from itertools import accumulate, compress, repeat
 from typing import Final
 
 from bucketlog.local.view import Columns
-from bucketlog.questions.conditions import Condition
-from bucketlog.questions.fields import ABSENT, read_columns, type_names
+from bucketlog.protocol.conditions import Condition
+from bucketlog.protocol.fields import ABSENT, read_columns, type_names
 
 _PLAIN_TEXT: Final = re.compile(r"[ !#-.0-\[\]-~]*")  # which JSON can spell only as it is, or with
 _ESCAPED_ASCII: Final = re.compile(rb"\\u00[2-7]")
@@ -18,9 +18,10 @@ class Filter:
 
     def __init__(self, conditions: Sequence[Condition]) -> None:
         self.conditions = conditions
+        self._typed = [each for each in conditions if each.operator != "missing"]  # which may rightly find nothing
         self.met: dict[str, set[str]] = {each.field: set() for each in conditions}
-        texts = [each.values[0] for each in conditions if each.operator == "==" and each.types == {"text"}]
-        self._texts = [b'"%b"' % text.encode() for text in texts if _PLAIN_TEXT.fullmatch(text)]
+        texts = [each.values[0] for each in conditions if each.operator in ("==", "has")]
+        self._texts = [b'"%b"' % text.encode() for text in texts if type(text) is str and _PLAIN_TEXT.fullmatch(text)]
 
     def matches(self, batch: Columns) -> Columns:
         """The first condition usually leaves few records, so only those have their other fields read."""
@@ -46,7 +47,7 @@ class Filter:
 
     def never_met(self) -> list[Condition]:
         """Those whose field has not yet had their type."""
-        return [each for each in self.conditions if each.types.isdisjoint(self.met[each.field])]
+        return [each for each in self._typed if each.types.isdisjoint(self.met[each.field])]
 
     def has_met_only_another_type(self) -> bool:
         """In some field. Null does not count on either side, since a field of any type may be null now and then."""
@@ -59,7 +60,7 @@ class Filter:
 
     def warnings(self, records: str) -> list[str]:
         """One for each condition whose field never had its type. `records` says which were looked at."""
-        problems = (mismatch(each.field, self.met[each.field], each.types, records) for each in self.conditions)
+        problems = (mismatch(each.field, self.met[each.field], each.types, records) for each in self._typed)
         return [f"Nothing matched: {problem}" for problem in problems if problem]
 
 

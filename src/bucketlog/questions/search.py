@@ -5,20 +5,22 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import lru_cache, partial
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Any, Final, TypeVar
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Error
+from bucketlog.local.holding import Miss, lost_piece
 from bucketlog.local.view import Columns, LocalView
-from bucketlog.questions.conditions import Condition, require_conditions
-from bucketlog.questions.fields import only_fields, require_fields
+from bucketlog.protocol.conditions import Condition, require_conditions
+from bucketlog.protocol.fields import ABSENT, encode_decimally, read_columns, require_fields
 from bucketlog.questions.filters import Filter
 from bucketlog.questions.indexes.definitions import indexes_in
 from bucketlog.questions.passes import Step, pass_over
 from bucketlog.questions.slices import KeyRange
+from bucketlog.questions.sorting import Order, Sorter
 
 T = TypeVar("T")
 
@@ -34,11 +36,15 @@ class Question(Struct, frozen=True):
     limit: int | None  # of matches
     conditions: Sequence[Condition] = ()
     fields: Sequence[str] | None = None
+    order: Order | None = None
 
     @classmethod
-    def of(cls, keys: KeyRange, reverse: bool, limit: int | None, where: object, fields: object) -> "Question":
+    def of(
+        cls, keys: KeyRange, reverse: bool, limit: int | None, where: object, fields: object, sort: object = None
+    ) -> "Question":
         conditions = () if where is None else require_conditions(where)
-        return cls(keys, reverse, limit, conditions, None if fields is None else require_fields(fields, "fields"))
+        chosen = None if fields is None else require_fields(fields, "fields")
+        return cls(keys, reverse, limit, conditions, chosen, None if sort is None else Order.of(sort))
 
 
 class Source:
@@ -55,7 +61,7 @@ class Source:
         raise NotImplementedError
 
     def batches(self) -> Iterator[Columns]:
-        return self.map(_unchanged if self.fields is None else partial(only_fields, self.fields))
+        return self.map(_unchanged if self.fields is None else partial(_only_fields, self.fields))
 
     def warn(self, warning: str) -> None:
         if warning not in self.warnings:
@@ -97,10 +103,17 @@ class Search(Source):
             yield from self._map_to_limit(step)
         except Corrupt as error:
             raise self._damaged(error) from error
+        except Miss as miss:
+            if not self._view.always_holds(*self._question.keys):
+                raise
+            raise self._damaged(lost_piece(miss.source.key)) from miss  # an index reads the tables by itself
 
     def _map_to_limit(self, step: Step[T]) -> Iterator[T]:
         keys, left = self._question.keys, self._question.limit
         if keys[0] >= keys[1] or left == 0:
+            return
+        if order := self._question.order:
+            yield from self._map_sorted(order, step)
             return
         if left is None:
             yield from self._map_all(step)
@@ -112,13 +125,23 @@ class Search(Source):
                     batches.close()  # now, since the caller may never ask again
                 yield step(batch)
 
+    def _map_sorted(self, order: Order, step: Step[T]) -> Iterator[T]:
+        sorter = Sorter(order, limit := self._question.limit)
+        for rows, types in self._map_all(partial(order.first_of, limit)):
+            sorter.add(rows, types)
+            yield step(([], [], []))
+        for field, met in sorter.met.items():
+            if met == {ABSENT}:
+                self.warn(f"Nothing was sorted by {field!r}: none of the records found has that field.")
+        yield from map(step, sorter.batches())
+
     def _map_all(self, step: Step[T]) -> Generator[T, None, None]:
         question, filter = self._question, Filter(self._question.conditions)
         candidates = None
         if (
             question.conditions
             and self._folder
-            and self._view.is_whole
+            and self._view.always_holds(*question.keys)
             and (indexes := indexes_in(self._folder.parent / CONFIG_NAME))
         ):
             from bucketlog.questions.indexes.lookup import Lookup
@@ -128,8 +151,9 @@ class Search(Source):
                     yield step(([], [], []))
                 candidates = lookup.candidates(question.reverse)
         if candidates is None:
+            may_end_early = question.limit is not None and not question.order
             yield from pass_over(
-                self._view, question.keys, question.reverse, filter, step, self.env.tuning, question.limit is not None
+                self._view, question.keys, question.reverse, filter, step, self.env.tuning, may_end_early
             )
             warnings = filter.warnings(_SCANNED)
         else:
@@ -158,6 +182,17 @@ class Search(Source):
             read += len(batch[0])
             yield step(([], [], []))
         return filter.warnings(_SCANNED)
+
+
+def _only_fields(fields: Sequence[str], batch: Columns) -> Columns:
+    """Each value becomes an object of those of the fields that it has, under the names given."""
+    keys, values, versions = batch
+    objects: list[dict[str, Any]] = [{} for _ in keys]
+    for field, column in zip(fields, read_columns(fields, values), strict=True):
+        for each, found in zip(objects, column, strict=True):
+            if found is not UNSET:
+                each[field] = found
+    return keys, list(map(encode_decimally, objects)), versions
 
 
 def _unchanged(batch: Columns) -> Columns:

@@ -10,8 +10,8 @@ from msgspec import UNSET
 
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
+from bucketlog.protocol.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
 from bucketlog.protocol.numbers import fits_a_float
-from bucketlog.questions.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
 from bucketlog.questions.search import Source
 
 

@@ -19,8 +19,7 @@ from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.json_text import merge_patch
-from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds
+from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds, patched
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Changes, Writes, prefix_end, show_key
@@ -165,11 +164,11 @@ class PatchedAhead:
         versions: dict[bytes, int] = {}
         for key, patch in request.patches:
             old, version = view.get(key) or (b"null", 0)
-            result = merge_patch(b"null" if prefixes.over(key) else old, patch)
+            result = patched(b"null" if prefixes.over(key) else old, patch) or b""  # the round refuses that
             require_commit_size(0, size := size + len(key) + len(result))
             if self.guessed.get(key, version) != version or expect.get(key, version) != version:
                 self._busy.add(key)
-            if self._least_bytes <= len(result) <= MAX_VALUE_BYTES and key not in self._busy:
+            if result and self._least_bytes <= len(result) <= MAX_VALUE_BYTES and key not in self._busy:
                 results[key], versions[key] = result, version
         require_commit_size(0, size + request.writes.size())
         self._guesses, self.guessed = self._guesses + 1, {}

@@ -37,6 +37,12 @@ def _error_for(decision: Decision, request: Request) -> Error:
             return lineage_ended()
         case Verdict.NOT_A_NUMBER:
             return Conflict(f"{key!r} does not hold a number, or the sum is too large, so nothing was written.", key)
+        case Verdict.UNMET:
+            asked = [it.decode() or "it exists" for of, it in request.conditions if of == decision.key]
+            which = "one of its conditions" if asked[1:] else "its condition"
+            return Conflict(f"{key!r} does not meet {which}, so nothing was written: {', '.join(asked)[:1000]}.", key)
+        case Verdict.NOT_A_LIST:
+            return Conflict(f"{key!r} holds something other than a list in that field, so nothing was written.", key)
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
         case Verdict.UNLISTED:

@@ -35,6 +35,10 @@ class Sent(_Event):
     delete: list[str] = []
     add: dict[str, int] = {}
     patch: dict[str, Any] = {}
+    append: dict[str, dict[str, list[Any]]] = {}
+    remove: dict[str, dict[str, list[Any]]] = {}
+    where: dict[str, list[list[Any]]] = {}
+    exists: list[str] = []
     delete_prefix: list[str] = []
     expect: dict[str, int] = {}
     at_least: dict[str, int] = {}

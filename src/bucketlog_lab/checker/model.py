@@ -64,6 +64,25 @@ class Model:
             return True
         return not sent.at_least.get(key, -math.inf) <= value + sent.add.get(key, 0) <= sent.at_most.get(key, math.inf)
 
+    def fails_condition(self, sent: Sent, key: str, commit: int) -> bool:
+        record = self.get(key, commit)
+        fields = record[0] if record and isinstance(record[0], dict) else {}
+        is_met = all(_holds(fields.get(name), *test) for name, *test in sent.where.get(key, ()))
+        return not is_met or (key in sent.exists and not record)
+
+    def edited(self, sent: Sent, key: str, commit: int) -> Any:
+        """By its patch and its edits of top-level lists, if it came next after that commit. None if it cannot be."""
+        value = self._operand(sent, key, commit, None)
+        value = _patched(value, sent.patch[key]) if key in sent.patch else {} if value is None else value
+        removed, appended = sent.remove.get(key, {}), sent.append.get(key, {})
+        for name in removed | appended:
+            if not (isinstance(value, dict) and isinstance(old := value.get(name), list | None)):
+                return None
+            members = [each for each in old or () if each not in removed.get(name, ())]
+            if old is not None or name in appended:
+                value = value | {name: members + [each for each in appended.get(name, ()) if each not in members]}
+        return value
+
     def _operand(self, sent: Sent, key: str, commit: int, absent: Any) -> Any:
         record = None if key.startswith(tuple(sent.delete_prefix)) else self.get(key, commit)
         return record[0] if record else absent
@@ -114,8 +133,10 @@ class Model:
         gone = [key for key in logged if key.startswith(tuple(sent.delete_prefix))]
         changes: dict[str, Record | None] = dict.fromkeys([*sent.delete, *gone, *self.doomed(sent, commit - 1)])
         changes.update((key, (value, commit)) for key, value in sent.put.items())
-        for key, fields in sent.patch.items():
-            changes[key] = _patched(self._operand(sent, key, commit - 1, None), fields), commit
+        for key in sent.patch | sent.append | sent.remove:
+            if (edited := self.edited(sent, key, commit - 1)) is None:
+                history.fail("wrong changes", f"commit {commit} edited a list of {key!r}, which had none there")
+            changes[key] = edited, commit
         for key, amount in sent.add.items():
             value = self._operand(sent, key, commit - 1, 0)
             if type(value) in (int, float):
@@ -132,6 +153,15 @@ class Model:
         for key, record in changes.items():
             self._commits.setdefault(key, []).append(commit)
             self._records.setdefault(key, []).append(record)
+
+
+def _holds(found: Any, sign: str, text: str = "") -> bool:
+    """The workloads' conditions are all about text."""
+    if sign == "has":
+        return isinstance(found, list) and text in found
+    if sign == "~":
+        return isinstance(found, str) and text.lower() in found.lower()
+    return bool(found == (None if sign == "missing" else text))
 
 
 def _patched(target: Any, patch: Any) -> Any:

@@ -38,6 +38,10 @@ def _check_commit(history: History, model: Model, sent: Sent, commit: int) -> No
     for key in sent.at_least | sent.at_most:
         if model.breaks_bound(sent, key, commit - 1):
             history.fail("bound ignored", f"{sent} is commit {commit}, but {key!r} was {model.get(key, commit - 1)}")
+    for key in {*sent.where, *sent.exists}:
+        if model.fails_condition(sent, key, commit - 1):
+            was = model.get(key, commit - 1)
+            history.fail("precondition ignored", f"{sent} is commit {commit}, but {key!r} was {was}")
     for seen in sent.seen:
         if mismatch := model.mismatch(seen, commit - 1):
             history.fail("not serializable", f"transaction {sent.id} is commit {commit}, but {mismatch}")
@@ -94,6 +98,8 @@ def _could_conflict(history: History, model: Model, sent: Sent, reply: Reply) ->
         return [first, *model.commits_changing(key, first, end)]
 
     was_unmet = any(model.version(key, at) != version for key, version in sent.expect.items() for at in moments(key))
+    was_unmet |= any(model.fails_condition(sent, key, at) for key in [*sent.where, *sent.exists] for at in moments(key))
+    was_unmet |= any(model.edited(sent, key, at) is None for key in sent.append | sent.remove for at in moments(key))
     numbers = sent.add | sent.at_least | sent.at_most
     return was_unmet or any(model.breaks_bound(sent, key, at) for key in numbers for at in moments(key))
 

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from random import Random
+from typing import Any
 
 from bucketlog.errors import Conflict, OutcomeUnknown, Unavailable
 from bucketlog_lab.checker.recorder import Reader
@@ -46,7 +48,21 @@ async def patch(client: Caller) -> None:
     rng = client.rng
     values = None, client.new_id(), {rng.choice("xy"): rng.choice((None, client.new_id()))}
     keys = [f"{client.prefix}{rng.choice(('doc', 'doc', 'bulk'))}/{n}" for n in range(rng.choice((1, 1, 2, 12)))]
-    await client.commit(patch={key: {rng.choice("abc"): rng.choice(values)} for key in keys})
+    patches = {key: {rng.choice("abc"): rng.choice(values)} for key in keys}
+    await client.commit(patch=patches, **_edits_and_conditions(keys, Random(str(values[1]))))
+
+
+def _edits_and_conditions(keys: list[str], rng: Random) -> dict[str, Any]:
+    """A patch may have left something else than a list in `c`."""
+
+    def members() -> dict[str, Any]:
+        return {
+            key: {rng.choice("llllllc"): rng.sample("xyz", rng.randint(1, 2))} for key in keys if rng.random() < 0.4
+        }
+
+    tests = ["a", "missing"], ["b", "missing"], ["l", "has", "x"], ["a", "~", "1"], ["b", "==", "never"]
+    terms = {"append": members(), "remove": members(), "exists": keys[-1:], "where": {keys[0]: [rng.choice(tests)]}}
+    return {name: term for name, term in terms.items() if rng.random() < 0.4}
 
 
 async def transfer(client: Caller) -> None:

@@ -89,6 +89,7 @@ def _keys_in(data: bytes) -> list[str]:
     Option("--keys", "print only the keys", excludes="shape"),
     Option("--count", "print only how many there are", excludes="shape"),
     WHERE,
+    Option("--sort FIELDS", "by these, such as priority,-updated: a dash reverses", type=field_names, action="extend"),
     FIELDS,
     Option("--group-by FIELDS", "print a count for each value of these fields", type=field_names, action="extend"),
     Option("--sum FIELDS", "print the sum of each of these fields", type=field_names, action="extend"),
@@ -110,6 +111,7 @@ async def scan(session: Session) -> None:
             at=args.at,
             where=args.where,
             fields=args.fields,
+            sort=args.sort,
         )._begun()
         if is_totalled:
             groups = await found._group_by_aside(args.group_by or (), args.sum or ())

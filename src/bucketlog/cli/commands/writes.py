@@ -2,18 +2,20 @@
 
 import codecs
 import os
+from typing import Any
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Saved
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
-from bucketlog.cli.options import DRY_RUN, KEY, MESSAGE, YES, Option, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, KEY, MESSAGE, WHERE, YES, Option, list_member, takes, whole_number
 from bucketlog.cli.session import ABSENT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol import documents
 
 _MAX_INPUT_BYTES = 4 * documents.MAX_COMMIT_BYTES  # room for indentation and escapes
 _IF_VERSION = Option("--if-version N", "only if the record has this version", type=whole_number, excludes="condition")
+_MEMBER: dict[str, Any] = {"type": list_member, "action": "append"}
 
 
 @takes(
@@ -38,16 +40,39 @@ async def put(session: Session) -> None:
 
 @takes(
     KEY,
-    Option("FIELDS", "JSON with the fields to set, with null for those to remove, or - for standard input"),
+    Option("[FIELDS]", "JSON with the fields to set, with null for those to remove, or - for standard input"),
+    Option("--append FIELD=VALUE", "add this to that list, unless it is there; may be repeated", **_MEMBER),
+    Option("--remove FIELD=VALUE", "take this out of that list; may be repeated", **_MEMBER),
+    Option("--if CONDITION", "only if this holds, as in --where; may be repeated", dest="where", **WHERE.settings),
+    Option("--if-exists", "only if there is such a record"),
     _IF_VERSION,
     MESSAGE,
-    example="""bucketlog patch builds/api/17 '{"ok": false, "url": null}'""",
+    example="""bucketlog patch issues/7 '{"assignee": "me"}' --if 'assignee missing' --append labels=taken""",
 )
 async def patch(session: Session) -> None:
     args = session.args
+    if args.fields is None and not (args.append or args.remove):
+        raise InvalidInput("Give FIELDS, --append or --remove. See `bucketlog patch --help`.")
     async with session.open_to_write() as db:
-        fields = documents.parse_json(_given(session, args.fields, "the patch"), "The patch")
-        _report(session, await db.patch(args.key, fields, if_version=args.if_version, message=args.message))
+        fields = None
+        if args.fields is not None:
+            fields = documents.parse_json(_given(session, args.fields, "the patch"), "The patch")
+            documents.encode_patch(args.key, fields)  # or null would pass for no patch
+        saved = await db.patch(
+            args.key,
+            fields,
+            append=_by_field(args.append),
+            remove=_by_field(args.remove),
+            where=args.where,
+            if_exists=args.if_exists,
+            if_version=args.if_version,
+            message=args.message,
+        )
+        _report(session, saved)
+
+
+def _by_field(members: list[tuple[str, object]] | None) -> dict[str, list[object]] | None:
+    return {field: [it for of, it in members if of == field] for field, _ in members} if members else None
 
 
 @takes(

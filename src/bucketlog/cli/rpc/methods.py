@@ -177,11 +177,14 @@ async def _scan(
     at: int | None = None,
     where: Any = None,
     fields: Any = None,
+    sort: Any = None,
     count: bool = False,
     group_by: Any = None,
     sum: Any = None,
 ) -> object:
-    scan = await db.scan(prefix, start=start, end=end, reverse=reverse, limit=limit, at=at, where=where, fields=fields)
+    scan = await db.scan(
+        prefix, start=start, end=end, reverse=reverse, limit=limit, at=at, where=where, fields=fields, sort=sort
+    )
     result: object
     if count or group_by or sum:
         groups = await scan._group_by_aside(_names(group_by), _names(sum))

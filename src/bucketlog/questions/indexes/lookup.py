@@ -4,6 +4,7 @@ import heapq
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from copy import copy
 from functools import partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
@@ -13,6 +14,7 @@ from weakref import WeakKeyDictionary
 from bucketlog.environment import Environment
 from bucketlog.errors import DiskError, Error
 from bucketlog.local.merge import without_deletions
+from bucketlog.local.remote_attachments import OutlinedLayer
 from bucketlog.local.table import Kept, Table
 from bucketlog.local.tail import AnyLayer, LazyLayer
 from bucketlog.local.view import Columns, LocalView
@@ -64,7 +66,13 @@ class Lookup:
         covering = [it for it in indexes if (start := it.prefix.encode()) <= keys[0] and keys[1] <= prefix_end(start)]
         plans = [(*ranges_for(index.fields, filter.conditions), index) for index in covering]
         used, ranges, index = max(plans, key=itemgetter(0), default=(0, [], None))
-        return cls(index, ranges, view, keys, filter, env) if index and used else None
+        if not (index and used):
+            return None
+        if holding := view.tables.holding:  # it has only the blocks that it keeps
+            kept = next(prefix.decode() for prefix in holding.keep if keys[0].startswith(prefix))
+            index = Index(index.fields, max(index.prefix, kept, key=len))
+            view = copy(view)  # or a renewal could change its tables after their sidecars were searched
+        return cls(index, ranges, view, keys, filter, env)
 
     def prepare(self) -> Iterator[None]:
         """Search the sidecars, and build those that are missing or damaged. It yields after each that it builds."""
@@ -81,7 +89,10 @@ class Lookup:
         if self._room < 0 or len(self._places) < len(self._tables):
             return None
         levels = [self._view.tables.parts, *(level.tables for level in self._view.tables.levels)]
-        in_tail = sorted({key for layer in self._view.layers for key in self._keys_in(layer)}, reverse=reverse)
+        layers = (it.without_attachments() if isinstance(it, OutlinedLayer) else [it] for it in self._view.layers)
+        in_tail = sorted(
+            {key for layer in chain.from_iterable(layers) for key in self._keys_in(layer)}, reverse=reverse
+        )
         sources = [((key, {}) for key in in_tail), *(self._candidates_in(level, reverse) for level in levels)]
         return self._read(heapq.merge(*sources, key=itemgetter(0), reverse=reverse))
 
@@ -102,7 +113,7 @@ class Lookup:
         from bucketlog.questions.parallel import side_by_side
 
         tuning = self._env.tuning
-        is_long = sum(table.ref.count for table in tables) >= tuning.shared_pass_records / 2
+        is_long = self._view.is_whole and sum(table.ref.count for table in tables) >= tuning.shared_pass_records / 2
         files = [TableFile(table.path, table.ref) for table in tables] if is_long else []
         with side_by_side(partial(_build, self._index, tuning), files, len(files)) as outcomes:
             for table in tables:

@@ -31,7 +31,7 @@ from bucketlog.questions.indexes.definitions import Index
 from bucketlog.questions.indexes.entries import Entries, Spans
 from bucketlog.questions.slices import KeyRange, TableFile
 
-_LAYOUT: Final = 2  # raise it with any change to the entries
+_LAYOUT: Final = 3  # raise it with any change to the entries
 _PLACE: Final = struct.Struct(">IHH")  # the numbers of a page, of a block in that, and of a record in that
 _TRAILER_SIZE: Final = struct.Struct(">I")
 _BATCH_ENTRIES: Final = 4096
@@ -134,14 +134,11 @@ def _drained(entries: list[bytes]) -> Stream:
 def _pages_of(table: Table, start: bytes) -> Iterator[tuple[list[bytes], list[bytes]]]:
     """The values and the places of the records whose keys start so."""
     end, kept = prefix_end(start), Kept()
-    for page_number in range(len(table.root.last_keys)):
+    for page_number in table.root.children(start, end):
         page, values, places = kept.page(table, page_number), list[bytes](), list[bytes]()
-        for block_number, last in enumerate(page.last_keys):
-            if last >= start:
-                block = cast(Changes, table.block_for(last, kept))
-                wanted = [value and start <= key < end for key, value in zip(block.keys, block.values, strict=True)]
-                values += compress(cast(list[bytes], block.values), wanted)
-                places += [_PLACE.pack(page_number, block_number, at) for at in compress(range(len(wanted)), wanted)]
+        for block_number in page.children(start, end):
+            block = cast(Changes, table.block_for(page.last_keys[block_number], kept))
+            wanted = [value and start <= key < end for key, value in zip(block.keys, block.values, strict=True)]
+            values += compress(cast(list[bytes], block.values), wanted)
+            places += [_PLACE.pack(page_number, block_number, at) for at in compress(range(len(wanted)), wanted)]
         yield values, places
-        if page.last_keys[-1] >= end:
-            break

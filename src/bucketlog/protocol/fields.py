@@ -14,10 +14,9 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from bucketlog.errors import InvalidInput
-from bucketlog.local.view import Columns
-from bucketlog.protocol.documents import encode_text
 from bucketlog.protocol.encoding import encoding_with
 from bucketlog.protocol.records import MAX_NUMBER_BYTES
+from bucketlog.protocol.values import encode_text
 
 WHOLE_VALUE: Final = "."
 ABSENT: Final = "absent"
@@ -70,15 +69,12 @@ def read_columns(fields: Sequence[str], values: list[bytes]) -> list[list[Any]]:
     return _reader_of(tuple(fields)).columns(values)
 
 
-def only_fields(fields: Sequence[str], batch: Columns) -> Columns:
-    """Each value becomes an object of those of the fields that it has, under the names given."""
-    keys, values, versions = batch
-    objects: list[dict[str, Any]] = [{} for _ in keys]
-    for field, column in zip(fields, read_columns(fields, values), strict=True):
-        for each, found in zip(objects, column, strict=True):
-            if found is not UNSET:
-                each[field] = found
-    return keys, list(map(encode_decimally, objects)), versions
+def read_field(field: str, value: bytes) -> Any:
+    """As `read_columns` does, with no reader to be made first."""
+    document = decode_decimally(value)
+    if field == WHOLE_VALUE:
+        return document
+    return _along(field, {name: field_of_each([document], name) for name in (field, field.partition(".")[0])})[0]
 
 
 class _Reader:
