@@ -2,6 +2,7 @@
 
 import json
 import math
+import sys
 from decimal import Decimal
 
 import msgspec
@@ -179,8 +180,13 @@ def test_edits_of_lists(target, edits, result):
 
 @pytest.mark.parametrize("term", [{"append": {"k": {"l": 1}}}, {"where": {"k": [("l", "has", 1)]}}])
 def test_a_term_that_would_decode_a_long_list_is_sent_back_before_it_does(term, monkeypatch):
-    monkeypatch.setattr(conditions, "hashable", None)
+    monkeypatch.setattr(conditions, "_spelling", None)
     assert judged({"k": {"l": [[]] * 100_000}}, term, budget=Budget.of(Tuning()))[0] == [(Verdict.TOO_COSTLY, None)]
+
+
+def test_numbers_whose_hashes_collide_have_labels_whose_hashes_do_not():
+    colliding = [number * sys.hash_info.modulus for number in range(1000)]
+    assert len(set(map(hash, conditions.labels_of([*colliding, *([it] for it in colliding)])))) == 2000
 
 
 @pytest.mark.parametrize("operand", [b"[", b"[]", b'["a","no",1]', b"[1,2,3]", b'[{},{"l":1},[]]', b"[" * 5000, b"7"])

@@ -90,6 +90,27 @@ async def test_with_and_without_indexes(seed, monkeypatch):
     assert any(all(shape) for shape in shapes) and 50 < len(by_index) < 350
 
 
+@pytest.mark.parametrize("seed", range(2))
+@virtual
+async def test_with_indexes_on_the_prefixes_that_a_checkout_keeps(seed, monkeypatch):
+    random, commits, by_index, read = Random(seed), [1], [], Lookup._read
+    monkeypatch.setattr(Lookup, "_read", lambda *args: by_index.append(1) or read(*args))
+    with World(tuning=TUNING) as world:
+        writer, laptop = await world.start("writer"), world.machine("laptop").new_node()
+        await bulk_import(writer.db, {random_key(random): random_value(random) for _ in range(300)})
+        await laptop.run(laptop.join(on_demand=True, keep=["a/3", "b"]))
+        await laptop.run(laptop.open(max_staleness=0))
+        (laptop.machine.path / "bucketlog.toml").write_text(INDEXES)
+        for _ in range(25):
+            await change(writer.db, random, commits)
+            rows = rows_of(scan := await writer.db.scan())
+            commits.append(scan.commit)
+            for prefix in "a/3", "a/3/0", "b", "b/1", "a/":
+                question = random_question(random) | {"prefix": prefix, "start": None, "end": None}
+                assert spelling(rows_of(await laptop.db.scan(**question))) == spelling(answer(rows, **question))
+    assert len(by_index) > 20
+
+
 @virtual
 async def test_in_worker_processes(monkeypatch):
     replies, receive = [], parallel._receive

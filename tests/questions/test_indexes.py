@@ -173,11 +173,11 @@ async def test_a_laptop_indexes_the_prefix_that_it_keeps_and_fetches_nothing_for
     outage = world.bucket.inject("outage", "GET", "lineages/")
     assert [record.key async for record in node.db.scan("k/0", where=WHERE)] == ["k/001", *FOUND[1:]] and built
     world.bucket.heal(outage)
+    before = files_in(node.machine.path)
     assert (await node.db.scan("k/", where=WHERE)).count() == 804
     await full.db.delete("k/077")
     await full.db.snapshot(full=True)
     await full.db.gc(keep_history=0)
-    before = files_in(node.machine.path)
     await asyncio.sleep(300)
     assert [record.key async for record in node.db.scan("k/0", where=WHERE)] == ["k/001", *FOUND[2:]]
     assert before and not set(before) & set(files_in(node.machine.path))

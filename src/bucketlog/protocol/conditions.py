@@ -3,6 +3,7 @@
 import operator
 from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
+from functools import cached_property
 from itertools import repeat
 from typing import Any, Final
 
@@ -10,6 +11,7 @@ from msgspec import UNSET
 
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.fields import (
+    EXACT,
     TYPE_NAMES,
     decode_decimally,
     encode_decimally,
@@ -31,7 +33,6 @@ _COMPARISONS: Final[dict[str, Callable[[Any, Any], bool]]] = {
 }
 _CONTAINERS: Final = {TYPE_NAMES[list], TYPE_NAMES[dict]}
 _OPERATORS: Final = *_COMPARISONS, "in", "has", "~", "missing"
-_OWN_LABELS: Final = {str, int, Decimal}
 
 
 class Condition:
@@ -58,7 +59,7 @@ class Condition:
             self.values, self.types = [None, UNSET], type_names([None, UNSET])
         elif operator == "has":
             self.types = {TYPE_NAMES[list]}
-        self._among = set(labels_of(self.values) if operator == "has" else map(hashable, self.values))
+        self._among = set(labels_of(self.values))
         self._folded = self.values[0].casefold() if operator == "~" else ""
 
     def encode(self) -> bytes:
@@ -69,11 +70,15 @@ class Condition:
         """Whether it holds for each of a field's values, which are of these types."""
         if len(types) == 1 and types == self.types and not types & _CONTAINERS:  # which needs no Python step
             if self.operator == "in":
-                return map(self._among.__contains__, zip(repeat(*types), column))
+                return map(self._typed_values.__contains__, zip(repeat(*types), column))
             if self.operator == "~":
                 return map(str.__contains__, map(str.casefold, column), repeat(self._folded))
             return map(_COMPARISONS[self.operator], column, repeat(self.values[0]))
         return map(self.holds_for, column)
+
+    @cached_property
+    def _typed_values(self) -> set[tuple[str, Any]]:
+        return set(map(hashable, self.values))
 
     def holds_for(self, found: Any) -> bool:
         if TYPE_NAMES[type(found)] not in self.types:
@@ -84,7 +89,7 @@ class Condition:
             return not self._among.isdisjoint(labels_of(found))
         if self.operator == "~":
             return self._folded in found.casefold()
-        return (hashable(found) in self._among) != (self.operator == "!=")
+        return self._among.isdisjoint(labels_of([found])) == (self.operator == "!=")
 
 
 def holds(condition: bytes, value: bytes | None) -> bool:
@@ -104,10 +109,18 @@ def hashable(value: Any) -> tuple[str, Any]:
 
 
 def labels_of(members: list[Any]) -> list[Any]:
-    """Equal for equal JSON values. Text and numbers stand for themselves."""
-    if _OWN_LABELS.issuperset(map(type, members)):
+    """Equal for equal JSON values. They are hashed as text, since numbers can be made to collide by the thousand."""
+    if {str}.issuperset(map(type, members)):
         return members
-    return [it if type(it) in _OWN_LABELS else hashable(it) for it in members]
+    return [it if type(it) is str else (_spelling(it),) for it in members]
+
+
+def _spelling(value: Any) -> str:
+    if (kind := type(value)) is dict:
+        return "{" + ",".join(f"{name!r}:{_spelling(value[name])}" for name in sorted(value)) + "}"
+    if kind is list:
+        return "[" + ",".join(map(_spelling, value)) + "]"
+    return str(EXACT.normalize(value or 0)) if kind is int or kind is Decimal else repr(value)
 
 
 def require_conditions(where: object) -> list[Condition]:

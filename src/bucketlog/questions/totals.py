@@ -12,8 +12,8 @@ from msgspec import UNSET
 
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
-from bucketlog.protocol.conditions import hashable, labels_of
-from bucketlog.protocol.fields import ABSENT, EXACT, TYPE_NAMES, read_columns, require_fields, type_names
+from bucketlog.protocol.conditions import hashable
+from bucketlog.protocol.fields import EXACT, TYPE_NAMES, read_columns, require_fields, type_names
 from bucketlog.protocol.numbers import ExactFloat, fits_a_float
 from bucketlog.protocol.records import MAX_NUMBER_BYTES
 from bucketlog.questions.filters import mismatch
@@ -24,6 +24,7 @@ _Groups = dict[Any, tuple[Any, ...]]
 _Types = dict[str, set[str]]  # that each field had
 
 _NUMBERS = {int, Decimal}
+_OWN_LABELS = {str, *_NUMBERS}
 _TOO_LONG_TO_PRINT = 10**MAX_NUMBER_BYTES
 
 
@@ -103,7 +104,9 @@ def _as_numbers(column: list[Any], types: set[str]) -> list[Any]:
 
 def _labels(column: list[Any], types: set[str]) -> list[Any]:
     """Text and numbers stand for themselves. A group of several fields has a tuple of their labels."""
-    return labels_of([None if it is UNSET else it for it in column] if ABSENT in types else column)
+    if types <= {"text", "a number"}:
+        return column
+    return [it if type(it) in _OWN_LABELS else hashable(None if it is UNSET else it) for it in column]
 
 
 def _each_in(label: Any, by: Sequence[str]) -> Any:
