@@ -158,3 +158,4 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Broken runners](broken-runners.md) | Where a retry goes, and when a machine stands aside | |
 | [Hooks and groups](hooks-and-groups.md) | How a failure is announced once, and a newer run replaces an older | |
 | [The page](the-page.md) | One list of what is wrong, and how a million jobs are counted for each refresh | |
+| [Conditions in the round](conditions-in-the-round.md) | How a patch takes conditions and edits lists, and what that may cost | |

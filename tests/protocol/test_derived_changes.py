@@ -178,7 +178,7 @@ def test_edits_of_lists(target, edits, result):
     assert patched(target.encode(), patch) == (result and result.encode())
 
 
-@pytest.mark.parametrize("term", [{"append": {"k": {"l": 1}}}, {"where": {"k": [("l", "has", 1)]}}])
+@pytest.mark.parametrize("term", [{"append": {"k": {"l": 1}}}, {"where": {"k": [("l", "has", "x")]}}])
 def test_a_term_that_would_decode_a_long_list_is_sent_back_before_it_does(term, monkeypatch):
     monkeypatch.setattr(conditions, "_spelling", None)
     assert judged({"k": {"l": [[]] * 100_000}}, term, budget=Budget.of(Tuning()))[0] == [(Verdict.TOO_COSTLY, None)]
