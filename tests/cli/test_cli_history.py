@@ -137,3 +137,18 @@ def test_the_prompts_of_gc_and_rewind_say_that_they_reach_later_commits(cli, tea
     teammate.snapshot()
     asked = cli("gc", "--keep-history", "0", code=2).err
     assert "before commit 2, for good. It also drops any more that there is by the time it runs." in asked
+
+
+def test_revert_takes_an_author(cli, teammate, monkeypatch):
+    teammate.put("k", {"status": "open"})
+    with monkeypatch.context() as patches:
+        patches.setenv("BUCKETLOG_AUTHOR", "ci@runner-7")
+        cli("patch", "k", '{"status": "BAD"}')
+    teammate.patch("k", {"n": 1})
+    words = "revert", "--author", "runner-7", "--since", "10m"
+    assert cli(*words).out.startswith("1 commit by 'ci@runner-7' left nothing") and cli.json(*words)["skipped"] == ["k"]
+    assert "would put back 1 record" in cli(*words, "--by-field", "--dry-run").out
+    assert cli(*words, "--by-field").out.startswith("Reverted 1 commit by 'ci@runner-7' in commit 4")
+    assert teammate.get("k").value == {"status": "open", "n": 1}
+    for wrong in (), ("--author", "runner-7"), ("2", *words[1:]):
+        cli("revert", *wrong, code=2)

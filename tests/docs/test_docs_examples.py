@@ -176,6 +176,14 @@ def test_the_recipe_for_being_on_call(db, url):
     assert "oldest lease" in printed and [lease.state for lease in db.leases()] == ["broken"]
 
 
+def test_the_recipes_for_a_tracker_and_for_bad_data(db, url):
+    assert '"assignee":"ann","labels":["bug"]}' in run_shell(recipe("A tracker", url))
+    run_shell("""BUCKETLOG_AUTHOR=ci@runner-7 bucketlog patch issues/7 '{"status": "nonsense"}'""")
+    db.patch("issues/7", {"priority": 2})
+    run_shell(recipe("Bad data", url))
+    assert [db.get("issues/7").value[field] for field in ("status", "priority")] == ["open", 2]
+
+
 def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):
     section = text_of("docs/recipes.md").partition("## A lost region\n")[2].partition("\n## ")[0]
     section = section.replace(REAL_URL, url).replace("s3://my-standby", f"{url}-standby")

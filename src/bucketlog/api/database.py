@@ -407,21 +407,51 @@ class AsyncDatabase(AsyncAdministration):
 
     @ordered
     async def revert(
-        self, commit: int, *, skip_changed: bool = False, dry_run: bool = False, message: str = ""
+        self,
+        commit: int | None = None,
+        *,
+        author: str | None = None,
+        since: float | datetime | None = None,
+        until: float | datetime | None = None,
+        prefix: str = "",
+        by_field: bool = False,
+        skip_changed: bool = False,
+        dry_run: bool = False,
+        message: str = "",
     ) -> Reverted:
-        """Undo what one commit or import did to users' records, as a new commit.
+        """Undo what one commit or import did to users' records, or all of an `author`'s from `since` to `until`.
 
-        If any of its keys have been written since, it raises a `Conflict` with those `keys`, unless `skip_changed`
-        leaves them as they are. What is too much for one commit takes several.
+        If any of one commit's keys have been written since, it raises a `Conflict` with those `keys`, unless
+        `skip_changed` leaves them as they are. What is too much for one commit takes several.
+
+        With `author` or `by_field` such keys are always skipped, and `prefix` may narrow it. `by_field` puts back the
+        fields that nobody has changed since, even in records that someone has.
         """
         from bucketlog.history.revert import Revert
+        from bucketlog.history.revert_many import RevertMany
         from bucketlog.jobs.ledger.listing import submitted_in
 
-        require_commit_number(commit, "commit to revert")
-        message = require_message(message)
+        checkout, message = self._checkout, require_message(message)
+        if author is None:
+            if since is not None or until is not None or (prefix and not by_field):
+                raise InvalidInput("A span of time needs an author, and a prefix needs that or --by-field (by_field=).")
+            commit = require_commit_number(commit, "commit to revert")
+            message = message or f"revert commit {commit}{' by field' * bool(by_field)}"
+        elif commit is not None or since is None or not (author := encode_text(author, "name").decode()):
+            raise InvalidInput("Give either a commit, or an author's name with the time to start from (--since).")
         with naming_writes():
-            revert = Revert(self._checkout, commit, skip_changed, message, self._fences())
-            return await revert.run(dry_run, submitted_in)
+            if commit is not None and not by_field:
+                return await Revert(checkout, commit, skip_changed, message, self._fences()).run(dry_run, submitted_in)
+            message = message or f"revert the commits of {author!s:.500}"
+            revert = RevertMany(checkout, key_range(prefix), by_field, message, self._fences())
+            if not dry_run:
+                await checkout.settle_abandoned_writes()
+            if commit is not None:
+                await revert.choose_commit(commit)
+            else:
+                span = epoch_seconds(since, "since", -math.inf), epoch_seconds(until, "until", math.inf)
+                await revert.choose_by_author(author or "", *span)
+            return await revert.run(dry_run)
 
     async def _past(self, commit: At) -> Past:
         from bucketlog.history.archive import Archive

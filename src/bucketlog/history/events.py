@@ -66,3 +66,5 @@ class Reverted(Struct, frozen=True):
     commits: int  # that it made
     dry_run: bool
     jobs: list[str] = []  # the ids of those that the commit submitted, which are left as they are
+    undone_commits: int = 1
+    authors: list[str] = []  # of those, if they were chosen by author

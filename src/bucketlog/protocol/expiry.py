@@ -8,6 +8,7 @@ from msgspec import json
 from bucketlog.protocol.records import SYSTEM, State, prefix_end
 
 RULES_KEY: Final = SYSTEM + b"expiry/rules"  # one record, so that one precondition shows them all to be unchanged
+EXPIRING: Final = "expire records under "  # starts the message of commits that are upkeep, whoever makes them
 DUE: Final = SYSTEM + b"expiry/due/"  # + prefix: when its next sweep may begin
 RESTORED: Final = SYSTEM + b"expiry/restored/"  # + a commit: the versions that the rewind after it put back
 

@@ -11,7 +11,7 @@ from bucketlog.cli.console import STDOUT
 from bucketlog.cli.events import print_feed
 from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, moment, takes, whole_number
 from bucketlog.cli.session import Session
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, InvalidInput
 from bucketlog.history.events import Change, Commit, Difference, Reverted
 from bucketlog.history.reading import DroppedHistory, not_made
 
@@ -95,7 +95,12 @@ async def show(session: Session) -> None:
 
 
 @takes(
-    _COMMIT,
+    Option("[COMMIT]", _COMMIT.help, type=whole_number),
+    Option("--author NAME", "in place of COMMIT, all of this author's, by the whole name, user or host"),
+    Option("--since TIME", "with --author, from then on: a time ago such as 10m, or a date", type=moment),
+    Option("--until TIME", "with --author, up to then", type=moment),
+    Option("--prefix PREFIX", "with --author or --by-field, only the keys that start with this", default=""),
+    Option("--by-field", "put back the fields that nobody has changed since, even in records that someone has"),
     Option("--skip-changed", "leave the keys that have been changed since, instead of stopping"),
     DRY_RUN,
     YES,
@@ -103,14 +108,26 @@ async def show(session: Session) -> None:
 )
 async def revert(session: Session) -> int:
     args, console = session.args, session.console
+    if args.commit is None and args.author is None:
+        raise InvalidInput("Give COMMIT, or --author and --since. See `bucketlog revert --help`.")
     async with session.open_to_write() as db:
-        run = partial(db.revert, args.commit, skip_changed=args.skip_changed, message=args.message)
+        since, until = await dated(db, args.since), await dated(db, args.until)
+        chosen = {"author": args.author, "since": since, "until": until, "prefix": args.prefix}
+        run = partial(
+            db.revert,
+            args.commit,
+            by_field=args.by_field,
+            skip_changed=args.skip_changed,
+            message=args.message,
+            **chosen,
+        )
         try:
             if session.would_ask and ((plan := await run(dry_run=True)).restored or plan.deleted):
-                url = checkout_of(db).url
-                effects = f"Reverting commit {args.commit} of {url} would {_effects(plan)}."
+                effects = f"Reverting {_undone(args, plan)} of {checkout_of(db).url} would {_effects(plan)}."
                 session.require_consent("Revert", " ".join([effects, *_jobs_left(plan)]))
             session.advice = f"If some of it was saved, `bucketlog revert {args.commit} --skip-changed` finishes it."
+            if args.author or args.by_field:
+                session.advice = "If some of it was saved, running it again for the same commits finishes it."
             done = await run(dry_run=args.dry_run)
         except Conflict as conflict:
             if not console.is_json:
@@ -118,13 +135,14 @@ async def revert(session: Session) -> int:
             return console.error("Conflict", str(conflict), conflict.exit_code, key=conflict.key, keys=conflict.keys)
         left = [f"    skipped {text.show_key(key)}" for key in done.skipped] + _jobs_left(done)
         if args.dry_run:
-            console.result(done, f"Reverting commit {args.commit} would {_effects(done)}.", *left)
+            console.result(done, f"Reverting {_undone(args, done)} would {_effects(done)}.", *left)
         elif done.commit is None:
-            console.done(done, f"Commit {args.commit} has left nothing to revert, so nothing was written.", *left)
+            what = f"{_undone(args, done)} left" if args.author else f"Commit {args.commit} has left"
+            console.done(done, f"{what} nothing to revert, so nothing was written.", *left)
         else:
             place = f"commit {done.commit}" if done.commits == 1 else f"{done.commits} commits, up to {done.commit}"
             summary = f"put back {text.counted(done.restored, 'record')} and deleted {done.deleted:,}"
-            console.done(done, f"Reverted commit {args.commit} in {place}: {summary}.", *left)
+            console.done(done, f"Reverted {_undone(args, done)} in {place}: {summary}.", *left)
     return 0
 
 
@@ -143,6 +161,14 @@ async def watch(session: Session) -> None:
 def _after(args: Namespace) -> int | None:
     after: int | None = args.after if args.first is None else max(0, args.first - 1)
     return after
+
+
+def _undone(args: Namespace, plan: Reverted) -> str:
+    if args.author is None:
+        return f"commit {args.commit}"
+    authors = plan.authors or [args.author]
+    names = ", ".join(map(repr, authors[:_SHOWN_KEYS])) + ", ..." * (len(authors) > _SHOWN_KEYS)
+    return f"{text.counted(plan.undone_commits, 'commit')} by {names}"
 
 
 def _effects(plan: Reverted) -> str:

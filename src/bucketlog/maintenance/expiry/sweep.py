@@ -15,7 +15,7 @@ from bucketlog.local.view import LocalView
 from bucketlog.maintenance.expiry.due import CLAIM_S, interval_s
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.maintenance.snapshots import take_snapshot
-from bucketlog.protocol.expiry import DUE, RULES_KEY, rules_in, timed_rules
+from bucketlog.protocol.expiry import DUE, EXPIRING, RULES_KEY, rules_in, timed_rules
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes, version_of
 from bucketlog.snapshots.reports import spell_span
@@ -63,7 +63,7 @@ class Sweep:
             return True
         expired = await Expired.by(checkout, head, rules, self._prefix, keep_s, self._by_dates)
         lineage = head.position.lineage
-        message = f"expire records under {self._prefix[:200]!r}, which are kept for {spell_span(keep_s)}"
+        message = f"{EXPIRING}{self._prefix[:200]!r}, which are kept for {spell_span(keep_s)}"
         start: bytes | None = b""
         self._last_commit, most = head.position.commit, math.inf
         while start is not None:
