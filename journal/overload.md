@@ -50,3 +50,21 @@ That is [line-03](bugs/line-03-line-shut-out-by-a-racer.md). One writer offered 
 | Before | 0.59 | 0.8 to 2.7 | 22 |
 | A racer takes the role for writes that are blocked too | 0.55 | 0.8 to 1.7 | 24 |
 | That, and a combiner lists at the next ring if any are blocked | 0.48 | 0.7 to 1.3 | 40 |
+
+## A combiner that fails at the peak
+
+In virtual time, 1,400 near writers among 2,000 checkouts made 5,000 commits, and the combiner was killed, or paused for good, after 1.2 s. One seed.
+Saved p99 rose from 0.72 s to 1.03 in both, and visible p99 from 0.84 to 0.95. No write failed. So the deputy was left as it is.
+
+## Not built: a combiner that swaps while its last spare is under way
+
+It is safe if a spare is stored only once the round before is secured, and if such a round says that it does not prove the one before. Every user of "a successor is proof" must then know that.
+An **unsafe** patch bounds the gain. This is `everyday` with 60 checkouts in virtual time, for two seeds.
+
+| | Visible p50, s | p99 | The slowest 1% wait for a round, ms |
+|---|---|---|---|
+| As it is | 0.237, 0.235 | 0.530, 0.518 | 124, 98 |
+| Overlapped | 0.201, 0.206 | 0.518, 0.497 | 65, 43 |
+
+*Wrong guess:* that the p99 would fall by those 57 ms. Other commits, which were heard late or met a slow poll, take their places in the tail.
+With [4 to 12% for a crowd](where-the-time-goes.md), that is too little for a change to the rule that every saved write rests on.
