@@ -154,6 +154,7 @@ async def test_records_are_filtered_and_paged_and_a_rewind_breaks_the_difference
         text = await page("records?" + urlencode({"prefix": "t/", "where": "n>=60 && a=x"}))
         rest = await page(html.unescape(re.search('href="([^"]*)">Next page', text)[1]))
         assert re.findall(r">t/(\d+)<", text + rest) == [f"{number:03}" for number in range(60, 120)]
+        assert re.findall(r">t/(\d+)<", await page("records?sort=-a,-n"))[:3] == ["007", "119", "118"]
         changed = re.findall(r'class="(?:added|removed)">([^<]*)', await page("record?key=t/007"))
         assert list(map(words_of, changed)) == ['- "a": "x"', '+ "a": "y"']
 
@@ -186,3 +187,12 @@ async def test_records_that_the_log_has_lost_stop_being_shown(db, looking, store
         await page("records", until="This checkout has diverged", code=None)
         text = await page("records", until="could not be read")
         assert "the lost value" not in text and 'class="none"' not in text
+
+
+async def test_a_result_leads_to_its_job_and_a_replaced_job_to_the_newer_one(db, looking):
+    for id in "old", "new":
+        await db.jobs.submit("test", id, group="pr-7", supersede=True)
+    await db.work({"test": lambda _: {"put": {"a": 1}}}, max_jobs=1)
+    async with looking() as page:
+        for view in "log", f"commit?n={(await db.get('a')).version}", "job?id=old":
+            assert 'href="job?id=new"' in await page(view), view

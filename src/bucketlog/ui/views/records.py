@@ -19,9 +19,10 @@ _MOST_LINES: Final = 1000  # of a value: comparing more can take minutes
 async def records(look: Look) -> Context:
     prefix, start = look.text("prefix"), look.text("start") or None
     where = [parse_condition(each.strip()) for each in look.text("where").split("&&") if each.strip()] or None
+    sort = [field.strip() for field in look.text("sort").split(",") if field.strip()] or None
     view = look.db._view_of(await look.view())
     names = await look.offload(lambda: view.ls(prefix, limit=_NAMES))
-    scan = await look.offload(lambda: view.scan(prefix, start=start, limit=_PAGE + 1, where=where))
+    scan = await look.offload(lambda: view.scan(prefix, start=start, limit=_PAGE + 1, where=where, sort=sort))
     found = [record async for record in scan]
     return {
         "folders": [name for name in names if name.endswith("/") and name != prefix],
