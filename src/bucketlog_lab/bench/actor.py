@@ -10,9 +10,9 @@ import resource
 import signal
 import sys
 import time
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -34,6 +34,7 @@ HOTTEST_RANKS = 1, 2, 3  # any round of a burst writes some of these
 READ_AGAIN_S = 0.1
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
+T = TypeVar("T")
 TimedStep = tuple[float, Callable[[], Coroutine[Any, Any, object]]]  # seconds from the start
 
 
@@ -119,9 +120,9 @@ class Actor:
         self._is_open = False
         await self._exit.aclose()
 
-    async def reopen(self) -> None:
+    async def reopen(self, *, follow: bool = False) -> None:
         """This ends its downloads, and the attempts that outlive their caller."""
-        follows = self._follower is not None
+        follows = follow or self._follower is not None
         await self.close()
         await self.open(follow=follows)
 
@@ -233,7 +234,7 @@ class Actor:
 
     async def leave(self) -> None:
         """For a member that does not `play`, and goes before the end."""
-        await self._wait_to_show((await self.db.sync()).commit)
+        await self._wait_to_show((await until_available(self.db.sync)).commit)
         self._note_costs(0.0)
         self._note_showings()
         self.trace.has_left = True
@@ -308,6 +309,14 @@ class Actor:
     def _note(self, trace: Trace) -> None:
         with Path(self._role.writes_path).open("ab") as file:
             file.write(msgspec.json.encode(trace) + b"\n")
+
+
+async def until_available(call: Callable[[], Awaitable[T]]) -> T:
+    """An overloaded bucket should lengthen a run's times, and not end it."""
+    while True:
+        with contextlib.suppress(bucketlog.Unavailable):
+            return await call()
+        await asyncio.sleep(READ_AGAIN_S)
 
 
 def ending_of(position: Position) -> tuple[int, str]:

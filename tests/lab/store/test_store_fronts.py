@@ -47,10 +47,14 @@ def test_a_front_shares_the_objects_faults_and_counts_and_stops_with_the_store(m
     (store, stores_process), (front, fronts_process) = machines
     etag = ask(store, "PUT", key := store.url("key"), b"x" * 100_000).headers["ETag"]
     assert ask(front, "GET", key, headers={"Range": "bytes=-3"}).body == b"xxx"
+    for body in (large := b"y" * 100_000), large, b"x" * 100_000:  # a front keeps these
+        etag = ask(store, "PUT", key, body).headers["ETag"]
+        assert [ask(front, "GET", key).body for _ in range(2)] == [body, body]
+        assert ask(front, "GET", key, headers={"If-None-Match": etag}).status == 304
     with ThreadPoolExecutor(8) as pool:
         swaps = pool.map(lambda n: ask((store, front)[n % 2], "PUT", key, b"%d" % n, {"If-Match": etag}), range(8))
     assert sorted(answer.status for answer in swaps) == [200] + [412] * 7
-    assert store.stats().requests("PUT") == front.stats().requests("PUT") == 9
+    assert store.stats().requests("PUT") == front.stats().requests("PUT") == 12
 
     writer, reader = s3_client(store.environ()), s3_client(front.environ())
     for body in b"one", b"two":

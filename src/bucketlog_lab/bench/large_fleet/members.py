@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from bucketlog import LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog_lab.bench.actor import Actor, TimedStep
+from bucketlog_lab.bench.actor import Actor, TimedStep, until_available
 from bucketlog_lab.bench.dataset import FIRST_TS, TS_BITS
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
@@ -77,7 +77,7 @@ async def act(actor: Actor) -> None:
         stepping.cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await stepping
-        await actor.reopen()
+        await until_available(lambda: actor.reopen(follow=True))
     else:
         await stepping
     if runner:
@@ -85,7 +85,7 @@ async def act(actor: Actor) -> None:
     if idle:
         await idle.all_go()
     if actor.index == plan.publisher:
-        await practice.set_expiry(actor.db, actor.checkout, {})
+        await until_available(lambda: practice.set_expiry(actor.db, actor.checkout, {}))
         await actor.save(actor.three_records())  # the audit reads the log only as far as the newest record
 
 

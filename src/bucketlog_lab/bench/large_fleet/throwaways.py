@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from bucketlog_lab.bench.actor import Actor, Role
+from bucketlog_lab.bench.actor import Actor, Role, until_available
 from bucketlog_lab.bench.dataset import seeded_record, zipf_rank
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
@@ -79,8 +79,8 @@ async def _visit(link: Link, task: Any) -> Trace:
 
 async def _start(actor: Actor, url: str, seeded_records: int) -> None:
     """From an empty disk to its first saved commit."""
-    await practice.join_runner(url, actor.checkout)
-    await actor.open(follow=True)
+    await until_available(lambda: practice.join_runner(url, actor.checkout))
+    await until_available(lambda: actor.reopen(follow=True))
     number = (zipf_rank(actor.random) - 1) % seeded_records
     await actor.read(seeded_record(number)[0], number)
     for _ in range(ABSENT_READS):

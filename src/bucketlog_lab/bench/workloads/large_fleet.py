@@ -88,7 +88,7 @@ def measure(harness: BenchHarness) -> None:
 
     harness.more_links = {STAND_IN_SITES[site]: link for site, link in LINKS.items()}
     harness.forget_earlier_fleets()
-    with tempfile.TemporaryDirectory(dir=harness.folder) as disks:
+    with tempfile.TemporaryDirectory(dir=harness.folder, ignore_cleanup_errors=True) as disks:  # or it hides a failure
         throwaways = Throwaways(harness, plan, Path(disks))
         scenario = Scenario(
             layout=plan.lasting,
