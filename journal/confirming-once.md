@@ -42,5 +42,4 @@ and their own wait could shrink it. So each commit went on waiting 0.8 s. A seco
 
 ## What still binds
 
-Reads are still at the limit of 5,500 a second, and 2,300 of them are checks. Three writers in ten are alone on their machines, and share nothing. Two ideas were not tried:
-such a writer could take the next round as its proof, and a maker could read the anchor before it stores the spare, so that the spare vouches for both.
+Reads are still at the limit of 5,500 a second, and 2,300 of them are checks. Three writers in ten are alone on their machines, and share nothing. [Asking ahead](asking-ahead.md) goes on from here.

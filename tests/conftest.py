@@ -139,3 +139,9 @@ def under_no_earlier_lease():
     """The programs of one test are no work of the leases that another lost in this process."""
     if holder_limit.limit_of(os.getpid()):
         resource.setrlimit(holder_limit._RLIMIT_LOCKS, [resource.getrlimit(holder_limit._RLIMIT_LOCKS)[1]] * 2)
+
+
+@pytest.fixture
+def instant_raises(monkeypatch):
+    """For a test that holds a request while the anchor is raised. The wait after that would let it time out."""
+    monkeypatch.setattr("bucketlog.stored_log.anchor.RAISING_WAIT_S", 0)

@@ -951,7 +951,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wipe-01](wipe-01-backup-with-no-head.md) | a backup whose prefix is emptied as it runs exits 0 with no `head` | fixed |
 | [ci-11](ci-11-search-of-seeds-meets-its-time-limit.md) | a search for a planted bug can meet the tests' time limit | fixed |
 | [ci-12](ci-12-refused-join-leaves-a-folder.md) | a refused join can leave a folder behind | fixed |
-| [ci-13](ci-13-writers-limits-hold-for-some-seeds.md) | three tests of crowds keep their limits only for some seeds | partly fixed |
+| [ci-13](ci-13-writers-limits-hold-for-some-seeds.md) | three tests of crowds keep their limits only for some seeds | fixed |
 | [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | fixed |
 | [inlet-02](inlet-02-slow-puts-shrink-the-window.md) | slow answers to PUTs hold up a burst on a wide link | partly fixed |
 | [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | fixed |

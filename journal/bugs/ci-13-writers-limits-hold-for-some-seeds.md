@@ -1,6 +1,6 @@
 # ci-13: three tests of crowds keep their limits only for some seeds
 
-State: partly fixed
+State: fixed
 
 Found by: runs of the tests during the fix of rows-03.
 
@@ -33,5 +33,6 @@ every seed without it. A reviewer, a model, accepted the first two tests, and fo
 
 Test: the same three.
 
-Still open: The manual promises such far writers 12 s, and about one seed in 24 takes 16. Why those share few rounds, or
-none, was not traced. The test of this is in `tests/known_issues/test_open_overruns.py`.
+The bug that it found: The manual promises such far writers 12 s, and 3 seeds of 30 took up to 16. A far racer that heard a large post too late to judge it gave
+its writer a turn, and a guest never took the combiner's role. So nobody served the rest, and each got a round of its own. Now a guest that finds no combiner takes the role.
+The slowest of those 30 seeds takes 7.3 s, and the test asks every seed to keep the promise.

@@ -28,6 +28,7 @@ async def leave(world, node, way, old, new):
 
 
 @pytest.mark.parametrize("is_collected", [False, True])
+@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world, is_collected):
     world.bucket.is_like_minio = True

@@ -17,6 +17,7 @@ NEW = "s3://virtual/new"
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_the_new_place_drops_what_was_erased_after_it_was_copied(is_resumed):
     with World() as world:
@@ -100,6 +101,7 @@ def die_as_the_new_place_opens(world, mover):
     world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
 
 
+@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_move():
     with World() as world:

@@ -17,8 +17,8 @@ import asyncio
 from bucketlog import aio
 from bucketlog.stored_log import anchor
 
-def interrupt(*_, decode=anchor._decode):
-    anchor._decode = decode
+def interrupt(*_, decode=anchor.decode_anchor):
+    anchor.decode_anchor = decode
     raise KeyboardInterrupt
 
 async def opened():
@@ -27,7 +27,7 @@ async def opened():
 run = asyncio.new_event_loop().run_until_complete
 db = run(opened())
 run(db.put("k", 0))
-anchor._decode = interrupt
+anchor.decode_anchor = interrupt
 try:
     run(db.put("k", 1))
 except KeyboardInterrupt:

@@ -54,6 +54,7 @@ async def erase(db):
 
 
 @pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_the_findings_of_a_commit_that_patches_a_record_do_not_outlast_its_erasure(is_held):
     with World(tuning=replace(ON_REQUEST, large_keys=20, attachment_bytes=200)) as world:

@@ -254,3 +254,27 @@ async def test_polls_that_are_large_only_because_they_are_rare_do_not_keep_a_fol
             await owner.run(owner.db.put("key", world.bucket.random.randbytes(2400).hex()))
             await asyncio.sleep(0.1)
         assert world.bucket.count("GET", EXPRESS, "laptop") > 50
+
+
+class SharedLink(Downlink):
+    """Replies take turns, and one that is given up carries no more."""
+
+    async def carry(self, size, traffic):
+        for start in range(0, size, 2000):
+            await super().carry(min(2000, size - start), traffic)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@virtual
+async def test_a_follower_whose_poll_of_the_mirror_is_cut_off_by_a_peak_downloads_that_once(seed):
+    with World(seed, Tuning(upkeep_check_s=1e6, attachment_bytes=1 << 20, hefty_bytes=1 << 20)) as world:
+        owner, _ = await founder(world, follow=False)
+        world.bucket.distances_s["far"], world.bucket.downlinks["far"] = 0.2, (link := SharedLink(40_000))
+        far = await watcher(world, "far")
+        await asyncio.sleep(6)
+        before = link.carried_bytes
+        for _ in range(10):
+            saved = await owner.run(owner.db.put("key", world.bucket.random.randbytes(20_000).hex()))
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(30)
+        assert far.db.position.commit == saved.commit and link.carried_bytes - before < 1.4 * 10 * 21_000

@@ -83,8 +83,9 @@ async def test_a_lease_rests_on_head_alone():
 
 
 @virtual
-async def test_a_round_is_copied_only_once_it_has_its_spare_and_is_then_taken_as_saved():
+async def test_where_the_server_may_swap_twice_a_round_is_copied_only_once_it_has_its_spare():
     with World() as world:
+        world.bucket.is_like_minio = True
         owner, mirror = await founder(world)
         before = await owner.run(owner.db.put("earlier", 1))
         await fleet(world, 5)

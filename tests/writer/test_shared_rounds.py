@@ -29,11 +29,9 @@ async def beside_a_combiner(world, key=None):
 
 @pytest.mark.parametrize("keys", ["{name}/{n}", "same/{n}"])
 def test_each_of_sixteen_far_writers_of_large_commits_gets_through(keys):
-    """A fifth of all seeds miss the limit. One in 24 misses the promise too, which is ci-13."""
     runs = sorted(sixteen_far_writers(keys, seed) for seed in range(6))
-    assert all(longest_s < 8 for longest_s, _ in runs[:2]) and runs[-1][0] < 20
-    assert all(longest_s < PROMISED_S for longest_s, _ in runs[:5])
-    assert all(most_in_a_round > 1 for _, most_in_a_round in runs[:4])
+    assert all(longest_s < 8 for longest_s, _ in runs[:5]) and runs[-1][0] < PROMISED_S
+    assert all(most_in_a_round > 1 for _, most_in_a_round in runs)
 
 
 @virtual

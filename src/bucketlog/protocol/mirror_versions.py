@@ -3,7 +3,8 @@
 A version is the bytes of one `head`, and then a label. The mirror orders nothing and saves nothing, so the rules only
 keep it from saying what is false:
 
-1. Only a `head` whose rounds are all saved is copied.
+1. A `head` is copied only once its swap has succeeded. Where the server may swap twice, its rounds must all be saved.
+   Elsewhere the last may lack its spare, so a copy never confirms it.
 2. A version is replaced under `If-Match`, either by a later round, or by a `head` that was asked for after that very
    version was seen. So a slow copier cannot take the mirror back, and yet whatever it holds can be mended.
 3. A missing object is created empty. So once it is deleted, no request that was under way can bring records back.

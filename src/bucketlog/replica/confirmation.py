@@ -8,8 +8,8 @@ It takes three facts:
    at the last collection, move, upgrade or recovery. It may have been put back with `head`, so if an old round lacks
    its spare, other traces of later rounds are looked for too.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
-   either the spare was stored within that time of sending a request that showed the round in `head`, or a read of
-   `head` that is sent afterwards must still descend from the round.
+   either the spare was stored within that time of sending a request that showed the round in `head`, or of the start
+   of a write that it decides, or a read of `head` that is sent afterwards must still descend from the round.
 
 With the first two it is *secured*, and may be built on. So a round that has a successor is confirmed: its spare was
 stored while `head` could still be swapped.
@@ -34,13 +34,14 @@ from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.local.copy import CopyStatus
 from bucketlog.places.whereabouts import original_of, recall_whereabouts
 from bucketlog.protocol import names
-from bucketlog.protocol.frames import Frame
+from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
 from bucketlog.protocol.head_read import Finding, Step
 from bucketlog.protocol.places import is_end_mark, stop_notice, unsaved_notice
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.replica.replica import Replica, RivalRound
 from bucketlog.replica.shared_checks import SharedChecks
+from bucketlog.replica.shortcuts import Looks, Shortcuts
 from bucketlog.stored_log.anchor import (
     THROTTLES_TO_SUSPECT_ROT,
     Reached,
@@ -51,7 +52,15 @@ from bucketlog.stored_log.anchor import (
 )
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S, has_opened, overtaken_notice, settle_recovery
 from bucketlog.stored_log.late_uploads import take_back_if_erased
-from bucketlog.stored_log.spares import is_emptied, is_spare_listed, parent_lineage, read_rival, seems_absent, spare_of
+from bucketlog.stored_log.spares import (
+    START_BYTES,
+    is_emptied,
+    is_spare_listed,
+    parent_lineage,
+    read_rival,
+    seems_absent,
+    spare_of,
+)
 from bucketlog.tasks import stop
 
 T = TypeVar("T")
@@ -60,7 +69,6 @@ _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will pro
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
 _OLD_ROUND_S = 60.0  # a younger one's spare is not suspected of having been collected, so a busy log pays nothing
 _SLOWEST_BYTES_PER_S = 1000
-_START_BYTES = 64  # of a segment, which reach past its first frame's chain
 
 
 class Unconfirmed(Unavailable):
@@ -88,15 +96,14 @@ class Confirmer:
         self._whole_head = whole_head
         self._folder = folder
         self._shared = SharedChecks(client.env, replica)
+        self._shortcuts = Shortcuts(client, replica)
         self._secured = self._confirmed = self._anchored = b""  # the chains of the last rounds that were
         self._old_spare = ""  # of the round that it builds on, if that is old
         self._put_took_s = 0.0  # the last try to store a spare
+        self._has_anchor_rotted = False  # as its last read suggested
 
     def must_wait_for(self, frame: Frame) -> bool:
-        known = self._replica.known
-        if known.mirror and known.mirror.chain == frame.chain:  # whoever copied it there had confirmed it
-            return False
-        return frame.chain != self._confirmed and frame.round >= known.round
+        return frame.chain != self._confirmed and frame.round >= self._replica.known.round
 
     async def confirm(self, frame: Frame, lineage_before: bytes) -> None:
         """For a round of the log that this process has seen."""
@@ -107,7 +114,29 @@ class Confirmer:
             self._confirmed = frame.chain
             return
         with suppress(_HasSuccessor):
-            await self._confirm(frame, lineage_before, known.etag, known.shown, is_own=False)
+            await self._confirm(frame, lineage_before, known.etag, known.when_shown(frame), is_own=False)
+
+    def ask_ahead(self) -> None:
+        """Beside a poll that may show a write's round. Where readers wait for spares, that poll checks it."""
+        if (header := self._replica.known.header) and not may_swap_twice(self._client.bucket):
+            self._shortcuts.ask(names.spare_after(header.position))
+
+    async def confirm_verdict(self, frame: Frame, lineage_before: bytes, began: Moment, looks: Looks | None) -> None:
+        """For a round that must be waited for, and decides a write whose id was drawn after `began`."""
+        known, shortcuts = self._replica.known, self._shortcuts
+        is_open = frame.chain != self._secured and not frame.is_reset
+        has_successor = is_open and looks and await shortcuts.finds_successor(frame, looks)
+        if has_successor or await self._shared.leave_to_a_neighbour(frame):
+            self._confirmed = frame.chain
+            return
+        is_open &= not (looks or self._has_anchor_rotted or may_swap_twice(self._client.bucket))
+        if is_open and await shortcuts.is_secured(frame, known.advanced_at + _MAKERS_TIME_S):
+            self._secured = frame.chain
+        with suppress(_HasSuccessor):
+            await self._confirm(frame, lineage_before, known.etag, max(began, known.when_shown(frame)), is_own=False)
+
+    async def close(self) -> None:
+        await self._shortcuts.close()
 
     async def confirm_last(self, head: Head) -> None:
         if head.frames:
@@ -127,7 +156,9 @@ class Confirmer:
                 async with AsyncExitStack() as checks:
                     await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
         if head.is_opening and frame.chain != self._anchored:  # no spares here would show up an earlier `head`
-            await _answered(raise_anchor(self._client, self._replica.store_id, Reached.by(head), self._current_head))
+            # No writer could post to one from before an upgrade, and a move has already waited for an earlier stay's.
+            store_id, waits = self._replica.store_id, head.recovered_end is not None
+            await _answered(raise_anchor(self._client, store_id, Reached.by(head), self._current_head, waits=waits))
             self._anchored = frame.chain
 
     async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None) -> None:
@@ -196,7 +227,11 @@ class Confirmer:
             return
         client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
         key = names.spare(lineage_before, frame.round, frame.previous)
-        anchor = asyncio.create_task(read_anchor(client, at.store_id))
+
+        def is_needless() -> bool:
+            return role is _Role.WRITER and self._replica.has_seen_successor(frame)
+
+        anchor = asyncio.create_task(read_anchor(client, at.store_id, self._has_anchor_rotted, is_needless))
         recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
 
         async def search() -> None:
@@ -206,7 +241,9 @@ class Confirmer:
         try:
             if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, search)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
-            stated = await anchor
+            if not (stated := await anchor) and is_needless():
+                raise _HasSuccessor
+            self._has_anchor_rotted = not stated
             if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
@@ -232,13 +269,19 @@ class Confirmer:
     ) -> None:
         if reached.round <= frame.round or not await _answered(went_back(self._client, reached)):
             return
-        notice = unsaved_notice(frame.round, spare) if is_own else stop_notice(frame.round, "was put back")
-        if may_stop and not await self._stop_store(frame, etag, is_own, notice) and is_own:
+        is_unsaved = is_own and not self._may_be_reported_by_others(frame)
+        notice = unsaved_notice(frame.round, spare) if is_unsaved else stop_notice(frame.round, "was put back")
+        if may_stop and not await self._stop_store(frame, etag, is_unsaved, notice) and is_unsaved:
             await _answered(self._client.delete([spare]))  # or a recovery that lacks the notice would follow it
         raise RivalRound(
             f"The log had reached round {reached.round}, so `head` was put back, and lacks saved writes",
             advice="Run `bucketlog recover`, which finds them.",
         )
+
+    def _may_be_reported_by_others(self, frame: Frame) -> bool:
+        """They may have read the anchor just before it was raised."""
+        saved = (id for id, verdict in zip(frame.ids(), frame.verdicts(), strict=True) if verdict <= Verdict.EDITED)
+        return not frame.is_reset and any(self._replica.tag not in id for id in saved)
 
     async def _give_way(self, frame: Frame, other: bytes, etag: str, is_own: bool, may_stop: bool) -> NoReturn:
         """To the round or the end mark that has its spare's name."""
@@ -310,7 +353,7 @@ class Confirmer:
 
         rival = None
         while rival is None:  # a reply that seemed to be another's was garbled, and there is no spare
-            async with aclosing(client.tries_at_start(key, _START_BYTES)) as looks:
+            async with aclosing(client.tries_at_start(key, START_BYTES)) as looks:
                 is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
             if is_ours is not None:
                 rival = b"" if is_ours else await read_rival(client, key, store_id, frame)

@@ -181,6 +181,7 @@ class Log:
         try:
             await self.mirror.close()
         finally:
+            await self.confirmer.close()
             await self.poller.close()
             self.replica.close()
 

@@ -29,7 +29,7 @@ class MirrorTrust(Struct, frozen=True, array_like=True, gc=False):
     polls: dict[int, Moment] = {}  # by version, latest last: when the last poll that found it was sent
     current_at: Moment = NEVER  # the mirror and the copy have both held all that was saved before then
     etag: str = ""  # of the latest version, if the copy has reached it,
-    chain: bytes = b""  # and of its last round, which is saved
+    chain: bytes = b""  # and of its last round
     heard_at: float = -math.inf
     silent_at: float = -math.inf  # with no further answer by then, polls go back to `head`
 

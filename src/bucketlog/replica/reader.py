@@ -60,6 +60,7 @@ class HeadRequests:
         self._client = client
         self.count = 0
         self._throttled_at = -math.inf
+        self._was_cut_off = False
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
         self._next_reads: deque[NextRead] = deque()
@@ -79,6 +80,11 @@ class HeadRequests:
 
     def note_reply(self, size: int) -> None:
         self.reply_bytes = max(self.reply_bytes // 2, size)
+
+    def note_cut_off(self) -> None:
+        """A reply was given up, and counts as a large one: the next poll glances first, and no other overlaps it."""
+        self._was_cut_off = True
+        self.note_reply(2 * self._client.env.tuning.inline_min_bytes)
 
     def stored_at(self, etag: str) -> float:
         dates = [at for each, at in self._stored if at and each == etag]
@@ -106,7 +112,8 @@ class HeadRequests:
         A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
         that is behind first glances at the header.
         """
-        offset, is_glance = read.aim(held.origins if held else None), self._needs_glance(known)
+        offset, is_glance = read.aim(held.origins if held else None), self._was_cut_off or self._needs_glance(known)
+        self._was_cut_off = False
         while offset:
             sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, held))
             if not is_glance and is_cut(reply, offset):

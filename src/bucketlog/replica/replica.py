@@ -158,7 +158,7 @@ class Replica:
                 if news.mirror:
                     self.note_mirror(news.mirror)
                 if not news.vouched:
-                    self.known = self.known.confirming(news.sent_at, 0, news.sent_wall)
+                    self.known = self.known.confirming(news.sent_at, 0, news.sent_wall, news.header.position.round)
                 self._note_heard(news.sent_at)
 
     async def take_mirrored(self, trust: MirrorTrust, found: Finding | None = None, etag: str = "") -> None:
@@ -410,7 +410,7 @@ class Replica:
                 self._bulletin = Bulletin.of(self._client, files, folder, self.store_id, self.tag)
                 self._confirmed_by = sent.bucket
             self._post(confirmation, frames)
-        self.known = self.known.confirming(sent.at, sent.number, sent.wall)
+        self.known = self.known.confirming(sent.at, sent.number, sent.wall, confirmation.position.round)
         self.requests.note_confirmed(sent, confirmation.position.lineage)
         self._note_heard(sent.at)
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
+from bucketlog.protocol.polling import is_tight
 from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
 
@@ -32,6 +33,7 @@ class Known(Struct, frozen=True, gc=False):
     swapped_round: int = 0  # the last that this process made
     shown: Moment = NEVER  # when any process here sent the last request for `head` itself that found nothing newer
     mirror: MirrorTrust | None = None
+    shown_round: int = -1  # the newest that `head` itself has shown, and not only the mirror
 
     @property
     def round(self) -> int:
@@ -46,6 +48,11 @@ class Known(Struct, frozen=True, gc=False):
     def combining(self) -> CombinerInfo:
         return self.header.combining if self.header else CombinerInfo()
 
+    @property
+    def is_tight(self) -> bool:
+        """Whether the fleet's polls leave few of the bucket's reads."""
+        return self.header is not None and is_tight(self.header.pace_ms)
+
     def pace_s(self, tuning: Tuning) -> float:
         """The store's, for a machine with one share of the polls."""
         return (self.header and self.header.pace_ms / 1000) or tuning.quickest_poll_s
@@ -59,9 +66,14 @@ class Known(Struct, frozen=True, gc=False):
             return replace(self, header=header, head=head, etag=etag)
         return self
 
-    def confirming(self, sent_at: float, number: int = 0, sent_wall: float = 0.0) -> "Known":
+    def confirming(self, sent_at: float, number: int = 0, sent_wall: float = 0.0, round: int = -1) -> "Known":
         at, shown = max(self.confirmed_at, sent_at), max(self.shown, Moment(sent_at, sent_wall))
-        return replace(self, confirmed_at=at, shown=shown, confirmed_by=max(self.confirmed_by, number))
+        number, round = max(self.confirmed_by, number), max(self.shown_round, round)
+        return replace(self, confirmed_at=at, shown=shown, confirmed_by=number, shown_round=round)
+
+    def when_shown(self, frame: Frame) -> Moment:
+        """When the last request was sent that found that round in `head` itself."""
+        return self.shown if frame.round <= self.shown_round else NEVER
 
     def trusting(self, mirror: MirrorTrust) -> "Known":
         mirror = self.mirror.merged(mirror) if self.mirror else mirror

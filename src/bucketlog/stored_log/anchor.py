@@ -25,7 +25,10 @@ from bucketlog.tasks import stop
 # MinIO gives a 503 for an object that has rotted. But the search that follows would prolong a real throttling.
 THROTTLES_TO_SUSPECT_ROT: Final = 4
 
-_MOST_BYTES: Final = 128
+EARLY_READ_S: Final = 0.8  # a read counts for a round that is seen this much later,
+RAISING_WAIT_S: Final = 1.25 * EARLY_READ_S  # since nobody relies on a raise for this long. Clocks differ in rate
+
+ANCHOR_BYTES: Final = 128
 _KEYS_TO_SKIP: Final = 900  # a page with fewer is probably the last
 _FAILURES_TO_SUSPECT_ROT: Final = 3
 _TIMEOUTS_TO_SUSPECT_A_HANG: Final = 2
@@ -52,14 +55,22 @@ class Reached(Struct, frozen=True, array_like=True):
 
 
 async def raise_anchor(
-    client: BucketClient, store_id: bytes, least: Reached, current: Callable[[], Awaitable[Head]] | None = None
+    client: BucketClient,
+    store_id: bytes,
+    least: Reached,
+    current: Callable[[], Awaitable[Head]] | None = None,
+    *,
+    waits: bool = True,
 ) -> None:
-    """One that cannot be read may say more. So where the store is open, the `current` head's round replaces that."""
+    """One that cannot be read may say more. So where the store is open, the `current` head's round replaces that.
+
+    If it `waits`, it returns only once no read that may have missed it still counts.
+    """
     was_cleared = False
     replaces: str | None = await _anchor_version(client)
     while replaces:  # each read follows the storing of the version that it replaces, so the anchor never falls
         if (stated := await read_anchor(client, store_id)) and stated.covers(least):
-            return
+            break
         reached = Reached.by(await current()) if current and not stated else least
         try:
             replaces = await client.swap(names.ANCHOR, reached.encode(store_id), replaces)
@@ -68,6 +79,9 @@ async def raise_anchor(
                 raise
             await client.swap(names.ANCHOR, CLEARED_ANCHOR, WHATEVER)  # MinIO tests no condition on a rotted object
             replaces, was_cleared = await _anchor_version(client), True
+    until = client.env.now() + RAISING_WAIT_S * waits
+    while (left_s := until - client.env.now()) > 0:
+        await asyncio.sleep(max(left_s, 0.001))
 
 
 async def _anchor_version(client: BucketClient) -> str:
@@ -75,18 +89,23 @@ async def _anchor_version(client: BucketClient) -> str:
     return found[0].etag if found else CREATE
 
 
-async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
-    """None if it may be lost or have rotted. A slow answer is waited for, unless a later read overtakes it."""
+async def read_anchor(
+    client: BucketClient, store_id: bytes, is_suspect: bool = False, is_needless: Callable[[], bool] = bool
+) -> Reached | None:
+    """None if it may be lost or have rotted. A slow answer is waited for, unless a later read overtakes it.
+
+    So are a few refusals, unless it `is_suspect` already.
+    """
     failures, timeouts, left_s = 0, 0, client.env.patience(client.patience_s)
     retry = Retry(client.env)
     trail: asyncio.Task[Fetched | Unknown] | None = None
-    async with aclosing(client.tries_at_start(names.ANCHOR, _MOST_BYTES)) as tries, AsyncExitStack() as tasks:
-        while failures < _FAILURES_TO_SUSPECT_ROT and left_s() and not (trail and trail.done()):
+    async with aclosing(client.tries_at_start(names.ANCHOR, ANCHOR_BYTES)) as tries, AsyncExitStack() as tasks:
+        while failures < _FAILURES_TO_SUSPECT_ROT and left_s() and not ((trail and trail.done()) or is_needless()):
             if isinstance(found := await tries.next(), Fetched):
                 with suppress(Corrupt):
-                    return _decode(found.body, store_id)
+                    return decode_anchor(found.body, store_id)
             is_throttled = isinstance(found, Unknown) and found.hint is Hint.THROTTLED
-            if is_throttled and retry.failures < THROTTLES_TO_SUSPECT_ROT:
+            if is_throttled and not is_suspect and retry.failures < THROTTLES_TO_SUSPECT_ROT:
                 await retry.pause()
             elif not (isinstance(found, Unknown) and found.is_timeout):
                 failures += 1
@@ -96,7 +115,7 @@ async def read_anchor(client: BucketClient, store_id: bytes) -> Reached | None:
     return None
 
 
-def _decode(data: bytes, store_id: bytes) -> Reached:
+def decode_anchor(data: bytes, store_id: bytes) -> Reached:
     if data == FIRST_ANCHOR or (envelope := unwrap_first(Kind.CENSUS, data)).store_id != store_id:
         return Reached()
     return unpack(envelope.payload, Reached)

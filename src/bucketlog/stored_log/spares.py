@@ -9,6 +9,8 @@ from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import is_end_mark
 
+START_BYTES = 64  # of a spare, which reach past its first frame's chain
+
 
 async def is_spare_listed(client: BucketClient, key: str, store_id: bytes, frame: Frame) -> bool:
     """MinIO fails every read of an object that has rotted, but still lists its ETag."""

@@ -25,6 +25,7 @@ from bucketlog.tasks import Children, Flag, retrieve_failure
 from bucketlog.writer.answers import Answerer, AnswerFetcher
 from bucketlog.writer.inbox import Inbox
 from bucketlog.writer.lag import is_fresh_for_post
+from bucketlog.writer.lookout import Lookout
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import OutgoingPost, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
@@ -85,7 +86,8 @@ class Writer:
         self._inbox = Inbox(client)
         self._work = Flag()
         self._replica.changed.relays.append(self._work)
-        self._pending = PendingWrites(log, local, env, self._work)
+        self._lookout = Lookout(client, log, lambda: self.machine.id)
+        self._pending = PendingWrites(log, local, env, self._work, self._lookout.for_successor)
         self.machine = Machine(env.tuning, env.random, env.now())
         self.rounds = Rounds(client, local, log, self._pending, self._work, sync_notes)
         self._children, self._listening = Children(), Children()
@@ -218,6 +220,7 @@ class Writer:
                     self._request(action)
                 case Look(max_age_s, is_of_head):
                     self._poller.want_fresh(max_age_s, is_of_head)
+                    self._lookout.note_look()
                 case Read(whole):
                     may_swap = whole and facts.known.header  # a first read mostly finds a combiner to post to
                     with self._replica.wanting_sections() if may_swap else nullcontext():
@@ -225,9 +228,11 @@ class Writer:
                 case Swap():
                     await self._swap(action)
                 case Wait(until):
+                    self._lookout.note_wait(self.machine.state is State.POSTING and bool(facts.writes))
                     if len(facts.writes) > _FEW_WRITES:
                         await asyncio.sleep(min(until - self._env.now(), len(facts.writes) * _REST_A_WRITE_S))
                     await self._work.wait(until - self._env.now())
+                    self.machine.note_wake(self._env.now())
         if self.machine.state is State.IDLE and self._listener and self._listener.is_overhearing:
             await self._work.wait(math.inf)
             return True

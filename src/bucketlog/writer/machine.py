@@ -153,6 +153,10 @@ class Machine:
     def posts_gathered(self, count: int) -> None:
         self._posting.note_gathered(count)
 
+    def note_wake(self, now: float) -> None:
+        """Call it as a `Wait` ends, or the time taken to confirm a round would pass for a late timer."""
+        self._posting.note_wake(now)
+
     def hurry(self) -> None:
         """Little time is left to land a cancellation."""
         self._rest_until = -math.inf
@@ -330,8 +334,11 @@ class Machine:
     def _terms(self, facts: Facts, now: float) -> CombinerInfo:
         """What a round that is made without the role tells the writers. It may take the role."""
         known, heard, old, is_claim = facts.known, facts.heard, facts.known.combining, self.state is State.CLAIMING
-        if self.state is State.GUEST:
+        is_free = self.following_since <= now and not any(write.is_large for write in facts.writes)
+        if self.state is State.GUEST and (old.combiner or old.crowd or not is_free):
             return replace(old, guest=b"", extra_ms=0)
+        if self.state is State.GUEST:  # a racer gave it the turn, so others are waiting, and nobody serves them
+            return CombinerInfo(self.id, round(1000 * facts.serving_distance_s))
         crowd = max(old.crowd, heard.crowd) if is_claim else 0
         others = heard.others + heard.blocked
         is_needed = not is_calm(crowd) or (others and (self._losses or known.is_own))
@@ -339,7 +346,6 @@ class Machine:
         is_useful = (
             is_claim or others or heard.turn or ((self._losses or has_company) and facts.serving_distance_s < FAR_S)
         )
-        is_free = self.following_since <= now and not any(write.is_large for write in facts.writes)
         if not (is_needed or (is_useful and is_free)):
             return with_guest(CombinerInfo(), heard)
         extra_ms = timing.successors_extra_ms(old) if is_claim else 0

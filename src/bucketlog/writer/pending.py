@@ -22,6 +22,8 @@ from bucketlog.protocol.proposals import JUDGED, Proposal, Request, refusal_stan
 from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import Stage, WriteState
 from bucketlog.replica.log import Log
+from bucketlog.replica.mirror_trust import NEVER
+from bucketlog.replica.shortcuts import Looks
 from bucketlog.tasks import Flag
 from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite
@@ -57,6 +59,7 @@ class Write(WriteState, WaitingWrite):
     may_be_replanned = True  # after a conflict,
     stands_at: bytes | None = None  # but for those that `refusal_stands` excepts
     is_held = False  # it has no write ahead that it could name
+    began = NEVER  # before its ids were drawn, if this process draws them
     is_last = False  # it has a verdict after which its call writes nothing
     _link: "tuple[Write, Proposal] | None" = None  # the write that its last proposal named, and that proposal
 
@@ -185,17 +188,21 @@ class Write(WriteState, WaitingWrite):
 class PendingWrites:
     """Holds each write until a round gives its verdict, or it is given up."""
 
-    def __init__(self, log: Log, local: LocalCopy, env: Environment, work: Flag) -> None:
+    def __init__(
+        self, log: Log, local: LocalCopy, env: Environment, work: Flag, looks: Callable[[], Looks | None] = lambda: None
+    ) -> None:
         self._log, self._replica = log, log.replica
         self._local = local
         self._env = env
-        self._work = work
+        self._work, self._looks = work, looks
         self._author = env.author()
         self._writes: list[Write] = []
         self._serial = env.random.getrandbits(24)
         self.answered = 0, b""  # the round and chain of the newest answer
 
     def add(self, write: Write) -> None:
+        if not write.id:
+            write.began = self._env.moment()
         insort(self._writes, write, key=_NUMBER)
 
     def waiting(self) -> list[Write]:
@@ -231,8 +238,10 @@ class PendingWrites:
         """Before any verdict is taken from it, or from the rounds before it."""
         if not self._log.confirmer.must_wait_for(frame):
             return
-        if seen := next((w.seen for w in self.waiting() if w.may_land and frame.decision_on(w.id, False)), None):
-            await self._log.confirmer.confirm(frame, seen.lineage if frame.is_reset else frame.lineage)
+        write = next((w for w in self.waiting() if w.may_land and frame.decision_on(w.id, False)), None)
+        if write and write.seen:
+            lineage_before = write.seen.lineage if frame.is_reset else frame.lineage
+            await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, self._looks())
 
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position, or were waiting for a round to be confirmed."""

@@ -75,6 +75,8 @@ class Posting:
         first_look_s = timing.first_look_s(info, facts.pacing)
         if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
             first_look_s = max(first_look_s, self._in_vain_s) + _LOOKS_SHARE * facts.advance_gap_s
+        elif facts.distance_s >= timing.FAR_S and not facts.known.is_tight:
+            first_look_s = 0.0  # the round before its own names the spare, so it must learn of that early
         self._in_vain_s *= 0.75
         look_at = max(now + first_look_s, min(now + timing.LOOKBACK_S, self._paced_until - _HEAD_START_S))
         self._was_all_sent = len(due) == len(facts.writes)

@@ -130,7 +130,7 @@ class Rounds:
 
         confirm: ConfirmSwap = self._log.confirmer.confirm_swap
         if mirror := self._log.mirror.current():
-            confirm = mirror.copying_after(confirm)
+            confirm = mirror.copying_with(confirm)
         reply = await self._replica.swap(new_head, etag, attachments, may_send, confirm)
         if large_write:
             self.large_round_s = self._env.now() - began_at

@@ -85,7 +85,7 @@ def first_look_s(info: CombinerInfo, pacing: Pacing = STORES_PACING) -> float:
 
 def look_gap_s(crowd: int, waited_s: float, distance_s: float, pacing: Pacing) -> float:
     """Between later looks. It grows, so that a long wait costs few requests."""
-    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 4)), crowd / pacing.looks_per_s)
+    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 3)), crowd / pacing.looks_per_s)
 
 
 def carriers_haste(carried: int) -> float:

@@ -96,7 +96,8 @@ class WaitingRoom:
 
         Those that are kept waiting for `extra_s` do not post, but are still there.
         """
-        since = now - timing.post_gap_s(len(self._heard_at)) - 4 * timing.ROUND_S - extra_s
+        rounds = 2 if timing.is_calm(heard := len(self._heard_at)) else 3  # a crowd may wait for its round's successor
+        since = now - timing.post_gap_s(heard) - rounds * (timing.ROUND_S + timing.SPARE_S) - extra_s
         while self._heard_at and self._heard_at[writer := next(iter(self._heard_at))] < since:
             del self._heard_at[writer]
         return max(len(self._heard_at), len({proposal.writer for proposal, _ in self._proposals.values()}))

@@ -59,7 +59,8 @@ class MirrorWitness:
             return stage.fail("unsaved round mirrored", f"{key} holds what `head` never did")
         frame = HeadBytes(copied).whole().frames[-1]
         spare = names.spare(frame.lineage, frame.round, frame.previous).rpartition("/")[2]
-        if not any(stored.endswith(spare) for stored in self._keys):
+        may_swap_twice = stage.world.bucket.is_like_minio or stage.world.bucket.is_behind_proxy
+        if may_swap_twice and not any(stored.endswith(spare) for stored in self._keys):
             stage.fail("unsaved round mirrored", f"round {frame.round} has no spare yet")
         _require_erased(stage, body)
         old = self._labels.get(mirror.replaced[key][-1].etag) if key in mirror.replaced else None

@@ -12,7 +12,7 @@ from bucketlog.tasks import Children
 
 _TRIES: Final = 4
 
-OnCopied = Callable[[Label, str], None]  # with the mirror's ETag
+OnCopied = Callable[[Label, str], object]  # with the mirror's ETag
 
 
 class Copier:

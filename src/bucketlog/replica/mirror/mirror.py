@@ -17,6 +17,7 @@ from xxhash import xxh32_intdigest
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, Retry
 from bucketlog.bucket.interface import Fetched, Hint, NotModified
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.environment import Moment
 from bucketlog.errors import Error
 from bucketlog.local.state import CopyStatus
@@ -85,6 +86,11 @@ class Mirror:
         trust = self._trust
         return self._env.now() < trust.silent_at and self._env.age_s(trust.current_at) < TRUST_S
 
+    @property
+    def _is_link_full(self) -> bool:
+        """Then it leaves the mirror alone: a trial or a check would download rounds twice."""
+        return self._replica.requests.is_heavy and self._store.latency_s > _SILENCE_S + self._store.distance_s
+
     # Reading
 
     async def poll(self) -> None:
@@ -94,20 +100,19 @@ class Mirror:
         read = partial(self._read, timeout_s, timeout_s + 2 * self._pace_s)  # polls of `head` wait for this one
         if not await read() and self._env.now() < retry_by:  # or the next poll is nearly as soon
             await read()
-        if self._is_turn(polled_s):
+        if self._is_turn(polled_s) and not self._is_link_full:
             self._children.ensure(self._check)
 
     def try_again(self, wake: Callable[[], None]) -> None:
         """After a poll of `head` that the mirror could have spared. It calls `wake` once the mirror may serve."""
-        is_link_full = self._replica.requests.is_heavy and self._store.latency_s > _SILENCE_S + self._store.distance_s
-        if self._env.now() >= self._trial_at and not (self.serves or is_link_full):
+        if self._env.now() >= self._trial_at and not (self.serves or self._is_link_full):
             self._children.ensure(self._trial).add_done_callback(lambda _: wake())
 
     async def _trial(self) -> None:
         pause_s = self._trials.next_pause_s(*_TRIAL_GAPS_S)
         self._trial_at = self._env.now() + pause_s
         for _ in range(_TRIAL_POLLS):
-            if not await self._read(HEAD_TIMEOUT_S):
+            if not await self._read(HEAD_TIMEOUT_S, TRUST_S):  # a slower reply could not be used
                 return
             if self.serves:
                 break
@@ -118,7 +123,7 @@ class Mirror:
         elif self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
             await self._mend(self._own)
 
-    async def _read(self, timeout_s: float, longest_s: float | None = None) -> bool:
+    async def _read(self, timeout_s: float, longest_s: float) -> bool:
         """False if the mirror did not answer. Unlike `timeout_s`, `longest_s` also ends a reply that is arriving."""
         if (held := self._replica.copy_to_extend()) is None:
             return False
@@ -130,6 +135,7 @@ class Mirror:
                 async with asyncio.timeout(longest_s):
                     reply = await self._get_rounds(read, etag or None, offset, held, timeout_s)
             except TimeoutError:
+                self._replica.requests.note_cut_off()
                 return False
             if isinstance(reply, NotModified):
                 self._replica.requests.note_reply(0)
@@ -247,16 +253,20 @@ class Mirror:
 
     # Copying
 
-    def copying_after(self, confirm: ConfirmSwap) -> ConfirmSwap:
-        """Call it before sending a swap. The result also copies the new `head`, once its round is saved."""
+    def copying_with(self, confirm: ConfirmSwap) -> ConfirmSwap:
+        """Call it before sending a swap. The result also copies the new `head`, as soon as a reader would show it."""
         for copier in self._copiers:
             copier.prepare()
         offer = self._offering(self._copiers)
 
         async def confirm_and_copy(head: Head, etag: str, sent: Moment) -> None:
-            await confirm(head, etag, sent)
-            offer(head, etag)
-            await asyncio.sleep(0)  # so that it leaves before this round is applied, and the next is judged
+            if may_swap_twice(self._store.bucket):
+                await confirm(head, etag, sent)
+                offer(head, etag)
+                await asyncio.sleep(0)  # so that it leaves before this round is applied, and the next is judged
+            else:
+                offer(head, etag)
+                await confirm(head, etag, sent)
 
         return confirm_and_copy
 
@@ -264,7 +274,10 @@ class Mirror:
         asked, seen = self._asking(), [(copier, copier.version) for copier in copiers]
 
         def offer(head: Head, etag: str) -> None:
-            def note(label: Label, etag: str) -> None:
+            async def note(label: Label, etag: str) -> None:
+                until = self._env.now() + TRUST_S  # its maker applies the round once it has stored the spare
+                while self._replica.known.round < head.position.round and self._env.now() < until:
+                    await self._replica.changed.wait(until - self._env.now())
                 if self._replica.has_reached(head.position):
                     trust = self._trust.reaching(label, etag, head.position.chain, asked.moment)
                     self._replica.note_mirror(self._heard(trust.dated(asked.moment), asked))
@@ -272,7 +285,7 @@ class Mirror:
             if self._is_named_by(head):
                 fields = head.encode(), head.position.round, etag, asked.time
                 for copier, version in seen:
-                    on_copied = note if copier is self._own else None
+                    on_copied = (lambda *it: self._children.start(note(*it))) if copier is self._own else None
                     copier.offer(Offer(*fields, version, head.combining.is_shared), on_copied)
 
         return offer

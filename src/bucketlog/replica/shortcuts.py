@@ -1,0 +1,128 @@
+"""Two cheaper ways for a writer to learn that another's round is confirmed. If neither works, it makes the full check.
+
+In a calm log it asks for the next spare, and for the anchor, beside its polls, so they take no trip of their own. In a
+busy log it asks for neither, and polls until the next round. journal/asking-ahead.md has the argument.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.interface import Fetched, Hint
+from bucketlog.environment import Moment
+from bucketlog.errors import Corrupt
+from bucketlog.protocol import names
+from bucketlog.protocol.frames import Frame
+from bucketlog.replica.mirror_trust import NEVER
+from bucketlog.replica.replica import Replica
+from bucketlog.stored_log.anchor import ANCHOR_BYTES, EARLY_READ_S, decode_anchor
+from bucketlog.stored_log.spares import START_BYTES
+from bucketlog.tasks import Children, Flag
+
+_ASKING_GAP_S: Final = 0.035
+_REPLY_S: Final = 0.1  # beyond the link's delay
+_UNANSWERED_S: Final = 3.0  # of polls, after which other objects may fare better
+
+
+class Looks(NamedTuple):
+    """How a writer polls for a successor."""
+
+    send: Callable[[], None]
+    first_at: float
+    gap_s: float
+    until: float  # if a poll that is sent later finds none, there may never be one
+
+
+class _Replies:
+    """From one place."""
+
+    def __init__(self, client: BucketClient) -> None:
+        self.bucket = client.bucket
+        self.spare = "", b""  # the last that was found: its name, and its first bytes
+        self.anchor = NEVER, 0  # when it was asked for, and its round
+        self.anchor_asked_at = -math.inf
+        self.is_refused = False  # so asking again would only add to the load
+
+
+class Shortcuts:
+    def __init__(self, client: BucketClient, replica: Replica) -> None:
+        self._client, self._env, self._replica = client, client.env, replica
+        self._replies = _Replies(client)
+        self._children, self._heard = Children(), Flag()
+        self._flying: list[str] = []
+        replica.changed.relays.append(self._heard)
+
+    def ask(self, spare: str) -> None:
+        if self._replies.bucket is not self._client.bucket:
+            self._replies = _Replies(self._client)
+        replies, now = self._replies, self._env.now()
+        if replies.spare[0] != spare:
+            self._start(spare, replies)
+        if now > replies.anchor_asked_at + max(_ASKING_GAP_S, EARLY_READ_S / 2 - self._client.distance_s / 2):
+            replies.anchor_asked_at = now
+            self._start(names.ANCHOR, replies)
+
+    async def is_secured(self, frame: Frame, makers_until: float) -> bool:
+        """Or has a successor. It goes on asking while the round's maker may be storing the spare."""
+        spare, distance_s = names.spare(frame.lineage, frame.round, frame.previous), self._client.distance_s
+        ask_at, self._replies.is_refused = -math.inf, False
+        give_up_at = max(makers_until, self._env.now()) + distance_s + _REPLY_S
+        while not (self._shows_secured(frame, spare) or self._replica.has_seen_successor(frame)):
+            now = self._env.now()
+            if ask_at <= min(now, makers_until) and not self._replies.is_refused:
+                self.ask(spare)
+                ask_at = now + max(_ASKING_GAP_S, distance_s / 4)
+            will_ask = ask_at <= makers_until and not self._replies.is_refused
+            if now >= give_up_at or not (will_ask or spare in self._flying or names.ANCHOR in self._flying):
+                return False
+            self._heard.clear()
+            await self._heard.wait((ask_at if will_ask else give_up_at) - now)
+        return True
+
+    async def finds_successor(self, frame: Frame, looks: Looks) -> bool:
+        look_at, give_up_at = looks.first_at, looks.until + _UNANSWERED_S
+        while not self._replica.has_seen_successor(frame):
+            known, now = self._replica.known, self._env.now()
+            if known.confirmed_at >= looks.until or now >= give_up_at or known.round > frame.round:
+                return False
+            if now >= look_at:
+                looks.send()
+                look_at = now + looks.gap_s
+            await self._replica.changed.wait(min(look_at, give_up_at) - now)
+        return True
+
+    async def close(self) -> None:
+        await self._children.close()
+
+    def _shows_secured(self, frame: Frame, spare: str) -> bool:
+        (key, start), (asked, reached) = self._replies.spare, self._replies.anchor
+        is_current = self._replies.bucket is self._client.bucket and self._env.age_s(asked) < EARLY_READ_S
+        return is_current and key == spare and frame.chain in start and reached <= frame.round
+
+    def _start(self, key: str, replies: _Replies) -> None:
+        self._flying.append(key)
+        self._children.start(self._read(key, replies))
+
+    async def _read(self, key: str, replies: _Replies) -> None:
+        try:
+            if replies.bucket is not self._client.bucket:
+                return
+            asked, is_anchor = self._env.moment(), key == names.ANCHOR
+            reply = await self._client.get_start(key, ANCHOR_BYTES if is_anchor else START_BYTES)
+            if isinstance(reply, Fetched) and is_anchor:
+                self._note_anchor(replies, asked, reply.body)
+            elif isinstance(reply, Fetched):
+                replies.spare = max(replies.spare, (key, reply.body), key=lambda it: names.round_of(it[0]) or 0)
+            elif reply.hint is Hint.THROTTLED:
+                replies.is_refused = True
+            elif is_anchor:
+                replies.anchor_asked_at = -math.inf
+        finally:
+            self._flying.remove(key)
+            self._heard.set()
+
+    def _note_anchor(self, replies: _Replies, asked: Moment, data: bytes) -> None:
+        with suppress(Corrupt):
+            replies.anchor = max(replies.anchor, (asked, decode_anchor(data, self._replica.store_id).round))
