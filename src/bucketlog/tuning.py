@@ -41,9 +41,10 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     max_ttl_s: float = 300.0  # also the wait after `recover`, so all members of a store must have the same
 
     # Polling
-    quickest_poll_s: float = 0.3
+    quickest_poll_s: float = 0.3  # of a quiet log,
+    busy_poll_s: float = 0.15  # and of one to which others are writing, if the budget has room
     polls_per_checkout: float = 1.0  # the default budget, a second, for each that is awake,
-    least_polls_per_s: float = 100.0  # but between this
+    least_polls_per_s: float = 300.0  # but between this
     most_polls_per_s: float = 1875.0  # and this.
     polls_per_machine: float = 0.73  # A large fleet gets so many instead,
     large_fleets_polls_per_s: float = 3600.0  # up to this, which leaves a third of S3's reads for all else

@@ -206,7 +206,7 @@ async def _report(share: float, seed: int) -> None:
         for name, seconds in ("calm", 30), ("600 start", 15), ("others take 2,000", 30), ("after", 15):
             spells.append((name, true_time(), true_time() + seconds))
             fleet.bucket.taken_per_s = 2000 if name.startswith("others") else 0.0
-            await asyncio.gather(asyncio.sleep(seconds), *([fleet.storm()] if name == "600 start" else []))
+            await asyncio.gather(asyncio.sleep(seconds + 2), *([fleet.storm()] if name == "600 start" else []))
         await asyncio.sleep(5)
         for name, begins, ends in spells:
             per_s, refused_share, p99_s = fleet.spell(begins, ends)

@@ -8,6 +8,7 @@ from lease_stage import TTL, checkout_of, open_names, sweep
 from bucketlog.leases import beacon
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.election import SEATS, WATCHERS
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -67,4 +68,45 @@ async def test_its_only_survivor_ends_a_lease_in_time(large, ttl_s, held_s, othe
         for node in others:
             node.crash()
         await asyncio.sleep(ttl_s + 5)
+        assert await open_names(survivor) == []
+
+
+def bystanders_reads(world, nodes):
+    return sum(world.bucket.count("GET", WATCHERS, node.name) for node in nodes[SEATS:])
+
+
+@virtual
+async def test_the_other_seats_keep_the_beacon_going_when_the_first_dies(large):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        nodes, lease = await start_fleet(world, 6)
+        await nodes[1].run(claim(checkout_of(nodes[1]), "job/k", TTL))
+        await nodes[0].run(lease.release())
+        await asyncio.sleep(25)
+        world.bucket.requests.clear()
+        nodes[0].crash()
+        await asyncio.sleep(12)
+        assert bystanders_reads(world, nodes) == 0
+
+
+@virtual
+async def test_late_news_makes_nobody_read_the_seats(large):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        nodes, _ = await start_fleet(world, 6)
+        await asyncio.sleep(20)
+        world.bucket.requests.clear()
+        for node in nodes[SEATS:]:
+            world.bucket.inject("slow_down", "GET", "head", client=node.name)
+        await asyncio.sleep(20)
+        assert bystanders_reads(world, nodes) == 0
+
+
+@pytest.mark.parametrize("held_s", [20.1, 21.2, 22.3])
+@virtual
+async def test_a_survivor_that_polls_seldom_ends_a_lease_in_time(large, held_s):
+    with World(tuning=Tuning(quickest_poll_s=6, busy_poll_s=6)) as world:
+        (*others, survivor), _ = await start_fleet(world, 1, 5)
+        await asyncio.sleep(held_s)
+        for node in others:
+            node.crash()
+        await asyncio.sleep(5 + 5)
         assert await open_names(survivor) == []

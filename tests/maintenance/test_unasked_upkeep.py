@@ -243,7 +243,7 @@ def test_the_pace_follows_the_size_of_the_fleet(awake, pace_ms):
 @virtual
 async def test_the_fleet_slows_its_polls_when_large_and_speeds_up_when_it_shrinks():
     budgets = dict.fromkeys(["least_polls_per_s", "most_polls_per_s", "large_fleets_polls_per_s"], 8)
-    with World(tuning=replace(UNASKED, census_period_s=20, **budgets)) as world:
+    with World(tuning=replace(UNASKED, census_period_s=20, busy_poll_s=0.3, **budgets)) as world:
         nodes = [await world.start(f"f{n}") for n in range(32)]
         feeds = [node.spawn(anext(node.db.watch())) for node in nodes]
         await asyncio.sleep(120)

@@ -10,6 +10,7 @@ from mirror.test_mirror_inbox import combiner_and_writers, longest_wait_s, small
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning
 from bucketlog.writer import driver, timing
+from bucketlog.writer.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import bucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -55,6 +56,7 @@ async def test_a_writer_in_a_crowd_falls_back_no_more_often_than_the_stores_pace
     monkeypatch.setattr(driver, "STORES_PACING", timing.STORES_PACING._replace(posts_per_s=5))
     with world_of_s3() as world, small_crowds():
         await founder(world, follow=False)
+        monkeypatch.setattr(WaitingRoom, "crowd", lambda *_: 10)  # the pace follows it, and so few make it waver
         _, (writer, *others) = await combiner_and_writers(world, 10)
         world.bucket.inject(fault, "PUT", bucket.EXPRESS + names.INBOX, client=writer.name)
         first = len(world.bucket.requests)

@@ -39,7 +39,7 @@ async def test_the_owner_sets_the_budget_and_machines_share_it():
         assert 25 < await polls_per_s(world, 30) < 29
         status = await owner.db.status()
         assert status.commit == 0  # a small fleet is never counted in the log
-        assert (status.bucket.poll_s, status.bucket.awake_machines, status.bucket.poll_budget) == (0.3, None, 100)
+        assert (status.bucket.poll_s, status.bucket.awake_machines, status.bucket.poll_budget) == (0.3, None, 300)
 
         await owner.db.set_poll_budget(10)
         assert (await owner.db.status()).bucket.awake_machines == 8

@@ -1,6 +1,8 @@
 """The fleet keeps its own polling within a budget. Time here is virtual."""
 
 import asyncio
+
+import pytest
 from contextlib import suppress
 
 from bucketlog.tuning import Tuning
@@ -128,3 +130,21 @@ async def test_a_feed_that_is_read_under_short_timeouts_still_polls_at_its_inter
         before = world.bucket.count("GET", "head", "reader")
         assert len(await reader.run(changes_in(10))) == 1
         assert 4 <= world.bucket.count("GET", "head", "reader") - before <= 7
+
+
+@virtual
+async def test_a_small_fleet_polls_twice_as_often_while_several_are_writing():
+    with World() as world:
+        *writers, reader = [await world.start(name) for name in ("a", "b", "reader")]
+        reader.spawn(anext(reader.db.watch("never")))
+
+        async def polls_in_ten_seconds(writing):
+            before = world.bucket.count("GET", "head", "reader")
+            for _ in range(10):
+                await asyncio.gather(asyncio.sleep(1), *(node.run(node.db.put("k", 1)) for node in writing))
+            return world.bucket.count("GET", "head", "reader") - before
+
+        await polls_in_ten_seconds(writers)
+        assert await polls_in_ten_seconds(writers) == pytest.approx(20 / PACE_S, rel=0.1)
+        await asyncio.sleep(6)
+        assert await polls_in_ten_seconds([]) == pytest.approx(10 / PACE_S, rel=0.1)

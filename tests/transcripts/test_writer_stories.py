@@ -293,14 +293,23 @@ def test_closing_beside_busy_writers():
     return s
 
 
+def test_pauses_grow_once_swaps_have_failed_for_long():
+    s = WriterStory()
+    s.endings = [RequestResult.FAILED] * 45
+    s.save()
+    times = s.times("swaps")
+    assert all(later - earlier < 0.5 for earlier, later in pairwise(times) if later < 6)
+    assert 1 < times[-1] - times[-2] < 2.2
+
+
 @story
 def test_swaps_that_fail():
-    """The first is tried again at once, and later ones after ever longer pauses. Each follows a fresh read."""
+    """The first is tried again at once, and later ones after short pauses. Each follows a fresh read."""
     s = WriterStory()
     s.endings = [RequestResult.FAILED] * 9
     s.save()
     gaps = [later - earlier for earlier, later in pairwise(s.times("swaps"))]
-    assert gaps[0] < GET_S + PUT_S + 0.005 and 1 < gaps[-1] < 2.2
+    assert gaps[0] < GET_S + PUT_S + 0.005 and 0.2 < gaps[-1] < 0.5
     assert len(s.times("reads all")) == len(s.times("swaps")) == 10
     return s
 

@@ -19,6 +19,7 @@ from bucketlog.protocol.segments import decode_outline
 from bucketlog.tuning import Tuning
 from bucketlog.writer import listener, timing
 from bucketlog.writer.vocabulary import InboxMode
+from bucketlog.writer.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import virtual
 
 
@@ -152,6 +153,7 @@ async def test_a_starved_combiner_gives_way(monkeypatch):
         nodes, writing = await start_writers(world, 12, 60)
         await asyncio.sleep(2)
         heads, combiner = note_heads(world), await the_combiner(nodes)
+        monkeypatch.setattr(WaitingRoom, "crowd", lambda *_: 12)  # so few may not be heard between its pauses
         await starve(combiner, 2)
         assert any(header.combining.crowd and not header.combining.combiner for header in heads)  # it resigned
         assert await the_combiner(nodes) is not combiner

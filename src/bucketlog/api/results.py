@@ -201,7 +201,7 @@ class BucketStatus(Struct, frozen=True):
     def of(cls, head: Head, polling: Polling, tuning: Tuning) -> "BucketStatus":
         index, newest = head.index, head.index.snapshots[-1]
         mean_share = polling.shares / polling.machines if polling.shares else 1
-        pace_s = head.pace_ms / 1000 / mean_share or tuning.quickest_poll_s
+        pace_s = max(head.pace_ms / 1000, tuning.quickest_poll_s) / mean_share
         return cls(
             snapshot_commit=newest.commit,
             snapshot_bytes=newest.size,

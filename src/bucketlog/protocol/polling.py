@@ -50,8 +50,8 @@ class Polling(msgspec.Struct, frozen=True):
 
     def pace_ms(self, tuning: Tuning) -> int:
         """Between the polls of a machine with one share; 0 if the budget lets every machine go at the quickest."""
-        is_ample = self.machines <= self.polls_per_s(tuning) * tuning.quickest_poll_s / 2
-        return 0 if is_ample else self._gap_ms(self.polls_per_s(tuning), tuning.quickest_poll_s)
+        is_ample = self.machines <= self.polls_per_s(tuning) * tuning.busy_poll_s / 2
+        return 0 if is_ample else self._gap_ms(self.polls_per_s(tuning), tuning.busy_poll_s)
 
     def mirror_pace_ms(self, tuning: Tuning) -> int:
         budget = tuning.mirror_budget_factor * (self.budget or self._by_size(tuning))
@@ -77,5 +77,6 @@ def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:
     return float(checkouts**tuning.sharing_exponent) * (tuning.far_share if distance_s > _FAR_S else 1)
 
 
-def machine_pace_s(pace_ms: int, checkouts: int, distance_s: float, tuning: Tuning) -> float:
-    return pace_ms / 1000 / share_of_polls(checkouts, distance_s, tuning) or tuning.quickest_poll_s
+def machine_pace_s(pace_ms: int, checkouts: int, distance_s: float, tuning: Tuning, least_s: float = 0.0) -> float:
+    """`least_s` is for a machine with one share, or for any in a fleet that is too small to be counted."""
+    return max(least_s, pace_ms / 1000) / share_of_polls(checkouts, distance_s, tuning) if pace_ms else least_s

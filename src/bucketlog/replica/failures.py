@@ -19,6 +19,11 @@ _OUTAGE_POLLS: Final = 3  # in a row
 _OUTAGE_SCALE_S: Final = 13.0  # an outage adds a second between polls after this long, and the most after twice it
 
 
+def outage_pause_s(age_s: float) -> float:
+    """What an outage of that age adds between tries."""
+    return min(GREATEST_SLOWDOWN - 1, (age_s / _OUTAGE_SCALE_S) ** 3)
+
+
 class Failures(Struct, frozen=True, array_like=True, gc=False):
     """Those of a machine's recent polls."""
 
@@ -30,8 +35,7 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
     def after_failure(self, now: float, weight: float = POLL_WEIGHT) -> "Failures":
         in_a_row, since = self.in_a_row + 1, min(self.since, now)
         share = self.share + weight * (1 - self.share) * (in_a_row <= _OUTAGE_POLLS)
-        outage_s = min(GREATEST_SLOWDOWN - 1, ((now - since) / _OUTAGE_SCALE_S) ** 3)
-        return Failures(share, in_a_row, since, outage_s * (in_a_row >= _OUTAGE_POLLS))
+        return Failures(share, in_a_row, since, outage_pause_s(now - since) * (in_a_row >= _OUTAGE_POLLS))
 
     def after_answer(self, weight: float = POLL_WEIGHT) -> "Failures":
         return Failures(self.share * (1 - weight))

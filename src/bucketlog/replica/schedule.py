@@ -8,6 +8,7 @@ answer is due, and steps in if there is none. The rest sleep until there is news
 """
 
 import math
+from functools import partial
 from random import Random
 from typing import Final
 
@@ -28,6 +29,7 @@ _UNHEARD_NAPS: Final = 3  # then a process polls, whatever the rota says
 OWN_POLL_S: Final = 120.0  # and at least this often, to keep the bucket's time
 _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket's reads
 _TROUBLED_S: Final = 5.0
+_BUSY_S: Final = 5.0  # after a combiner's last round
 # Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
 _SCARCE_RETRY_S: Final = 0.05, 0.15, 0.3  # the next regular poll is far off
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
@@ -109,6 +111,7 @@ class Schedule:
         self._failures = 0  # of its own polls, in a row
         self._flying_since = self._troubled_at = -math.inf
         self._look_since = math.inf
+        self._looked_at = self._looking_since = -math.inf  # the last look that was wanted, and the first of its run
         self._has_followed = self.is_following = False
         self.is_asked = False  # a caller waits for a poll that has not been sent
         self.sent_at = -math.inf
@@ -129,7 +132,9 @@ class Schedule:
 
     def look(self, since: float) -> None:
         """Any poll that the machine sends from that time on will do."""
-        self._look_since = since
+        if since > self._looked_at + _NAP_S:
+            self._looking_since = since
+        self._look_since = self._looked_at = since
 
     def sent(self, now: float) -> None:
         self.sent_at, self._look_since, self.is_asked = now, math.inf, False
@@ -175,16 +180,14 @@ class Schedule:
             return Next(math.inf)
         # Looks overlap to hide a link's delay. If the bucket itself is slow, they would only make it slower.
         may_look = not self.flying or now - self._flying_since < 1.25 * facts.distance_s
-        if self.is_asked:
-            return Next(now)
-        if self._look_since < math.inf and may_look:
-            return Next(max(now, self.sent_at + _SCARCE_LOOK_S[self._failures > 0]) if self._is_tight else now)
+        if self.is_asked or (self._look_since < math.inf and may_look):
+            return Next(max(now, self.sent_at + self._least_gap_s(facts)) if self._is_tight else now)
         if not self.is_following:
             return Next(math.inf)
         is_worth_a_retry = facts.is_awake and self.slowdown == 1 and facts.known.confirmed_at < self.sent_at
         retries_s = _SCARCE_RETRY_S if self._is_tight else _RETRY_S
         if 0 < self._failures <= len(retries_s) and is_worth_a_retry and not self.flying:
-            return Next(self.sent_at + retries_s[self._failures - 1], is_retry=True)
+            return Next(self.sent_at + retries_s[self._failures - 1], is_retry=not self._is_tight)
         gap_s = self.gap_s(facts, now)
         if self._is_tight and self._failures and facts.is_awake:  # it gives way after its next answer
             gap_s = min(gap_s, self.interval_s(self._pace_ms / 1000) + self.failures.outage_s)
@@ -203,12 +206,15 @@ class Schedule:
         tuning, failures, stretch_s = self._tuning, self.failures, 0.0
         if now - facts.known.advanced_at < _NAP_S and not facts.is_mirrored:
             stretch_s = _STRETCH_S_A_WRITER * facts.known.combining.crowd
-        gap_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, tuning))
+        pace_s = partial(machine_pace_s, self._pace_ms, facts.sharers, facts.distance_s, tuning)
+        gap_s = self.interval_s(pace_s(0.0 if facts.is_mirrored else tuning.quickest_poll_s))
         if self._is_tight:
             if stretch_s and facts.known.combining.crowd >= tuning.burst_crowd:
                 stretch_s += gap_s
         elif now < self._heat.until and not self._interval_s:
             gap_s /= tuning.hot_factor
+        if self._is_busy(facts.known, now) and not (self._interval_s or facts.is_mirrored):
+            gap_s = min(gap_s, pace_s(tuning.busy_poll_s))
         if failures.share:
             gap_s += min(gap_s * (failures.pace_factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
         gap_s += (stretch_s + failures.outage_s) * (self._interval_s or 1)
@@ -239,6 +245,19 @@ class Schedule:
         if facts.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
             self._jitter = self._random.random()
         self._pace_ms, self._is_tight = facts.pace_ms, is_tight(facts.pace_ms)
+
+    def _least_gap_s(self, facts: Facts) -> float:
+        """Before a poll that is wanted, where reads are scarce. Waiting writers pile up while the log stands still."""
+        if facts.known.is_own or (self.is_asked and not self._failures):
+            return 0.0
+        refused_s = _SCARCE_LOOK_S[self._failures > 0] * self.failures.pace_factor
+        in_vain_s = 0.0 if self.is_asked else self.sent_at - max(self._looking_since, facts.known.advanced_at)
+        return min(self._pace_ms / 1000, max(refused_s, in_vain_s / 2))
+
+    def _is_busy(self, known: Known, now: float) -> bool:
+        """Whether several are writing, though not a burst's crowd."""
+        is_served = bool(known.combining.combiner) and known.combining.crowd < self._tuning.burst_crowd
+        return is_served and now - known.advanced_at < _BUSY_S
 
     def _may_overlap(self, facts: Facts) -> bool:
         is_well = self.slowdown == 1 and not (self._failures or facts.is_stuck or facts.is_busy)

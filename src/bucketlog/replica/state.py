@@ -55,7 +55,7 @@ class Known(Struct, frozen=True, gc=False):
 
     def pace_s(self, tuning: Tuning) -> float:
         """The store's, for a machine with one share of the polls."""
-        return (self.header and self.header.pace_ms / 1000) or tuning.quickest_poll_s
+        return max(self.header.pace_ms / 1000 if self.header else 0, tuning.quickest_poll_s)
 
     def seeing(self, header: HeadHeader, head: Head | None, etag: str, now: float) -> "Known":
         """Replies may pass one another, so an older head changes nothing."""

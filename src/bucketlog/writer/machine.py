@@ -23,6 +23,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
+from bucketlog.replica.failures import outage_pause_s
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
 from bucketlog.writer.lag import Lag
@@ -42,6 +43,7 @@ _LONGEST_RUN: Final = 32  # of a racer's rounds without a read
 _LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a waiting writer takes over
 _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
 _STALLED_FETCH_S, _FETCH_TRIPS = 0.5, 4
+_BRIEF_REST_S: Final = 0.3  # the longest after failures, while an outage is young
 _THROTTLED_S: Final = 0.3
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
 
@@ -171,7 +173,8 @@ class Machine:
     def _note_failure(self, now: float) -> None:
         """The first failure is tried again at once, since one request in a hundred fails by itself."""
         self._failures, self._failing_since = self._failures + 1, min(self._failing_since, now)
-        pause_s = min(0.1 if self._term else 2.0, 0.02 * (2.0 ** min(self._failures - 1, 20) - 1))
+        longest_s = min(2.0, _BRIEF_REST_S + outage_pause_s(now - self._failing_since))
+        pause_s = min(0.1 if self._term else longest_s, 0.02 * (2.0 ** min(self._failures - 1, 20) - 1))
         self._rest_until = now + pause_s * self._random.uniform(0.5, 1)
 
     # Transitions
