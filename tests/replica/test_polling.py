@@ -1,9 +1,9 @@
 """The fleet keeps its own polling within a budget. Time here is virtual."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
-from contextlib import suppress
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
