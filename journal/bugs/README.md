@@ -1125,3 +1125,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [note-01](note-01-damaged-note-of-the-store.md) | a damaged `store.json` ends in a traceback | fixed |
 | [line-03](line-03-line-shut-out-by-a-racer.md) | a busy line of writes is shut out by a writer that never pauses | fixed |
 | [fifo-01](fifo-01-starting-listener-taken-for-dead.md) | a process that opens beside many others is not woken for seconds | fixed |
+| [opened-01](opened-01-proxys-page-passes-for-an-opening.md) | a proxy's page passes for the opening of a recovery | fixed |

@@ -146,3 +146,14 @@ async def test_a_store_is_read_and_recovered_again_after_a_claim(world, fault):
     await recover_to(a, None, without=[f"{HOME}/{key}"], timeout=3)
     assert await a.db.put("later", 1)
     assert head_of(world).index.lineages[-1].number == (1 if fault == "is lost" else 2)
+
+
+@virtual
+async def test_a_proxys_page_does_not_pass_for_the_opening_of_a_recovery_that_lost(world):
+    a, b = await land_late(world)
+    page = world.bucket.inject("html_200", "GET", when=lambda key: key.endswith("/opened"))
+    with pytest.raises(Unavailable):
+        await b.db.put("owner", "b", if_absent=True)
+    world.bucket.heal(page)
+    await recover_to(a, None)
+    assert page.fired and (await a.db.get("owner")).value == "a"

@@ -11,7 +11,7 @@ from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import Kind, unwrap
+from bucketlog.protocol.encoding import FORMATS, PAYLOAD_AT, Kind, envelope_start, unwrap
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, forward_in, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -70,7 +70,10 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
 
 async def has_opened(client: BucketClient, head: Head) -> bool:
     """By one try, so False proves nothing. Only a recovery that counts is stated to have opened."""
-    return isinstance(await client.get_start(names.opened(head.position.lineage), 1), Fetched)
+    at = head.position
+    if not isinstance(reply := await client.get_start(names.opened(at.lineage), PAYLOAD_AT), Fetched):
+        return False
+    return reply.body.startswith(tuple(envelope_start(Kind.CENSUS, at.store_id, it) + at.lineage for it in FORMATS))
 
 
 async def _has_other_end(client: BucketClient, last: Position, mark: bytes) -> bool:
