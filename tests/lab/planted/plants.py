@@ -22,7 +22,7 @@ from bucketlog.history.later_writes import LaterWrites
 from bucketlog.history.revert import Revert
 from bucketlog.job_clock import JobClockState, current_clock
 from bucketlog.jobs import cron
-from bucketlog.jobs.ledger import holds, keys, ledger
+from bucketlog.jobs.ledger import holds, hooks, keys, ledger
 from bucketlog.jobs.ledger import manage as management
 from bucketlog.jobs.ledger import submit as submissions
 from bucketlog.jobs.ledger.holds import HoldsEdit
@@ -315,8 +315,8 @@ def what_a_job_raised_goes_into_the_ledger(close, attempt, outcome, error, *resu
 
 
 @plant(management, "cancellation", breaks=["write after cancel"], needs=["work", "submit", "cancel or retry"])
-def a_cancel_leaves_the_fence_open(cancellation, entry, now):
-    if (request := cancellation(entry, now)) is None:
+def a_cancel_leaves_the_fence_open(cancellation, entry, now, by=None):
+    if (request := cancellation(entry, now, by)) is None:
         return None
     changes = dict(zip(request.writes.keys, request.writes.values, strict=True))
     changes.pop(keys.grant_key(entry.id), None)
@@ -332,6 +332,11 @@ def a_rewind_leaves_the_jobs(note, jobs, undone):
 
 _PIPELINES = ["work on pipelines", "submit pipeline"]
 _LOSING = {"needs": ["work on pipelines", "await a long job", "oust a holder"], **QUICK_TAKEOVERS}
+
+
+@plant(hooks, "submit_hook", breaks=["hook not once"], **_LOSING)
+def a_loss_is_not_announced(submit_hook, edit, entry, ended):
+    return ended.state == "failed" and submit_hook(edit, entry, ended)
 
 
 @plant(HoldsEdit, "_awaited", breaks=["started before its dependencies"], needs=_PIPELINES)
