@@ -54,6 +54,10 @@ All figures are the product's code in virtual time, at S3's latency. Each row ad
 | Ask beside each look | 0.25 to 0.26 | 0.63 to 0.65 | 0.53 to 0.55 | 24 |
 | Ask again at each new round, and mend the late timer (below) | 0.25 to 0.26 | 0.61 to 0.62 | 0.51 | 32 |
 | A far writer looks as it posts, and then three times a trip | 0.24 to 0.25 | 0.56 to 0.62 | 0.46 to 0.47 | 32 |
+| **Near writers that share a machine's check do not ask ahead** | 0.25 to 0.26 | 0.60 to 0.64 | 0.47 to 0.48 | 19 |
+
+The aim was 0.27 and 0.58 s, so the p99 misses by about 0.03. The slowest saves are still far writers': another round came just before their own, or their post was heard late.
+The ten more GETs a second would cost about $11 a month.
 
 **A wrong guess:** a far writer's first look came too soon to see a spare, so it was moved later. That gained nothing. A trace showed the opposite: the round *before* the write's own gives the spare's name, and was learnt too late.
 
@@ -75,6 +79,12 @@ This is `sustained`, with 1,400 writers, all near, in one seed. The last four ro
 A successor comes 70 ms after the spare, so it pays only where reads are scarce: for a lone writer in a crowd, in a large fleet, or while polls are refused. A deputy never waits for one, since it must be free to take over.
 Such a crowd takes longer to post again, so the combiner now counts it over three rounds, not two.
 
+With all the changes, `sustained` went from 3,544 to 3,669 commits a second, and `burst` from 2.75 to 2.54 s, in one seed each.
+With 55 commits a second from 100 writers at a large fleet's pace, a commit's reads of `head`, the spare and the anchor fell from 4.8 to 3.8, and its median wait rose from 0.30 to 0.37 s.
+
+**A process posts nothing while it waits.** In the virtual large fleet, four processes make most commits, and letting them wait raised the cloud's visible p99 from 0.51 to 0.87 s.
+So only a process with one write under way waits for a successor. That model therefore shows no saving of reads.
+
 ### An anchor that always answers 503
 
 MinIO does that if it has rotted, and waiting out four refusals cost 0.6 s a round. Now a process that could not read it does not wait the next time. And a check ends at a successor, without searching the segments.
@@ -82,7 +92,8 @@ MinIO does that if it has rotted, and waiting out four refusals cost 0.6 s a rou
 ## The mirror
 
 **A round is copied beside its spare,** unless the server may swap twice. So a copy no longer confirms its last round. In `sustained` with a mirror, visible p50 and p99 went from 0.34 and 0.61 s to 0.27 and 0.57,
-and the rate from 4,524 to 4,498, with the other changes above.
+and the rate from 4,524 to 4,498, with the other changes above. In `everyday` they went from 0.25 and 0.50 to 0.53 s, to 0.20 and 0.44, and the store's bucket got 15 more GETs a second.
+Whoever mends the mirror still confirms the round first, since the writers of an older format take a copy as proof.
 
 **A mirror made peaks worse** for far laptops, and lost trust was blamed. It was only the symptom. Sixteen simulated laptops shared a link at 37.5 kB a second each, with a log of 18 kB a second and a peak of 2,600 commits.
 

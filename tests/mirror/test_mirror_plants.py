@@ -124,7 +124,7 @@ FOUND_BY_STORIES = {
     ),
     "mending with an unconfirmed round": (
         plant(Confirmer, "confirm_last", nothing),
-        safety.test_where_the_server_may_swap_twice_a_round_is_copied_only_once_it_has_its_spare,
+        partial(safety.test_only_its_maker_on_amazon_copies_a_round_before_it_has_its_spare, is_like_minio=False),
     ),
     "a missing object is created with its rounds": (
         plant(Copier, "create", a_missing_object_is_created_with_its_rounds),

@@ -82,20 +82,22 @@ async def test_a_lease_rests_on_head_alone():
         assert checked
 
 
+@pytest.mark.parametrize("is_like_minio", [False, True])
 @virtual
-async def test_where_the_server_may_swap_twice_a_round_is_copied_only_once_it_has_its_spare():
+async def test_only_its_maker_on_amazon_copies_a_round_before_it_has_its_spare(is_like_minio):
     with World() as world:
-        world.bucket.is_like_minio = True
+        world.bucket.is_like_minio = is_like_minio
         owner, mirror = await founder(world)
         before = await owner.run(owner.db.put("earlier", 1))
         await fleet(world, 5)
         held = world.bucket.inject("hold", "PUT", "lineages/")
+        cut_off = world.bucket.inject("outage", "PUT", EXPRESS, client=owner.name, probability=not is_like_minio)
         writing = owner.spawn(owner.db.put("key", 1))
         await asyncio.sleep(6)
         assert commit_in(mirror) == before.commit
-        world.bucket.heal(held)
+        world.bucket.heal(held, cut_off)
         saved = await writing
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(0.1 if is_like_minio else 2)
         assert commit_in(mirror) == saved.commit
 
 

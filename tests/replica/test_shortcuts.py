@@ -158,7 +158,8 @@ async def test_in_a_large_fleets_busy_log_writers_take_the_next_round_for_proof(
         for number in range(500):
             if number == 200:
                 world.bucket.requests.clear()
-            writes.append((node := random.choice(nodes)).spawn(node.db.put("k", number)))
+            node = nodes[number % len(nodes)]  # so that each has one write under way
+            writes.append(node.spawn(node.db.put("k", number)))
             await asyncio.sleep(random.expovariate(60))
         checks = [sent for sent in world.bucket.requests if sent.method == "GET" and sent.key.startswith("lineages/")]
         await asyncio.gather(*writes)

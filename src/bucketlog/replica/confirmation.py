@@ -129,7 +129,7 @@ class Confirmer:
         if has_successor or await self._shared.leave_to_a_neighbour(frame):
             self._confirmed = frame.chain
             return
-        is_open &= not (looks or self._has_anchor_rotted or may_swap_twice(self._client.bucket))
+        is_open &= not (looks or known.is_tight or self._has_anchor_rotted or may_swap_twice(self._client.bucket))
         if is_open and await shortcuts.is_secured(frame, known.advanced_at + _MAKERS_TIME_S):
             self._secured = frame.chain
         with suppress(_HasSuccessor):

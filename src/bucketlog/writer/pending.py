@@ -241,7 +241,8 @@ class PendingWrites:
         write = next((w for w in self.waiting() if w.may_land and frame.decision_on(w.id, False)), None)
         if write and write.seen:
             lineage_before = write.seen.lineage if frame.is_reset else frame.lineage
-            await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, self._looks())
+            looks = self._looks() if len(self._writes) == 1 else None  # nothing is posted meanwhile
+            await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, looks)
 
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position, or were waiting for a round to be confirmed."""
