@@ -104,6 +104,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     layer_every_s: float = 30.0  # but no sooner than this
     streamed_bytes: int = 64 << 20  # of parts that a checkout on demand folds at once, to make a base
     most_layers: int = 6
+    passing_log_share: float = 1.0  # of what a checkout on demand keeps: the most log that it reads to pass a base
     inline_list_bytes: int = 1 << 10  # a longer list of tables is a piece of its manifest, which a machine fetches once
     layers_share: float = 0.5  # of the base's size, at which a new one does not wait for its turn in the history
     near_s: float = 0.035  # a checkout that is further from the bucket leaves a large store's snapshots to others,

@@ -2,6 +2,7 @@
 
 import os
 from contextlib import nullcontext
+from itertools import islice
 
 import pytest
 from lab.planted.plants import Plant
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from bucketlog import Unavailable
 from bucketlog.checkout.fetching import Fetching
-from bucketlog.local import kept_runs, view
+from bucketlog.local import kept_runs, on_demand_stage, view
 from bucketlog.local.holding import Miss
 from bucketlog.local.merge import without_deletions
 from bucketlog.local.on_demand_stage import OnDemandStage
@@ -78,6 +79,14 @@ def a_missed_layer_is_left_out(build_on, stage, state, tables, manifests, gaps):
     return build_on(stage, state, tables, {ref: without_last(it) for ref, it in manifests.items()}, gaps)
 
 
+def the_log_before_a_base_is_left_out(*_):
+    return []
+
+
+def a_fold_drops_a_record(without_deletions, stream):
+    return islice(without_deletions(stream), 1, None)
+
+
 def planted(owner, function, bug, breaks, needs, **settings):
     settings = {"has_on_demand": True, "keeps": [None, (), (), ()], "fetch_ahead_bytes": 1} | settings
     return Plant(owner, function, bug, breaks, COLD | needs, settings | {"fault_phase_s": 15}, nullcontext)
@@ -100,11 +109,24 @@ PLANTS = {
         OnDemandStage,
         "_build_on",
         a_missed_layer_is_left_out,
-        {"pause", "old disk"},
+        {"old disk"},
+        fault_gap_s=1,
+        layers_share=20.0,
         layer_log_bytes=1,
         inline_max_bytes=0,
         inline_min_bytes=0,
     ),
+    "a gap before a base": planted_in_a_move(
+        on_demand_stage,
+        "run_of_kept",
+        the_log_before_a_base_is_left_out,
+        {"pause", "old disk"},
+        passing_log_share=1e6,
+        layer_log_bytes=1,
+        inline_max_bytes=0,
+        inline_min_bytes=0,
+    ),
+    "a fold that drops a record": planted_in_a_move(kept_runs, "without_deletions", a_fold_drops_a_record, {"collect"}),
     "a false absence after a failed fetch": planted(
         Fetching,
         "fetch",

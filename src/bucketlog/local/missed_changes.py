@@ -42,7 +42,8 @@ def legs_to_newest(state: CopyState, tables: Tables, index: Index, tuning: Tunin
     log_bytes = sum(by_log.values())
     attached = sum(new.attached_bytes - old.attached_bytes for old, new in pairwise(index.snapshots) if new in by_log)
     fits_in_memory = log_bytes + attached <= tuning.streamed_bytes
-    return legs if fits_in_memory and log_bytes < _kept_bytes([*tables.parts, *tables.runs], state.keep) else []
+    kept_bytes = _kept_bytes([*tables.parts, *tables.runs], state.keep)
+    return legs if fits_in_memory and log_bytes < kept_bytes * tuning.passing_log_share else []
 
 
 def _kept_bytes(tables: Sequence[Table], keep: Keep) -> int:

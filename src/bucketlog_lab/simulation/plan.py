@@ -52,6 +52,7 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "layer_log_bytes": (500, 3000, 512 << 10),
     "layer_every_s": (1.0, 30.0),
     "most_layers": (1, 2, 6),
+    "passing_log_share": (1.0, 1e6, 1e6),
     "inline_list_bytes": (0, 250, 1 << 10),
     "layers_share": (0.5, 20.0),
     "far_wait_factor": (0.0, 20.0),
