@@ -1,10 +1,12 @@
 """A mirror that later erasures cannot reach is emptied, or the user is told."""
 
+import asyncio
+
 import pytest
 from copies.places import FAR, NEW, recover_to, start_at
 from mirror.mirror_world import KEY, founder
 
-from bucketlog import Unfinished
+from bucketlog import Diverged, NotLive, Unfinished
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS, EXPRESS_URL
 from bucketlog_lab.simulation.world import World
@@ -74,3 +76,19 @@ async def test_a_move_that_is_run_again_empties_a_mirror_that_the_store_has_forg
         assert mirror.read(KEY)
         await behind.run(behind.db.move(NEW, endpoint=FAR))
         assert mirror.read(KEY) is None
+
+
+@pytest.mark.parametrize("endpoint", [None, FAR])
+@virtual
+async def test_retiring_a_place_empties_its_mirror_and_stops_those_who_poll_that(endpoint):
+    with World() as world:
+        owner, mirror = await founder(world, timeout=5)
+        await recover_to(await world.start("rescuer", follow=False), NEW, endpoint=endpoint, force=True, failover=True)
+        await owner.run(owner.db.put("secret", "hunter2"))
+        assert mirror.read(KEY)
+        new = await start_at(world, "new", NEW, endpoint, follow=False)
+        assert (await new.db.retire(world.bucket.url, endpoint=world.bucket.endpoint)).stranded_commits
+        await asyncio.sleep(10)
+        assert mirror.read(KEY) is None
+        with pytest.raises(NotLive if endpoint else Diverged):
+            await owner.run(owner.db.get("secret"))
