@@ -18,7 +18,8 @@ A prototype with no placement took 0.6 and 2.9 ms. Each poll also brings a heade
 
 A store with no channels spends 6 to 10 µs a round on them, as this tool times it. Its `head` has five more bytes before the frames, and an attachment's note has one more. Its polls are the same to the byte.
 
-On the simulation's clock, with one seed, 70 writers made 214 commits a second without channels and 215 with them, while the mean `head` went from 131 to 360 kB. Everyday load with 40 checkouts never had sections.
+On the simulation's clock, with one seed, 70 writers made 214 commits a second without channels and 215 with them, while the mean `head` went from 131 to 360 kB. With 560 writers and sections from the start, they cost a tenth:
+1,520 fell to 1,362, as `head` went from 0.26 to 1.25 MB. Everyday load with 40 checkouts never had sections.
 
 ## Decisions
 
