@@ -14,7 +14,7 @@ from bucketlog.environment import Moment
 from bucketlog.errors import Error
 from bucketlog.local.state import CopyStatus
 from bucketlog.protocol import names
-from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, Tail
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, Origins, Tail
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.replica.state import Known
 
@@ -60,6 +60,7 @@ class HeadRequests:
         self._client = client
         self.count = 0
         self._throttled_at = -math.inf
+        self._outmoded: Origins | None = None  # as a read that then failed had found, so that the next need not
         self._was_cut_off = False
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
@@ -112,8 +113,10 @@ class HeadRequests:
         A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
         that is behind first glances at the header.
         """
-        offset, is_glance = read.aim(held.origins if held else None), self._was_cut_off or self._needs_glance(known)
-        self._was_cut_off = False
+        origins = held.origins if held else None
+        likely = (origins[1], origins[1]) if origins and origins == self._outmoded else origins
+        offset, is_glance = read.aim(likely), self._was_cut_off or self._needs_glance(known)
+        self._was_cut_off = has_missed = False
         while offset:
             sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, held))
             if not is_glance and is_cut(reply, offset):
@@ -125,9 +128,12 @@ class HeadRequests:
             if isinstance(reply, NotModified):
                 return Answer(sent, etag or "", None)
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
+                self._outmoded = origins if has_missed else self._outmoded
                 return reply
             if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
+                self._outmoded = None
                 return Answer(sent, reply.etag, found)
+            has_missed = True
             offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self._needs_glance(known)
             if offset and isinstance(reply, Fetched) and (found := await self._completed(read, reply, offset)):
                 return Answer(sent, reply.etag, found)
