@@ -338,9 +338,8 @@ class Replica:
 
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
-        self._client.gives_way = (
-            is_tight(found.header.pace_ms) and found.header.position.round > self.known.swapped_round
-        )
+        are_polls_first = is_tight(found.header.pace_ms) and not found.header.mirror
+        self._client.gives_way = are_polls_first and found.header.position.round > self.known.swapped_round
         try:
             if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
                 await self._require_owed(found, owed)
