@@ -87,7 +87,9 @@ async def await_a_long_job(client: Client) -> None:
 
 
 async def submit_failing_job(client: Client) -> None:
-    """Its traceback is output to share."""
+    """Its traceback is output to share. Only this sets the hook, which keeps every lost build from coming back."""
+    with client.operation("submit"):
+        await checkout_of(client.node.db).update(_setting_hook, max_staleness_s=None)
     await _submit(client, [_job(client, "build", "brief", fails=True)])
 
 
@@ -102,7 +104,6 @@ async def _submit(client: Client, jobs: list[Any]) -> None:
         group = f"{name} {job['args']['site']}" if name == "deploy" else name
         client.record(Terms, **terms, queue=QUEUE, group=group, limit=_LIMITS.get(name, 0))
     with client.operation("submit"):
-        await checkout_of(client.node.db).update(_setting_hook, max_staleness_s=None)
         await client.node.db.commit(submit=client.rng.sample(jobs, len(jobs)))
         client.stage.pipeline_jobs += [job["id"] for job in jobs]
 

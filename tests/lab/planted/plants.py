@@ -334,7 +334,7 @@ _PIPELINES = ["work on pipelines", "submit pipeline"]
 _LOSING = {"needs": ["work on pipelines", "await a long job", "oust a holder"], **QUICK_TAKEOVERS}
 
 
-@plant(hooks, "submit_hook", breaks=["hook not once"], **_LOSING)
+@plant(hooks, "submit_hook", breaks=["hook not once"], **_LOSING | {"needs": [*_LOSING["needs"], "submit failing job"]})
 def a_loss_is_not_announced(submit_hook, edit, entry, ended):
     return ended.state == "failed" and submit_hook(edit, entry, ended)
 
