@@ -6,8 +6,7 @@ Runs on one host of 32 cores have left two questions that only more machines can
 
 1. `sustained` fills that host's cores at 1,327 commits a second, where [the simulation](confirming-once.md) gives 3,650. What do it and `burst` reach when cores are not the limit, and what binds then?
    Twenty hosts of 8 cores [were enough for format 3](format-3-on-separate-machines.md). `everyday` runs there too, since its peaks also fill one host.
-2. Ten thousand checkouts do not fit in one host's memory, and [the scale model](a-model-that-throttles.md) predicts that they collapse under the bucket's read limit. Does a real fleet match the model?
-   A first try, on 36 hosts and a store with no fronts, gave no records. The second has 30 hosts and six fronts.
+2. Ten thousand checkouts do not fit in one host's memory, and [the scale model](a-model-that-throttles.md) predicts that they collapse under the bucket's read limit. Does a real fleet match the model? [It does](#the-whole-large-fleet) in reads, and its tails are worse.
 
 ## The table
 
@@ -94,6 +93,44 @@ The last is near format 3's 3,270. So spares cost a quarter of the rate, and wit
 - **Four followers showed nothing for the first 3 or 4 s,** in two runs, while their neighbours kept up. Their times fit [a race](bugs/fifo-01-starting-listener-taken-for-dead.md) that a test then reproduced.
   It is why a typical commit of the near burst took 2.3 s to reach the last machine.
 - The store and the checkouts were reused from run to run. The slowest burst followed `sustained`, so `head` was already large.
+
+## The whole large fleet
+
+`large-fleet --share 1 --large-records --records 500000 --lead-in-s 30 --seconds 120 --keep-s 50 --seed 7103 --timeline` ran once, at 0b1752d6. That build has [the changes](a-fleet-at-the-read-limit.md) which ended the model's collapse, and not yet the quicker
+confirmation of rounds. Its 11,735 processes ran on thirty hosts of 8 cores, with six fronts before the store. **The store had only 500,000 records.** The model is the same build at `--share 0.02`, once, on a host that other work kept full.
+Every answer was right, and each of 2,955 jobs ran once.
+
+| | The fleet | The model | Floor |
+|---|---|---|---|
+| The bucket's reads a second, and the share refused | 5,040; 5.7% | 5,061; 5.7% | |
+| Visible p50 and p99 before the peak, s | 1.7; 7.4 | 1.3; 6.9 | p99 1.6 |
+| p99 at lasting runners; office; far; throw-away runners | 6.4; 4.3; 7.0; 7.7 | 2.1; 3.1; 3.5; 7.5 | |
+| The peak's commits, p99: the same four | 6.5; 20; 46; 21 | 2.3; 10; 28; 5.7 | |
+| Saved p50 and p99: usual; in the peak | 0.53, 3.5; 2.0, 11 | 0.42, 1.7; 1.0, 3.3 | |
+| A cold start, p50 and p99 | 1.2; 21 | 1.8; 5.3 | p50 0.16 |
+| 600 together | 6.0; 11.7 | 3.2; 4.0 | |
+| An office laptop, kB a second | 26 | 23 | |
+| A month's bill, $ | 30,100 | 26,200 | 8,950 |
+
+**Under its usual load the fleet does not collapse, and the model has its reads right.** But most of its tails are 1.4 to 4 times the model's, and its bill is 15% higher. It misses the targets of 2 s to show a commit, 1 s for a cold start, and 5 s for 600.
+The cold starts include those of the first 30 s, below. Fronts and tunnels add about 8 ms to a request, and the busiest host used 5.5 cores.
+
+| Seconds | What happens | Refused requests a second | Rounds a second | Saved p50; p99, s |
+|---|---|---|---|---|
+| 0 to 20 | 5,600 runners start to work at once | 7,600 | **0.8** | 5 to 11; 16 to 23 |
+| 30 to 70 | The usual load | 0 to 140 | 6.5 | 0.5; 1.1 to 3.2 |
+| 70 to 80 | 600 cold starts | 1,900 | 5.2 | 0.64; 2.3 |
+| 110 to 120 | The peak | 3,800 | 4.1 | 2.0; 11.6 |
+| 160 to 170 | 7,000 runners leave at once | **29,000** | **1.0** | |
+
+- **When all runners start or leave together, the log nearly stops for 10 to 25 s.** The model cannot show this, since one stand-in makes those commits. The bucket refuses the combiner's reads with everyone else's.
+  As they left, writers sent 5,200 posts and as many rings a second, so they took the log for calm. It recovered by itself both times.
+- **In calm stretches the wait is for a poll, though no read is refused.** A commit is swapped after 0.3 s. A throw-away machine then polls after 2.1 s at the mean, and 5.8 in the slowest tenth, where the pace is 1.5 s.
+  In that tenth, lasting runners show a commit 3 s after their machine's first reply. Neither was traced. Polls may still have been slowed by earlier refusals.
+- **After the peak the far link binds.** It was full for 30 s.
+
+*A mistake:* the first try had no fronts, and gave no records. At about the time of the 600 cold starts, the store's one machine began to drop packets and connections, and the harness gave up.
+A front now keeps large bodies, and a member tries again if the bucket is unavailable. The clusters for this entry took 130 core-hours, of which that try wasted 31.
 
 ## The full tables
 
