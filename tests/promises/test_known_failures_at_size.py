@@ -95,9 +95,9 @@ async def test_litestream_an_idle_fleets_bill_does_not_grow_with_history(segment
             await asyncio.sleep(seconds)
             return (world.bucket.count() - before) / len(nodes) / (true_time() - began_at)
 
-        await asyncio.sleep(65)
+        await asyncio.sleep(100)  # one may do upkeep within 20 s, and is then awake for a minute
         listings = world.bucket.count("LIST")
-        assert await requests_each_per_s(300) < 1 / 14
+        assert await requests_each_per_s(300) < 1 / 14.8
         world.bucket.inject("slow_down")
         assert await requests_each_per_s(120) < 1 / 13
         assert world.bucket.count("LIST") == listings
