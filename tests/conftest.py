@@ -143,5 +143,5 @@ def under_no_earlier_lease():
 
 @pytest.fixture
 def instant_raises(monkeypatch):
-    """For a test that holds a request while the anchor is raised. The wait after that would let it time out."""
+    """For a test in which a collection or a move must end before a held request times out, or a first heartbeat."""
     monkeypatch.setattr("bucketlog.stored_log.anchor.RAISING_WAIT_S", 0)

@@ -202,6 +202,7 @@ async def test_a_heartbeat_that_came_and_was_deleted_between_two_looks_gives_no_
         assert lease.is_lost
 
 
+@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_holder_that_cannot_follow_a_move_does_not_renew_at_the_old_place_once_that_is_cleared():
     with World() as world:
