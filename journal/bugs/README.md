@@ -1126,3 +1126,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [line-03](line-03-line-shut-out-by-a-racer.md) | a busy line of writes is shut out by a writer that never pauses | fixed |
 | [fifo-01](fifo-01-starting-listener-taken-for-dead.md) | a process that opens beside many others is not woken for seconds | fixed |
 | [opened-01](opened-01-proxys-page-passes-for-an-opening.md) | a proxy's page passes for the opening of a recovery | fixed |
+| [group-01](group-01-a-retried-job-supersedes-itself.md) | a job that supersedes its own group, and is retried, is announced as cancelled | fixed |

@@ -159,6 +159,7 @@ async def test_bad_messages_get_errors_and_the_connection_goes_on(client, node, 
 @with_a_client
 async def test_no_wrong_type_of_parameter_is_taken_for_a_bug(client, node, other):
     fitting = {"key": "a", "keys": [], "value": 1, "fields": {}, "prefix": "p", "id": "a", "name": "n"}
+    fitting["id_prefix"] = "none"
     await client.call("jobs.submit", name="job")
     for name, method in METHODS.items():
         for parameter in method._names:

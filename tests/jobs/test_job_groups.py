@@ -90,6 +90,18 @@ async def test_a_result_supersedes_its_own_group_but_not_itself(world, starts):
 
 
 @virtual
+async def test_a_failed_attempt_that_supersedes_its_own_group_is_retried_and_has_not_ended(world):
+    async def plan(job):
+        new = {"name": "other", "id": "new", "group": "pr-7", "supersede": True}
+        return {"submit": [new], "fail": "not yet" if job.attempt == 1 else None}
+
+    db = await person(world)
+    await db.jobs.submit("plan", "plan", group="pr-7")
+    await db.work({"plan": JobDefinition(function=plan, retries=1)}, until_idle=True)
+    assert (await anext(await db.jobs.watch(after=0))).state == (await db.jobs.show("plan")).state == "done"
+
+
+@virtual
 async def test_a_refused_or_rewound_submission_leaves_the_group_in_order(world):
     db = await person(world)
     before = (await db.commit(put={"head": 1}, submit=run("old"))).commit

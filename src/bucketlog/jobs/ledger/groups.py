@@ -29,7 +29,8 @@ def supersede(edit: HoldsEdit, view: LocalView, jobs: Mapping[str, JobRecord], n
         members = [keys.waiting_id(key) for key, _, _ in view.scan(start, prefix_end(start))]
         edit.include(Request(ranges=[RangeCheck(start, prefix_end(start), len(members), view.position.commit)]))
         for entry in ledger.load_all(view, (each for each in members if each not in spared)):
-            is_live = (job := edit.find(entry.id)) and job.is_member_of(group)  # not the one whose result this is
+            is_other = edit.find(entry.id) == entry.stored  # than the one whose result this is, which may have retries
+            is_live = is_other and entry.stored.is_member_of(group)
             if is_live and (request := cancellation(entry, edit.now, jobs[id].submitted_by, superseded_by=id)):
                 edit.assume(entry.id, request)
                 edit.drop_holds(entry.id, entry.stored)
