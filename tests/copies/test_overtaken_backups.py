@@ -65,8 +65,9 @@ async def test_a_recovery_meanwhile_costs_the_backup_no_history():
         assert before.items() <= contents(world.bucket.place(NEW)).items()
 
 
+@pytest.mark.parametrize("has_proxy", [False, True])
 @virtual
-async def test_a_target_that_is_emptied_under_the_last_swap_is_filled_again():
+async def test_a_target_that_is_emptied_under_the_last_swap_is_filled_again(has_proxy):
     with World(tuning=ON_REQUEST) as world:
         world.bucket.is_like_minio = True
         [a] = await idle(world, "a")
@@ -77,6 +78,8 @@ async def test_a_target_that_is_emptied_under_the_last_swap_is_filled_again():
         await swap.reached()
         sent = set(world.bucket.place(NEW).keys(names.LINEAGES))
         world.bucket.place(NEW).objects.clear()
+        if has_proxy:  # its page comes in place of each 404
+            world.bucket.inject("html_200", "GET", names.LINEAGES, count=len(sent))
         world.bucket.heal(swap)
         await backup
         assert set(world.bucket.place(NEW).keys(names.LINEAGES)) == sent != set()

@@ -265,7 +265,7 @@ class Copier:
         """Whether a copied object has gone. MinIO accepts the swap of `head` even at a place that was emptied."""
         listed = {entry.key for entry in await self._list_target()}
         for key in sorted(self._sound - listed):
-            if not isinstance(await self._to.get_start(key, 1), Fetched):
+            if not isinstance(await self._to.look_up(key), Listed):  # a proxy's page would pass for a read of it
                 self._sound, self._trail_round = set(), -1
                 return True
         return False
@@ -373,13 +373,19 @@ class Copier:
         return 0
 
     async def _encrypt_again(self, key: str) -> None:
-        """An object that the store no longer has. Two reads must agree, since it is not decoded."""
-        to = self._to
+        """An object that the store no longer has. It is not decoded, so two reads must agree, and with the listing."""
+        to, entry = self._to, self._listed[key]
+
+        def of_listed_size(data: bytes) -> bytes:
+            if len(data) != entry.size:
+                raise Corrupt("it is not of the size that was listed")
+            return data
+
         if not (isinstance(found := await to.get_start(key, 1), Fetched) and self._may_stay(found)):
             with suppress(Missing):
-                if (data := await to.read(key, bytes)) != await to.read(key, bytes):
+                if (data := await to.read(key, of_listed_size)) != await to.read(key, of_listed_size):
                     raise Unavailable(f"Two reads of {to.bucket.url}/{key} differ", advice="Try again.")
-                await to.overwrite(key, data, self._listed[key].etag)
+                await to.overwrite(key, data, entry.etag)
 
     def require_no_unfinished_recovery(self, head: Head, error: type[Error]) -> None:
         """No pruning reaches its upload, which may be a running recovery's, or the last copy of some commits."""

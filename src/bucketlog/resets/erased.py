@@ -17,10 +17,10 @@ from bucketlog.places.departures import has_left
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.index import Lineage
-from bucketlog.protocol.places import Forward, forward_in, handover_in
+from bucketlog.protocol.places import STOP_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.records import Writes
-from bucketlog.resets.head_status import examine
+from bucketlog.resets.head_status import examine, sound_head
 from bucketlog.stored_log.trail import read_collected_rounds
 
 
@@ -121,7 +121,7 @@ async def kept_by_move(client: BucketClient, forward: Forward, rounds: Mapping[s
     for key, round in rounds.items():
         if "/heads/" in key and round == forward.round:
             with suppress(Missing, Corrupt):
-                body = await client.read(key, bytes)
+                body = await client.read(key, lambda data: data if data.startswith(STOP_NOTICE) else sound_head(data))
                 if forward_in(body) == forward and (head := handover_in(body).head):
                     return HeadBytes(head).whole()
     return None
