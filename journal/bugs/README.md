@@ -1127,3 +1127,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fifo-01](fifo-01-starting-listener-taken-for-dead.md) | a process that opens beside many others is not woken for seconds | fixed |
 | [opened-01](opened-01-proxys-page-passes-for-an-opening.md) | a proxy's page passes for the opening of a recovery | fixed |
 | [group-01](group-01-a-retried-job-supersedes-itself.md) | a job that supersedes its own group, and is retried, is announced as cancelled | fixed |
+| [gum-01](gum-01-page-passes-for-a-backups-objects.md) | a backup reports success at a place that was emptied | fixed |
+| [gum-02](gum-02-page-stored-over-earlier-history.md) | a backup stores a proxy's page over the history that only it keeps | fixed |
+| [gum-03](gum-03-misread-head-lets-a-move-over-lost-history.md) | one garbled read lets a move go over a history that a rollback cut off | fixed |
+| [gum-04](gum-04-abandoned-run-outlives-an-erasure.md) | a checkout on demand keeps erased values after it gave up a way past a base | fixed |
+| [gum-05](gum-05-erased-rounds-share-a-row-with-the-tail.md) | a checkout on demand keeps erased rounds in its state file | fixed |

@@ -176,6 +176,49 @@ async def test_what_it_fetches_after_a_fold_is_erased_the_next_time(world):
     await until(lambda: not files_with_secret(laptop.machine.path))
 
 
+@pytest.mark.parametrize("padding", [0, 5000])
+@virtual
+async def test_it_erases_rounds_that_it_stored_together_with_later_ones(world, padding):
+    world.tuning = replace(world.tuning, inline_max_bytes=1 << 20, inline_min_bytes=20_000, layer_log_bytes=1 << 20)
+    full = await varied_store(world)
+    await make_base(full)
+    laptop = await on_demand(world, "laptop", KEEP, follow=False)
+    await full.db.put("k/1011", SECRET + " " * padding)
+    await full.db.delete("k/1011")
+    await make_base(full)
+    await full.db.put("k/1012", "later")
+    await laptop.db.sync()
+    assert files_with_secret(laptop.machine.path)
+    await full.db.gc(keep_history=0)
+    assert not await fetches_a_base_to_wake(world, laptop)
+    await laptop.run(laptop.env.offload(checkout_of(laptop.db).local.compact_and_purge))
+    assert not files_with_secret(laptop.machine.path)
+    await laptop.db.close()
+    await laptop.open()
+    await require_same(full, laptop)
+
+
+@virtual
+async def test_it_keeps_nothing_of_a_way_past_a_base_that_it_had_to_give_up(world):
+    full, laptop = await asleep(world)
+    await asyncio.sleep(1100)  # so the next base is kept, and the one after it is thinned out
+    await full.db.put("k/1011", SECRET)
+    await make_base(full)
+    await full.db.delete("k/1011")
+    await make_base(full)
+    thinned = head_of(world).index.base
+    await pass_a_base(full, 10)
+    await asyncio.sleep(700)
+    await full.db.gc(keep_history=6000)
+    assert thinned not in head_of(world).index.snapshots
+    assert await fetches_a_base_to_wake(world, laptop)
+    await full.db.gc(keep_history=0)
+    assert not await fetches_a_base_to_wake(world, laptop)
+    await laptop.run(laptop.env.offload(checkout_of(laptop.db).local.compact_and_purge))
+    assert not files_with_secret(laptop.machine.path)
+    await require_same(full, laptop)
+
+
 async def with_a_long_segment_after(world, full, laptop):
     for turn in range(10, 16):
         await write(full, turn)

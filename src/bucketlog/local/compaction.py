@@ -187,8 +187,15 @@ class Compactor:
 
     def _purge_state_file(self, history_round: int) -> None:
         files, database = self._files, self._files.database
-        through = min(files.state().base.round, database.last_round_stored_with(history_round))
-        while not (database.swap(state := files.state(), state, forget_through=through) and database.rewrite()):
+
+        def forget(state: CopyState) -> bool:
+            """Rounds go a row at a time, and a row may reach into the tail. Then the tail is stored afresh."""
+            if (through := database.last_round_stored_with(history_round)) <= state.base.round:
+                return database.swap(state, state, forget_through=through)
+            tail = Rounds.joined(files.tail(state.base, state.position))
+            return database.restart(state, state, tail, may_replace=False)
+
+        while not (files.consistently(forget) and database.rewrite()):
             raise_if_stopped(files.closed)
 
     def _turn_to_flush(self, overdue: float) -> PoolClaim | None:

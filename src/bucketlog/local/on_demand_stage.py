@@ -24,7 +24,7 @@ from bucketlog.local.view import Tables
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
-from bucketlog.protocol.manifest import JOB_RECORDS, Manifest, PartRef, reaching, total_digest
+from bucketlog.protocol.manifest import JOB_RECORDS, Layer, Manifest, PartRef, reaching, total_digest
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import SYSTEM
 
@@ -107,16 +107,16 @@ class OnDemandStage:
         gaps: Mapping[SnapshotRef, Rounds],
     ) -> None:
         """Take the live copy's parts and runs, under just what came after them, unless the layers leave a gap."""
+        missed = {goal: _layers_after(start, manifests[goal]) for start, goal in self.legs if not goal.is_base}
+        if not all(missed.values()):  # before it makes any run, which no erasure would find among a new copy's files
+            return
         parts, runs = [part.ref for part in tables.parts], [run.ref for run in tables.runs]
         for start, goal in self.legs:
             if goal.is_base:
                 _require_leading(gaps[goal].frames, start, goal.position)
                 runs += [run.ref for run in run_of_kept(self._table_sets[1], gaps[goal], self._keep)]
                 continue
-            layers = [layer for layer in manifests[goal].layers if layer.end and layer.end.round > start.round]
-            if not layers or layers[0].after_round > start.round:
-                return
-            runs += [ref for layer in layers for ref in layer.tables]
+            runs += [ref for layer in missed[goal] for ref in layer.tables]
             parts, runs = _with_live_records(parts, runs, manifests[goal])
         self._refs = parts, [ref for ref in runs if reaches_kept(ref, self._keep)]
         self._folded_round, self._manifest = state.folded_round, ManifestRef.of(self.snapshot)
@@ -143,6 +143,12 @@ class OnDemandStage:
             fits = snapshot.position == self._head.position and not snapshot.reset_commit
         if not fits or any(frame.needs_snapshot for frame in frames[1:]):
             raise bad_snapshot()
+
+
+def _layers_after(start: Position, manifest: Manifest) -> list[Layer]:
+    """Empty unless they reach back so far."""
+    layers = [layer for layer in manifest.layers if layer.end and layer.end.round > start.round]
+    return layers if layers and layers[0].after_round <= start.round else []
 
 
 def _require_leading(frames: list[Frame], start: Position, end: Position) -> None:
