@@ -4,6 +4,7 @@ import asyncio
 import gc
 from contextlib import suppress
 
+import pytest
 from listening import start_listening
 from msgspec.structs import replace
 from upkeep_helpers import spares_in
@@ -19,7 +20,6 @@ from bucketlog.protocol.segments import decode_outline
 from bucketlog.tuning import Tuning
 from bucketlog.writer import listener, timing
 from bucketlog.writer.vocabulary import InboxMode
-from bucketlog.writer.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import virtual
 
 
@@ -146,14 +146,14 @@ async def starve(node, seconds):
         await asyncio.sleep(0.02)
 
 
+@pytest.mark.parametrize("seed", [0, 7, 14])
 @virtual
-async def test_a_starved_combiner_gives_way(monkeypatch):
+async def test_a_starved_combiner_gives_way(monkeypatch, seed):
     monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
-    with s3_world() as world:
+    with s3_world(seed=seed) as world:
         nodes, writing = await start_writers(world, 12, 60)
         await asyncio.sleep(2)
         heads, combiner = note_heads(world), await the_combiner(nodes)
-        monkeypatch.setattr(WaitingRoom, "crowd", lambda *_: 12)  # so few may not be heard between its pauses
         await starve(combiner, 2)
         assert any(header.combining.crowd and not header.combining.combiner for header in heads)  # it resigned
         assert await the_combiner(nodes) is not combiner

@@ -38,13 +38,14 @@ class Term:
         crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
         if old.hears_mirror and not is_calm(crowd):
             self._crowded_until = now + _FALLING_BACK_S
-        if heard.stall > _UNCOUNTED_STALL or (is_calm(crowd) and now < self._crowded_until):
+        is_heir = not is_calm(self._inherited_crowd)  # perhaps every host is starved, and each handover costs
+        is_hard_of_hearing = heard.stall > _UNCOUNTED_STALL or (facts.starved_s > 0 and not is_heir)
+        if is_hard_of_hearing or (is_calm(crowd) and now < self._crowded_until):
             crowd = max(crowd, old.crowd)
         standing_s = max(self._standing_s, _STANDING_TRIPS * facts.latency_s)
         retire_at = min(leave_at, max(heard.last_post_at, self._began_at) + standing_s)
         may_leave = leave_at < math.inf and not (heard.is_unread or replace(old, crowd=crowd).is_shared)
         is_needless = heard.lone_posts >= _LONE_POSTS and not (facts.writes or heard.turn)
-        is_heir = not is_calm(self._inherited_crowd)  # perhaps every host is starved, and each handover costs
         is_starved = not is_calm(old.crowd) and facts.starved_s > _STARVED_S * (8 if is_heir else 1)
         is_unfit = is_starved or (heard.stall > 1 and not is_calm(old.crowd))
         if now >= retire_at or may_leave or is_needless or is_unfit:  # a crowd's first in line takes over
