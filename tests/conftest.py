@@ -139,9 +139,3 @@ def under_no_earlier_lease():
     """The programs of one test are no work of the leases that another lost in this process."""
     if holder_limit.limit_of(os.getpid()):
         resource.setrlimit(holder_limit._RLIMIT_LOCKS, [resource.getrlimit(holder_limit._RLIMIT_LOCKS)[1]] * 2)
-
-
-@pytest.fixture
-def instant_raises(monkeypatch):
-    """For a test in which a collection or a move must end before a held request times out, or a first heartbeat."""
-    monkeypatch.setattr("bucketlog.stored_log.anchor.RAISING_WAIT_S", 0)

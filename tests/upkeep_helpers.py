@@ -153,3 +153,11 @@ def cut_off_after_a_swap(world, skip=0):
     finally:
         world.bucket.on_write = None
         world.bucket.heal()
+
+
+@contextmanager
+def standing_still(node):
+    """With its clocks, so that a request of it that is held meanwhile does not time out."""
+    node.machine.freeze()
+    yield
+    node.machine.thaw()

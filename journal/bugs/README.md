@@ -1132,3 +1132,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [gum-03](gum-03-misread-head-lets-a-move-over-lost-history.md) | one garbled read lets a move go over a history that a rollback cut off | fixed |
 | [gum-04](gum-04-abandoned-run-outlives-an-erasure.md) | a checkout on demand keeps erased values after it gave up a way past a base | fixed |
 | [gum-05](gum-05-erased-rounds-share-a-row-with-the-tail.md) | a checkout on demand keeps erased rounds in its state file | fixed |
+| [fir-01](fir-01-late-upload-of-a-live-writer.md) | a writer that stood still through an erasure leaves its late upload | fixed |
+| [fir-02](fir-02-needless-refusals-under-overload.md) | writes that would have been saved are refused as an overload | fixed |
+| [fir-03](fir-03-starved-combiner-counts-no-crowd.md) | a starved combiner takes its crowd for a calm log | fixed |

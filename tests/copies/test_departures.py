@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
 from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, records
+from upkeep_helpers import ON_REQUEST, fill, records, standing_still
 
 from bucketlog import JoinRefused, LeaseLost, NotLive, Unfinished
 from bucketlog.api.database import checkout_of
@@ -28,7 +28,6 @@ async def leave(world, node, way, old, new):
 
 
 @pytest.mark.parametrize("is_collected", [False, True])
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world, is_collected):
     world.bucket.is_like_minio = True
@@ -41,7 +40,8 @@ async def test_a_move_stops_at_a_write_that_its_closing_swap_passed(world, is_co
     await b.db.put("saved", 1)
     if is_collected:
         await b.db.snapshot()
-        await b.db.gc(keep_history=0)
+        with standing_still(a):
+            await b.db.gc(keep_history=0)
     b.crash()
     world.bucket.delete("head")
     world.bucket.heal(swap)

@@ -8,7 +8,7 @@ from places import FAR, open_places, start_at
 from test_erasure_after_recovery import erase, holding
 from test_job_output import outputs, run_job
 from test_left_out import idle
-from upkeep_helpers import fill, head_of, records, until
+from upkeep_helpers import fill, head_of, records, standing_still, until
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -17,7 +17,6 @@ NEW = "s3://virtual/new"
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_the_new_place_drops_what_was_erased_after_it_was_copied(is_resumed):
     with World() as world:
@@ -29,7 +28,8 @@ async def test_the_new_place_drops_what_was_erased_after_it_was_copied(is_resume
         held = world.bucket.inject("hold", "LIST", "inbox/", count=1, when=lambda _: bool(holding(place)))
         moving = mover.spawn(mover.db.move(NEW))
         await held.reached()
-        await a.run(erase(a.db))
+        with standing_still(mover):
+            await a.run(erase(a.db))
         expected = await records(a.db)
         held.release()
         if is_resumed:
@@ -101,7 +101,6 @@ def die_as_the_new_place_opens(world, mover):
     world.bucket.place(NEW).on_write = lambda key, _: key == "head" and open_places(world) == [NEW] and mover.crash()
 
 
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_move():
     with World() as world:
@@ -115,7 +114,8 @@ async def test_a_mover_that_is_killed_leaves_nothing_that_was_erased_during_the_
         await copied.reached()
         assert outputs(new)
         await a.run(a.db.jobs.delete("deleted"))
-        await a.run(erase(a.db))
+        with standing_still(mover):
+            await a.run(erase(a.db))
         die_as_the_new_place_opens(world, mover)
         copied.release()
         await asyncio.wait([moving], timeout=60)

@@ -169,7 +169,6 @@ async def let_a_move_mark_first(world, to):
     return recovering, c
 
 
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_recovery_that_loses_to_a_move_leaves_one_store(world):
     recovering, c = await let_a_move_mark_first(world, THIRD)

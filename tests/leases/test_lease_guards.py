@@ -7,6 +7,7 @@ import pytest
 from copies.places import FAR, NEW, start_at
 from lease_stage import TTL, checkout_of, open_names, sweep, take
 from msgspec.structs import replace
+from upkeep_helpers import standing_still
 
 from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
@@ -202,13 +203,13 @@ async def test_a_heartbeat_that_came_and_was_deleted_between_two_looks_gives_no_
         assert lease.is_lost
 
 
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_a_holder_that_cannot_follow_a_move_does_not_renew_at_the_old_place_once_that_is_cleared():
     with World() as world:
         a, holder = await world.start("a"), await world.start("holder")
         lease = await take(holder)
-        await a.db.move(NEW, endpoint=FAR)
+        with standing_still(holder):  # so that its first heartbeat comes after the clearing
+            await a.db.move(NEW, endpoint=FAR)
         world.bucket.objects = {"head": world.bucket.objects["head"]}
         await take(await start_at(world, "b", NEW, FAR), wait=3 * TTL)
         assert lease.grant.heartbeat in world.bucket.objects

@@ -5,10 +5,11 @@ import asyncio
 import pytest
 from maintenance.test_erasure import SECRET, objects_with_secret
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST
+from upkeep_helpers import ON_REQUEST, standing_still
 from writer.test_combining import s3_world
 from writer.test_shared_posts import one_machines_crowd, write
 
+from bucketlog import Conflict
 from bucketlog.writer import timing
 from bucketlog.writer.outbox import Outbox
 from bucketlog_lab.simulation import virtual
@@ -54,7 +55,6 @@ async def erase(db):
 
 
 @pytest.mark.parametrize("is_held", [False, True])
-@pytest.mark.usefixtures("instant_raises")
 @virtual
 async def test_the_findings_of_a_commit_that_patches_a_record_do_not_outlast_its_erasure(is_held):
     with World(tuning=replace(ON_REQUEST, large_keys=20, attachment_bytes=200)) as world:
@@ -64,10 +64,31 @@ async def test_the_findings_of_a_commit_that_patches_a_record_do_not_outlast_its
         patching = b.spawn(b.db.commit(patch={key: {"seen": key} for key in ["token", *map(str, range(100))]}))
         await upload.reached()
         if is_held:
-            await erase(a.db)
+            with standing_still(b):
+                await erase(a.db)
         upload.release()
         await patching
         if not is_held:
             await erase(a.db)
         await asyncio.sleep(5)
         assert objects_with_secret(world) == []
+
+
+@pytest.mark.parametrize(("keys", "shared_keys"), [(15, 1000), (100, 1000), (100, 10)])
+@virtual
+async def test_a_writer_that_stood_still_through_an_erasure_deletes_its_late_upload(keys, shared_keys):
+    with World(tuning=replace(ON_REQUEST, large_keys=20, attachment_bytes=200, shared_keys=shared_keys)) as world:
+        a, b = await world.start("a"), await world.start("b")
+        saved = await a.db.put("token", SECRET)
+        await b.run(b.db.put("other", 1))
+        upload = world.bucket.inject("hold", "PUT", client="b", count=1, when=lambda key: "/attachments/" in key)
+        copies = {f"copy/{number}": SECRET + 30 * str(number) for number in range(keys)}
+        copying = b.spawn(b.db.commit(put=copies, expect={"token": saved.commit}))
+        await upload.reached()
+        [late] = [sent.key for sent in world.bucket.requests if sent.fault]
+        with standing_still(b):
+            await erase(a.db)
+        upload.release()
+        with pytest.raises(Conflict):
+            await copying
+        assert late not in world.bucket.objects

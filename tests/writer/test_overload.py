@@ -7,7 +7,7 @@ from contextlib import nullcontext
 import pytest
 
 from bucketlog import Unavailable
-from bucketlog.writer import timing
+from bucketlog.writer import commit, timing
 from bucketlog.writer.machine import Machine
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -120,3 +120,23 @@ async def test_a_line_that_outruns_its_rings_is_not_shut_out_by_a_racer(seed):
         writer = await posting_writer(world)
         ends = await writer.run(offer(writer.db, 100, 4, in_one_line=True))
         assert max(end - called_at for _, called_at, end in ends) < 1.6
+
+
+@virtual
+async def test_nothing_is_refused_for_writes_that_wait_for_room(world, few_posts, monkeypatch):
+    """Their timeouts have not begun."""
+    monkeypatch.setattr(commit, "_MOST_UNDER_WAY", 8)
+    writer = await posting_writer(world)
+    ends = await writer.run(offer(writer.db, 30, 10))
+    assert {outcome for outcome, _, _ in ends} == {"saved"}
+    assert max(end - called_at for _, called_at, end in ends) > TIMEOUT_S
+
+
+@virtual
+async def test_an_overloaded_process_still_publishes_a_snapshot(world, few_posts):
+    writer = await posting_writer(world)
+    offering = writer.spawn(offer(writer.db, 30, 40))
+    for _ in range(3):
+        await asyncio.sleep(8)
+        await writer.run(writer.db.snapshot())
+    assert "refused" in {outcome for outcome, _, _ in await offering}

@@ -77,11 +77,10 @@ class Committer:
         """Its last decision, which may be a refusal."""
         place, fences, large, left_s = commit.place, commit.fences, commit.large, commit.timeout_s
         place.require_turn()
-        room, is_large = None, self._is_large(request)
+        room, is_large, is_counted = None, self._is_large(request), False
         if is_unordered := not (place.ahead or place.number):
             self._require_time(request, commit)
         self._under_way += 1
-        self._backlog.waiting += is_unordered
         try:
             if not place.number:  # one that goes again takes no room, since those behind it may have all
                 if place.is_linked:
@@ -92,6 +91,7 @@ class Committer:
                     place.linger, place.on_passing = self._linger, self.writer.attend_to
                     place.open()
                 room = await self._take_room(place, large is None and is_large, commit.timeout_s)
+            self._backlog.waiting += (is_counted := is_unordered)  # a wait for room costs no write its time
             if self.is_closed:  # while it waited
                 raise Error(CLOSED)
             require_fences(fences)
@@ -106,14 +106,14 @@ class Committer:
             )
         finally:
             self._under_way -= 1
-            self._backlog.waiting -= is_unordered
+            self._backlog.waiting -= is_counted
             if room:
                 room.release()
 
     def _require_time(self, request: Request, commit: OpenCommit) -> None:
-        """Leases, jobs and what is written under them are never refused for the others."""
+        """Leases, jobs, what is written under them, and upkeep are never refused for the others."""
         if (wait_s := self._backlog.wait_s(self._env.now())) > _MOST_WAIT * commit.timeout_s and not (
-            commit.fences or any(key.startswith(SYSTEM) for key in request.writes.keys)
+            commit.fences or request.edit or any(key.startswith(SYSTEM) for key in request.writes.keys)
         ):
             raise Unavailable(
                 f"Nothing was written. This process has more writes than the log is taking: the "
@@ -257,6 +257,7 @@ class Committer:
         write: Write | None = None
         while True:
             commit.check()
+            packed = None
             try:
                 if route is not Route.PLAIN or size >= tuning.attachment_bytes:
                     at = await self._synced(timeout_s, may_be_outrun=not (write or preparations))
@@ -268,8 +269,6 @@ class Committer:
                         await packed.large.advance(self._log, await self._synced(timeout_s))
                 elif size >= tuning.hefty_bytes and (in_series := await self._place_in_series(timeout_s)):
                     packed = await self._packer.attach(request, request.writes, in_series)
-                else:
-                    packed = None
                 commit.attach(write := self._write(request, packed, fences))
                 if patched.guessed:
                     write.may_be_replanned, write.stands_at = True, None
@@ -277,7 +276,10 @@ class Committer:
                 try:
                     decision = await self._decide(write, timeout_s, commit.place.line)
                 except OutcomeUnknown as doubt:
-                    if found := await self._found_in_collected_round(write, request, doubt, timeout_s):
+                    found = await self._found_in_collected_round(write, request, doubt, timeout_s)
+                    if not found or found.verdict > Verdict.EDITED:
+                        await self._packer.take_back(packed)
+                    if found:
                         return found
                     if write.request is None:
                         raise write.lost_lease() or self._client.nothing_written() from None
@@ -286,6 +288,7 @@ class Committer:
                     if packed:
                         self.writer.rounds.builder.preparations.own.remove(packed)
             except (Overtaken, Corrupt) as error:
+                await self._packer.take_back(packed)
                 if untouched and isinstance(error, Overtaken):
                     raise Conflict(str(error)) from error
                 if (preparations := preparations + 1) == _PREPARATIONS or isinstance(error, DamagedObject):
@@ -293,7 +296,7 @@ class Committer:
                 if isinstance(error, Corrupt):
                     self._replica.note_damage()
                 continue
-            if packed and decision.verdict > Verdict.EDITED:
+            if decision.verdict > Verdict.EDITED:
                 await self._packer.take_back(packed)
             if decision.verdict is Verdict.TOO_COSTLY and route is not Route.OWN_ROUND:
                 route = Route.FOREJUDGED if route is Route.PLAIN else Route.OWN_ROUND

@@ -127,8 +127,10 @@ class Packer:
         except UploadTooLarge as error:  # a caller that waits out `Unavailable` would wait for ever
             raise InvalidInput(f"Nothing was written. {error.problem}", advice=error.advice) from error
 
-    async def take_back(self, refused: Packed) -> None:
+    async def take_back(self, refused: Packed | None) -> None:
         """Its objects are made from old records, and may have come after an erasure's last listing."""
+        if refused is None:
+            return
         history_round = header.history_round if (header := self._log.replica.known.header) else 0
         late = [key for key in refused.request.objects() if not names.named_from(key, history_round)]
         with suppress(Error):  # the next collection takes them
