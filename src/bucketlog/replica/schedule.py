@@ -34,6 +34,7 @@ _BUSY_S: Final = 5.0  # after a combiner's last round
 _SCARCE_RETRY_S: Final = 0.05, 0.15, 0.3  # the next regular poll is far off
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
 _SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
+_COMBINERS_WEIGHT: Final = 0.7  # of its word that an overload is over, which a machine's own polls take minutes to show
 
 
 class Rota(Struct, array_like=True, gc=False):
@@ -109,7 +110,7 @@ class Schedule:
         self._jitter = 1.0
         self._pace_ms, self._is_tight = 0, False
         self._failures = 0  # of its own polls, in a row
-        self._flying_since = self._troubled_at = -math.inf
+        self._flying_since = self._troubled_at = self._advanced_at = -math.inf
         self._look_since = math.inf
         self._looked_at = self._looking_since = -math.inf  # the last look that was wanted, and the first of its run
         self._has_followed = self.is_following = False
@@ -238,6 +239,10 @@ class Schedule:
             failures = rota.failures
         if known.confirmed_at > failures.since:
             failures = failures.after_answer(self._poll_weight)
+        if known.advanced_at > self._advanced_at:
+            self._advanced_at = known.advanced_at
+            if self._is_tight and known.combining.is_unthrottled and not failures.in_a_row:
+                failures = failures.after_answer(_COMBINERS_WEIGHT)
         if failures != self.failures:
             self._note_failures(failures, now)
         if header := known.header:

@@ -2,9 +2,12 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import TypeVar
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import WHATEVER, Deleted, Fetched, MaySend, NotModified, Page, Stored, Unknown
+from bucketlog.bucket.interface import WHATEVER, Deleted, Fetched, Hint, MaySend, NotModified, Page, Stored, Unknown
+
+T = TypeVar("T")
 
 REQUEST_TIMEOUT_S = 1.0
 _MIRROR_TIMEOUT_S = 0.25
@@ -17,6 +20,7 @@ class Inbox:
     def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S, is_mirrors: bool = False) -> None:
         self._client, self.timeout_s, self._is_mirrors = client, timeout_s, is_mirrors
         self.note_failure = client.note_failure
+        self.unthrottled_reads = 0  # in a row
 
     @classmethod
     def of_mirror(cls, mirror: BucketClient, store: BucketClient) -> "Inbox":
@@ -44,12 +48,17 @@ class Inbox:
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: get(timeout_s=s))
+        return self._counted(await self._client.with_short_timeout(self.timeout_s, lambda s: get(timeout_s=s)))
 
     async def page(self, folder: str, after: str, token: str | None, most: int) -> Page | Unknown:
         """Names in any order. Those that sort before `after` may be left out."""
         ask = partial(self._client.bucket.list, folder, after=after if self.can_skip else "", token=token, names=most)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: ask(timeout_s=s))
+        return self._counted(await self._client.with_short_timeout(self.timeout_s, lambda s: ask(timeout_s=s)))
+
+    def _counted(self, reply: T) -> T:
+        is_throttled = isinstance(reply, Unknown) and (reply.hint is Hint.THROTTLED or reply.is_timeout)
+        self.unthrottled_reads = 0 if is_throttled else self.unthrottled_reads + 1
+        return reply
 
     async def delete(self, keys: Sequence[str]) -> Deleted | Unknown:
         return await self._client.bucket.delete(keys, timeout_s=_DELETE_TIMEOUT_S)
