@@ -66,10 +66,22 @@ The second also has the split manifest, and has the shorter pause. The time befo
 
 Of that bill, $15,200 is transfer, which only channels can cut much.
 
+## When an overload is over
+
+A machine learns the share of refusals from its own polls, and a slowed one makes one every 4 s. So it took minutes to forget a storm. That fits the [whole fleet's](where-the-time-goes.md#the-whole-large-fleet)
+polls of 5 to 6 s in calm stretches. The combiner reads dozens of times a second, and now says in `head` when 64 in a row have been let through. Each new round that says so takes 70% off a follower's share.
+
+| The twin at 1%, two seeds: the worst site's visible p99, s | Before | After |
+|---|---|---|
+| The 15 s after an overload | 3.6, 3.1 | 1.9, 2.0 |
+| 600 start | 4.7, 5.4 | 4.9, 4.3 |
+| Others take 2,000 reads a second, just after that storm | 5.7, 5.4 | 9.2, 7.5 |
+
+The last row is worse, with 37% of reads refused against 29%. We believe that the fleet used to meet it still slowed by the storm, and did not test that.
+
 ## What was missed, and what was not built
 
 - **Others' commits take about 4 s in a storm, not 3.** The storm needs 15,000 reads, the bucket has about 700 a second to spare, and S3 refuses at random.
-- **After a long overload the pace stays slow for a while:** the p99 was 3.5 to 4 s over the next 15 s.
 - **A crowd halves the polls, but that is not measured.** The models' stand-ins are too few to be a crowd.
 - **Near followers do not ask from the next origin.** It would save about 190 reads a second. But an office close to its region looks near too, and would pay for several times the bytes.
 - *Wrong guess:* that a look's gap could grow with the age of the last round. A quiet log then delayed every verdict. It grows with the writer's own wait.
