@@ -125,6 +125,7 @@ The cold starts include those of the first 30 s, below. Fronts and tunnels add a
 
 - **When all runners start or leave together, the log nearly stops for 10 to 25 s.** The model cannot show this, since one stand-in makes those commits. The bucket refuses the combiner's reads with everyone else's.
   As they left, writers sent 5,200 posts and as many rings a second, so they took the log for calm. It recovered by itself both times.
+  In virtual time, 6,000 writers that each made one commit within a second were all saved in 6 s, at 5.6 rounds a second, so that alone does not reproduce it.
 - **In calm stretches the wait is for a poll, though no read is refused.** A commit is swapped after 0.3 s. A throw-away machine then polls after 2.1 s at the mean, and 5.8 in the slowest tenth, where the pace is 1.5 s.
   In that tenth, lasting runners show a commit 3 s after their machine's first reply. Neither was traced. Polls may still have been slowed by earlier refusals.
 - **After the peak the far link binds.** It was full for 30 s.

@@ -291,8 +291,9 @@ def _files_of_holders(folder: Path, *variables: str | None) -> tuple[str, ...] |
 
 def job_among(fences: Sequence[Fence]) -> str | None:
     """The id of the innermost job whose work a write under these is known to be."""
-    jobs = [it for it in fences if it.key.startswith(_JOB_GRANTS) and _is_certain(it)]
-    return max(jobs, key=lambda it: it.generation).key.removeprefix(_JOB_GRANTS).decode() if jobs else None
+    # Each key is read once, since a fence that is let go meanwhile loses it.
+    jobs = [(it.generation, key) for it in fences if (key := it.key).startswith(_JOB_GRANTS) and _is_certain(it)]
+    return max(jobs)[1].removeprefix(_JOB_GRANTS).decode() if jobs else None
 
 
 def _is_certain(fence: Fence) -> bool:
