@@ -12,7 +12,8 @@ The proofs are the chain, the trail, a fork, and a recovery's `origin`. The comp
 had been written again ([larch-05](bugs/larch-05-leap-to-a-rivals-rewind.md), [rowan-03](bugs/rowan-03-leap-past-a-short-trail.md)).
 
 What the bucket holds is cleared in the same way. A round or a snapshot with a lower number than the checkout's used to pass for an ancestor unless it was
-dated later. Now the log, the trail or the checkout's footprints must lead from it. The newest object is read whatever its date.
+dated later. Now the log, the trail or the checkout's footprints must lead from it. No date spares an object from being read ([ahead-03](bugs/ahead-03-date-hides-a-rival.md)).
+Reading them all took 1,515 GETs after 600 rounds, so a spare is passed over if its ETag shows it to hold a round that has been read, which takes under 300.
 
 | Question | Answer |
 |---|---|
@@ -49,7 +50,10 @@ All 48 cases of the test fail on 0.4.0.
 An end mark in place of the spare would hold no values, but would stop a healthy store whose `head` only seemed to be missing. So only a closed place gets one.
 The cost is that a recovery which fails after this point stops a store that was rolled back, at its next write.
 
-It is not done with `--discard`, nor in an older format, whose spares may have other names. Nor does it stop a successor of a rival round that holds no commit and already had its spare.
+That left a write after a rival round which holds no commit, or which the user had agreed to discard ([ahead-02](bugs/ahead-02-write-after-a-rival-round.md)). So each round that a recovery meets and does not keep gets an end mark too,
+and the last listing is always made. An older format's spares cannot be claimed, so there it lists once more while its notice stands in `head`.
+
+`--discard` needs none of this, since it agrees to the loss of any commit that cannot be kept. What remains is a `head` of which the survey saw no trace ([ahead-04](bugs/ahead-04-unknown-head-during-the-swap.md)).
 
 ## Numbers come from the date
 

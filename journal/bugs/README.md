@@ -1095,6 +1095,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [rowan-02](rowan-02-rehearsal-misleads-the-advice.md) | a rehearsal at a former prefix gets the real store's recovery the wrong advice | fixed |
 | [rowan-03](rowan-03-leap-past-a-short-trail.md) | recover` can leap to a rival history though the trail is intact | fixed |
 | [ahead-01](ahead-01-rival-of-a-round-without-a-spare.md) | a recovery that is ahead of the spares loses a write that is saved while it runs | fixed |
+| [ahead-02](ahead-02-write-after-a-rival-round.md) | a recovery loses a write that follows a rival round | fixed |
+| [ahead-03](ahead-03-date-hides-a-rival.md) | a recovery passes over a rival whose objects have earlier dates | fixed |
+| [ahead-04](ahead-04-unknown-head-during-the-swap.md) | a recovery misses a write on a `head` that comes and goes during its swap | open |
+| [ahead-05](ahead-05-plan-depends-on-replies.md) | `recover` refuses the plan that it has just shown | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | fixed |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |
 | [hang-51](hang-51-killed-burst-run-again.md) | a killed burst of 1,500 puts saves nothing when it is run again | fixed |

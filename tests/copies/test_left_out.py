@@ -295,9 +295,11 @@ async def test_a_head_that_cannot_be_compared_is_not_taken_for_an_earlier_state(
         theirs, world.bucket.objects = world.bucket.objects, start
         await fill(a.db, 60)
         world.bucket.objects = theirs
-        world.bucket.inject("corrupt_body", "GET", head_of(world).index.segments[0].key)
-        with pytest.raises(Diverged, match="--discard"):
+        world.bucket.inject("corrupt_body", "GET", key := head_of(world).index.segments[0].key)
+        with pytest.raises(Unavailable, match=f"--without {HOME}/{key}"):
             await recover_to(a, None, timeout=3)
+        with pytest.raises(Diverged, match="--discard"):
+            await recover_to(a, None, timeout=3, without=[f"{HOME}/{key}"])
 
 
 @virtual

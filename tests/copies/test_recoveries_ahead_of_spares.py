@@ -6,9 +6,11 @@ from contextlib import suppress
 import pytest
 from copies.places import HOME, NEW, recover_to, start_at
 from copies.test_rival_rounds import in_step
+from spare_helpers import older_put, older_store
 from upkeep_helpers import fill, records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.copies.closing import take_a_turn
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -56,3 +58,118 @@ async def test_a_rival_that_comes_meanwhile_is_not_saved_or_stops_the_recovery(w
         assert held == "its swap"
         await recovering
         assert "rival" not in await records((await start_at(world, "joiner", to or HOME)).db)
+
+
+async def held_up(world, operator, held, to=None, **options):
+    """A recovery, and the fault that holds it."""
+    fault = world.bucket.inject("hold", "PUT", client="operator", when=lambda key: held in key.split("/"))
+    recovering = asyncio.ensure_future(recover_to(operator, to, **options))
+    await asyncio.wait([recovering, asyncio.ensure_future(fault.reached())], return_when=asyncio.FIRST_COMPLETED)
+    assert not recovering.done(), recovering.result()
+    return recovering, fault
+
+
+async def rolled_back(world, ahead_by):
+    """Gives a writer, and a checkout that has so many rounds which the bucket has lost."""
+    (rival, operator), _ = await in_step(world, "rival", "operator")
+    earlier = dict(world.bucket.objects)
+    await fill(operator.db, ahead_by)
+    await operator.db.close()
+    world.bucket.objects = earlier
+    return rival, operator
+
+
+@pytest.mark.parametrize("held", ["snapshots", "head"])
+@pytest.mark.parametrize("to", [None, NEW])
+@pytest.mark.parametrize("rounds", ["commits, and then head is lost", "commits", "no commits, and then head is lost"])
+@pytest.mark.parametrize(("ours", "theirs"), [(1, 1), (1, 4), (4, 1), (4, 3)])
+@virtual
+async def test_a_write_that_follows_a_rival_is_not_saved_or_stops_the_recovery(world, ours, theirs, rounds, to, held):
+    rival, operator = await rolled_back(world, ours)
+    for number in range(theirs):
+        assert await (rival.db.put("shown", number) if rounds[0] == "c" else take_a_turn(rival.db._checkout))
+    head = world.bucket.read(names.HEAD)
+
+    def undo_head():
+        return world.bucket.delete(names.HEAD) if "lost" in rounds else world.bucket.write(names.HEAD, head)
+
+    undo_head()
+    plan = await recover_to(operator, to, dry_run=True)
+    recovering, fault = await held_up(world, operator, held, to, plan=plan)
+    world.bucket.write(names.HEAD, head)
+    saved = None
+    with suppress(OutcomeUnknown, Unavailable):
+        saved = await rival.db.put("never shown", 1)
+    undo_head()
+    world.bucket.heal(fault)
+    with pytest.raises(Conflict, match="A write has reached") if saved else suppress(Conflict):
+        await recovering
+    if not saved and recovering.exception():
+        await recover_to(operator, to, plan=await recover_to(operator, to, dry_run=True))
+
+
+@virtual
+async def test_a_recovery_has_the_effects_that_its_dry_run_showed_in_whatever_order_the_replies_come(world):
+    rival, operator = await rolled_back(world, 1)
+    await fill(rival.db, 8, prefix="theirs")
+    world.bucket.delete(names.HEAD)
+    slow = world.bucket.inject("latency", "GET", seconds=0.3, when=lambda key: (names.round_of(key) or 9) < 6)
+    plan = await recover_to(operator, None, dry_run=True)
+    world.bucket.heal(slow)
+    world.bucket.inject("latency", "GET", seconds=0.3, when=lambda key: (names.round_of(key) or 0) >= 6)
+    await recover_to(operator, None, plan=plan)
+
+
+@pytest.mark.parametrize("held", ["snapshots", "head"])
+@virtual
+async def test_an_older_formats_rival_that_comes_meanwhile_stops_the_recovery(world, held):
+    (operator,) = await older_store(world, "operator")
+    earlier = dict(world.bucket.objects)
+    older_put(world, "ours")
+    await operator.db.sync()
+    world.bucket.objects = earlier
+    head = world.bucket.read(names.HEAD)
+    world.bucket.delete(names.HEAD)
+    recovering, fault = await held_up(world, operator, held)
+    world.bucket.write(names.HEAD, head)
+    older_put(world, "rival")
+    world.bucket.delete(names.HEAD)
+    world.bucket.heal(fault)
+    with pytest.raises(Conflict, match="A write has reached"):
+        await recovering
+
+
+async def write_on_an_unknown_head(world, held):
+    """While a recovery is held up, a `head` whose rounds have left no trace comes back, takes a write, and is lost."""
+    (rival, operator), _ = await in_step(world, "rival", "operator")
+    earlier = dict(world.bucket.objects)
+    await fill(rival.db, 2)
+    head, world.bucket.objects = world.bucket.read(names.HEAD), earlier
+    world.bucket.delete(names.HEAD)
+    recovering, fault = await held_up(world, operator, held)
+    world.bucket.write(names.HEAD, head)
+    await rival.db.put("rival", 1)
+    world.bucket.delete(names.HEAD)
+    world.bucket.heal(fault)
+    return recovering
+
+
+@virtual
+async def test_a_write_on_a_head_of_which_the_survey_saw_no_trace_stops_the_recovery(world):
+    with pytest.raises(Conflict, match="A write has reached"):
+        await (await write_on_an_unknown_head(world, "snapshots"))
+
+
+@pytest.mark.parametrize("theirs", [1, 3])
+@virtual
+async def test_a_rival_is_found_though_its_rounds_are_lower_and_its_dates_earlier(world, theirs):
+    (rival, operator), _ = await in_step(world, "rival", "operator")
+    earlier = dict(world.bucket.objects)
+    await fill(rival.db, theirs, prefix="theirs")
+    restored, world.bucket.objects = world.bucket.objects, earlier
+    await asyncio.sleep(100)
+    await fill(operator.db, 6)
+    world.bucket.objects |= restored
+    world.bucket.delete(names.HEAD)
+    with pytest.raises(Diverged, match="--discard"):
+        await recover_to(operator, None)

@@ -91,6 +91,7 @@ class HeadSwap:
             report, head, before = replace(self._survey.report(found), replaced_head=kept), new_head(), found
             if found.body == notice:
                 await self._late.require_none_after(client, found, self._survey.held)
+                await self._late.require_no_new_rival(client)
             if found.replaces == CREATE and self._survey.was_old_format:
                 # A write may pass an end mark. So the swap names an object, which any write would have replaced.
                 if etag := await send(CREATE, notice):

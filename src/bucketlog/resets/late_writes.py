@@ -1,5 +1,6 @@
 """Keeps a recovery from passing over a write that is saved after its survey, as one may be if `head` comes back."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -10,6 +11,7 @@ from bucketlog.errors import Conflict, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.places import forward_in
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.head_status import HeadStatus, keep_head
@@ -69,37 +71,67 @@ class LateWrites:
         await self.shut_out_rivals(client, address)
 
     def may_have_rivals(self, client: BucketClient) -> bool:
-        """Whether the checkout is ahead of that place's spares, so that its end mark would not stop every write."""
+        """Whether the checkout's end mark would not stop every write at that place, and more can be done."""
         survey = self._survey
-        if survey.waivers.discard or survey.left_out.commit is not None or survey.was_old_format:
+        if survey.waivers.discard or survey.was_old_format:
             return False
+        return self._is_ahead_of_spares(client) or bool(self._rival_ends(client))
+
+    def _is_ahead_of_spares(self, client: BucketClient) -> bool:
+        survey = self._survey
         stated = survey.salvage.stated_rounds[client.bucket.url, client.bucket.endpoint]
         if (spare := self._last_spare()) is None:
             return stated < survey.held.round
         return stated <= survey.held.round and not survey.salvage.has_met(client.bucket, spare[0])
 
-    async def shut_out_rivals(self, client: BucketClient, address: bytes = b"") -> None:
-        """The spare stops a rival of the last round, and the anchor one of any earlier. Then it lists any that came.
+    def _rival_ends(self, client: BucketClient) -> list[Position]:
+        """The rounds there that the recovery does not keep, and after which a write could be saved."""
+        salvage, held = self._survey.salvage, self._survey.held
+        return [
+            end
+            for end in salvage.ends.get((client.bucket.url, client.bucket.endpoint), ())
+            if end.round > held.round or salvage.ancestry.has(end.round, end.chain) is False
+            if not salvage.has_met(client.bucket, names.spare_after(end))
+        ]
 
-        A closed place gets its forwarding `address` in place of the spare, since no erasure would reach that.
-        """
-        if not self.may_have_rivals(client):
+    async def shut_out_rivals(self, client: BucketClient, mark: bytes) -> None:
+        """Then it lists any that came first. `mark` is the recovery's end mark there."""
+        await self.require_no_new_rival(client, await self._fence(client, mark) if self.may_have_rivals(client) else [])
+
+    async def require_no_new_rival(self, client: BucketClient, taken: Sequence[str] = ()) -> None:
+        """Among the listed segments, and those whose names are known to be `taken`."""
+        if self._survey.waivers.discard:
             return
-        held, home, taken = self._survey.held, remembered_home(self._checkout), []
-        with self._survey.waivers.needing(client, names.ANCHOR):
-            await raise_anchor(client, held.store_id, Reached(held.round, home.id if home else 0))
-        if spare := self._last_spare():
-            self.spares += [] if address else [spare[0]]
-            with self._survey.waivers.needing(client, key := spare[0]):
-                if await client.swap(key, address or encode_segment(key, held.store_id, [spare[1]])[1], CREATE):
-                    taken.append(key)
+        salvage = self._survey.salvage
         listed = [entry.key for entry in await client.whole_listing(names.LINEAGES) if is_segment(entry.key)]
         for key in dict.fromkeys([*taken, *listed]):
-            if not self._survey.salvage.has_met(client.bucket, key):
+            if not salvage.has_met(client.bucket, key):
                 with self._survey.waivers.needing(client, key), suppress(Missing, DamagedObject):
-                    frames = await client.read(key, partial(rounds_in, held.store_id))
-                    if frames and not self._survey.salvage.ancestry.has(frames[-1].round, frames[-1].chain):
+                    frames = await client.read(key, partial(rounds_in, self._checkout.store_id))
+                    if frames and not salvage.ancestry.has(frames[-1].round, frames[-1].chain):
                         raise Conflict(late_write_message(client.bucket.url))
+
+    async def _fence(self, client: BucketClient, mark: bytes) -> list[str]:
+        """Gives the names that others had taken.
+
+        The anchor stops a rival of any earlier round, the spare one of the last, and a mark what follows a rival.
+        A closed place gets its mark in place of the spare too, since no erasure would reach that.
+        """
+        held, home, taken = self._survey.held, remembered_home(self._checkout), []
+        claims = dict.fromkeys(sorted(map(names.spare_after, self._rival_ends(client))), mark)
+        if self._is_ahead_of_spares(client):
+            with self._survey.waivers.needing(client, names.ANCHOR):
+                await raise_anchor(client, held.store_id, Reached(held.round, home.id if home else 0))
+            if (spare := self._last_spare()) and forward_in(mark):
+                claims[spare[0]] = mark
+            elif spare:
+                self.spares.append(key := spare[0])
+                claims[key] = encode_segment(key, held.store_id, [spare[1]])[1]
+        for key, body in claims.items():
+            with self._survey.waivers.needing(client, key):
+                if await client.swap(key, body, CREATE):
+                    taken.append(key)
+        return taken
 
     def _last_spare(self) -> tuple[str, Frame] | None:
         """Its key, and the round. None if the copy lacks that, or if it is a recovery's, which has no rival."""

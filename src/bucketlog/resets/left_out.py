@@ -68,7 +68,8 @@ class LeftOut:
             is_start = each.tip.commit in ((start := starts.get(each.tip.lineage, -1)) - 1, start)
             return not is_start and (each.tip.round, each.tip.chain) not in discarded
 
-        return list(filter(needs_proof, salvage.remains))
+        # In an order that does not depend on the replies', or a dry run would show other effects than its recovery has.
+        return sorted(filter(needs_proof, salvage.remains), key=lambda it: (-it.tip.round, it.tip.chain, it.url))
 
     def _held_by(self, remains: Remains) -> Position:
         """The snapshot of a recovery that never opened holds just the position from which that was begun."""

@@ -221,7 +221,9 @@ class _Recovery:
             if not is_same_state(found, now := await examine(client)):
                 raise changed_meanwhile(client)
             self._swap.account_for(client, found, now)
-        await self._late.shut_out_rivals(client)
+        elif self._survey.left_out.commit is not None:
+            await self._survey.require_none_reopened()
+        await self._late.shut_out_rivals(client, recovery_mark(plan.start.round))
         return await self._late.require_none_after(client, found, plan.fork)
 
     async def _open(self, landed: Head, replaced: HeadStatus) -> None:

@@ -1,13 +1,14 @@
 """Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
 import math
-from collections.abc import AsyncIterator, Container
+from collections.abc import AsyncIterator, Container, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
@@ -21,6 +22,7 @@ from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
 from bucketlog.protocol.places import Forward, forward_in, is_end_mark, unsaved_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.ancestry import Ancestry, of_unknown_origin, stretch_of
 from bucketlog.resets.head_status import sound_head
 from bucketlog.resets.origins import Origins
@@ -28,8 +30,6 @@ from bucketlog.resets.waivers import Waivers, unread
 from bucketlog.stored_log.anchor import last_stated_round
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
-
-_DATE_ROUNDING_S = 1.0
 
 
 class _Span(Struct, frozen=True):
@@ -62,12 +62,14 @@ class Salvage:
         self._bridges: list[Head] = []  # each is a snapshot, or a reset with its snapshot
         self._listed: dict[str, Listed] = {}
         self._surveyed: dict[tuple[str, str], Container[str]] = {}  # by URL and endpoint: the keys of its last run
+        self._noted: set[tuple[tuple[str, str], Listed]] = set()  # with their places: objects that need no more reads
         self._unread: dict[int, Unavailable] = {}  # by the round that the object might have led to
         self.ancestry = Ancestry(checkout)
         self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
         self.remains: dict[Remains, None] = {}
+        self.ends: dict[tuple[str, str], set[Position]] = {}  # by URL and endpoint: each object's last round
         self.unproven: set[Position] = set()  # snapshots that it might have gone on from, but for lack of proof
         self.set_aside: Position | None = None  # the copy that it gave up for one of those
         self.left_by: dict[tuple[str, str], Forward] = {}  # by URL and endpoint: the newest forwarding address there
@@ -76,26 +78,30 @@ class Salvage:
 
     async def run(self, heads: list[bytes], *, is_copy: bool) -> None:
         held, self._spans, self._bridges = self._checkout.position, [], []
-        address = self._client.bucket.url, self._client.bucket.endpoint
-        self.stated_rounds[address] = await self.stated_round(self._client)
+        self.stated_rounds[address := self._address] = await self.stated_round(self._client)
         named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
         self._surveyed[address] = named
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
             lineage = names.lineage_of(key)
             self.first_rounds[lineage] = min(round, self.first_rounds.get(lineage, round))
-        last = max((round for key, round in named.items() if is_segment(key) or "/snapshots/" in key), default=0)
 
         def may_have_news(key: str) -> bool:
-            """After a rollback, newer rounds have lower numbers. Only a copy's `head` is sure to show those."""
+            """A rival may have any round and any date. Only a copy's `head` is sure to show those with lower rounds."""
             if unsaved_notice(named[key], key) in heads:
                 return False
-            is_newer = named[key] == last or self._listed[key].modified + _DATE_ROUNDING_S >= held.time
+            is_new = not is_copy and (address, self._listed[key]) not in self._noted
             may_be_rival = named[key] == held.round and ("/heads/" in key or is_segment(key))
-            return named[key] > held.round or (is_newer and not is_copy) or may_be_rival
+            return named[key] > held.round or is_new or may_be_rival
 
-        notes = filter(names.LINEAGE_NOTE.fullmatch, self._listed)
-        await run_each([*filter(may_have_news, named), *notes], self._note_object)
+        async def note(key: str) -> None:
+            if key not in named or may_have_news(key):
+                self._noted.add((address, self._listed[key]))
+                await self._note_object(key)
+
+        self._note_spares_of(self._checkout.local.recent_frames())
+        keys = [*named, *filter(names.LINEAGE_NOTE.fullmatch, self._listed)]
+        await run_each(sorted(keys, key=lambda key: -self._listed[key].size), note)  # segments before their spares
         for head in heads:
             await self._note_head(head)
         # The rounds that lead up to an earlier recovery may be those that it discarded.
@@ -104,6 +110,17 @@ class Salvage:
         await self._follow_spans()
         while await self._cross(self._bridges) or await self._start_from_bucket():
             await self._follow_spans()
+
+    @property
+    def _address(self) -> tuple[str, str]:
+        return self._client.bucket.url, self._client.bucket.endpoint
+
+    def _note_spares_of(self, frames: Iterable[Frame]) -> None:
+        """Only its bytes tell a round's spare from its rival's."""
+        for frame in frames:
+            entry = self._listed.get(key := names.spare(frame.lineage, frame.round, frame.previous))
+            if entry and is_etag_of(encode_segment(key, self._checkout.store_id, [frame])[1], entry.etag):
+                self._noted.add((self._address, entry))
 
     async def stated_round(self, client: BucketClient, below: float = math.inf) -> int:
         with self._waivers.needing(client, names.TRAIL):
@@ -203,6 +220,7 @@ class Salvage:
         try:
             if frames := await self._read(key):
                 self._note(frames, key)
+                self._note_spares_of(frames)
         except DamagedObject as damaged:
             await self._note_remains(damaged.body)
 
@@ -215,8 +233,8 @@ class Salvage:
     def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
             if forward := forward_in(data):
-                address = self._client.bucket.url, self._client.bucket.endpoint
-                self.left_by[address] = max(forward, self.left_by.get(address, forward), key=lambda it: it.round)
+                known = self.left_by.get(self._address, forward)
+                self.left_by[self._address] = max(forward, known, key=lambda it: it.round)
 
     async def _note_head(self, data: bytes) -> None:
         self._note_forward(data)
@@ -231,6 +249,7 @@ class Salvage:
     def _note(self, frames: list[Frame], key: str) -> None:
         last, kept = frames[-1], [] if key else frames
         self._spans.append(_Span(frames[0].round, last.round, key, kept, stretch_of(frames), last.lineage))
+        self.ends.setdefault(self._address, set()).add(last.position(self._checkout.store_id))
         self._bridges += [self._head_at_reset(frame) for frame in frames if frame.is_reset]
         if newest := next((frame for frame in reversed(frames) if Verdict.COMMITTED in frame.verdicts()), None):
             self.remains[Remains(self._client.bucket.url, newest.position(self._checkout.store_id))] = None
