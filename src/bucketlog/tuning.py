@@ -35,6 +35,11 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     section_least_bytes: int = 2 << 10
     section_body_bytes: int = 4 << 10  # larger changes stay in their frame, if they are over a quarter of it
     sections_most_bytes: int = 8 << 20
+    narrow_from_bytes_per_s: float = 4000.0  # a checkout on demand follows only its sections once the log is this fast,
+    narrow_share: float = 0.25  # if they are no more than this share of it,
+    narrow_sample_s: float = 5.0  # as measured for this long,
+    narrow_window_s: float = 60.0  # and again this often
+    narrow_after_s: float = 60.0  # and if nothing has needed the whole log for this long
 
     # Leases
     first_reprieve_s: float = 11.0  # a new runner ends no job's lease sooner: a holder's request may hang for 8 s

@@ -391,12 +391,12 @@ class Database(Writes, _StoreWrites):
             if checkout.poller.note_read():
                 call_on(self._thread.loop, checkout.poller.wake)
             with checkout.noting_damage():
-                if view := checkout.fresh_view(max_staleness):
+                if view := checkout.fresh_view(max_staleness, may_be_thin=True):
                     try:
                         return reader(view)
                     except Collected:
                         pass
-        return self._thread.run(checkout.read(reader, max_staleness))
+        return self._thread.run(checkout.read(reader, max_staleness, may_be_thin=True))
 
     def __enter__(self) -> Self:
         return self

@@ -140,7 +140,7 @@ class AsyncDatabase(AsyncAdministration):
     @property
     def position(self) -> Position:
         """Where the local copy is now, without asking the bucket."""
-        return Position.of(self._checkout.position)
+        return Position.of(self._checkout.shown_position)
 
     async def get(self, key: str, *, type: Any = None) -> Record:
         """The key's record. An absent key has version 0, and the value None.
@@ -148,7 +148,7 @@ class AsyncDatabase(AsyncAdministration):
         With a `type`, such as a dataclass or a msgspec struct, the value is checked and given as one.
         """
         return await self._checkout.read(
-            partial(read_record, key=key, encoded_key=encode_key(key), type=type), self._max_staleness
+            partial(read_record, key=key, encoded_key=encode_key(key), type=type), self._max_staleness, may_be_thin=True
         )
 
     async def get_many(self, keys: Iterable[str], *, at: At | None = None, type: Any = None) -> list[Record]:
@@ -157,8 +157,8 @@ class AsyncDatabase(AsyncAdministration):
         if at is not None:
             return await wanted.read_past(await self._past(at))
         if len(wanted.keys) <= _KEYS_ON_THE_LOOP:
-            return await checkout.read(wanted.read, self._max_staleness)
-        return await read_off_the_loop(checkout, wanted.read, self._max_staleness)
+            return await checkout.read(wanted.read, self._max_staleness, may_be_thin=True)
+        return await read_off_the_loop(checkout, wanted.read, self._max_staleness, may_be_thin=True)
 
     def scan(
         self,
@@ -236,7 +236,7 @@ class AsyncDatabase(AsyncAdministration):
     ) -> T:
         """`reach` is the scan that covers what `read` will read: its start, end, direction and limit."""
         if at is None:
-            return await self._checkout.read(read, self._max_staleness)
+            return await self._checkout.read(read, self._max_staleness, may_be_thin=True)
         past = await self._past(at)
 
         async def read_past() -> T:
@@ -254,7 +254,7 @@ class AsyncDatabase(AsyncAdministration):
             require_commit_number(to, "commit to wait for")
         if lineage is not None and not (to is not None and isinstance(lineage, str) and _LINEAGE.fullmatch(lineage)):
             raise InvalidInput("A lineage is 16 hex digits, as a saved write gives it, and needs a commit to wait for.")
-        position = await checkout.sync()
+        position = await checkout.sync(may_be_thin=True)
 
         async def require_in_log() -> None:
             if to is not None and (lineage is not None or position.commit > RECOVERY_GAP):
@@ -277,7 +277,7 @@ class AsyncDatabase(AsyncAdministration):
                     f"Commit {to} did not arrive within {checkout.timeout_s:g} s; this checkout is at commit "
                     f"{position.commit}. Check the number, or wait longer with a larger timeout."
                 )
-            position = await checkout.wait_for_round(position.round, remaining_s)
+            position = await checkout.wait_for_round(position.round, remaining_s, may_be_thin=True)
         await require_in_log()
         return Position.of(position)
 
@@ -298,6 +298,7 @@ class AsyncDatabase(AsyncAdministration):
         checkout, is_expiry_late = self._checkout, False
         state: SyncState = "offline"
         head = bucket = problem = copy_of = mirror = None
+        why_wide = checkout.narrowing.why_wide()
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)
@@ -309,7 +310,9 @@ class AsyncDatabase(AsyncAdministration):
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
-        held, ages = await checkout.read_as_is(lambda view: (view.status, Ages.of(checkout, view)))
+        held, ages = await checkout.read_as_is(
+            lambda view: ((checkout.local.shown_view() or view).status, Ages.of(checkout, view))
+        )
         status = Status(
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
@@ -325,7 +328,7 @@ class AsyncDatabase(AsyncAdministration):
             kept_copies=list(map(str, kept_copies(checkout.folder))),
             copy_of=copy_of,
             mirror=mirror,
-            on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep),
+            on_demand=None if held.keep is None else await _on_demand_status(checkout, held.keep, why_wide),
             second_pass_at=await checkout.read_as_is(last_due_at),
             is_expiry_late=is_expiry_late,
             unretired=await checkout.read_as_is(partial(unretired, own_endpoint=checkout.bucket.endpoint)),
@@ -700,7 +703,7 @@ class AsyncDatabase(AsyncAdministration):
             scan = self._view_of(view).scan(prefix, where=where, fields=fields)
         else:
             if at is None and self._max_staleness:
-                await checkout.sync()
+                await checkout.sync(may_be_thin=True)
             scan = await self.scan(prefix, at=at, where=where, fields=fields)._begun()
 
         def write_to(stream: IO[bytes], stop: threading.Event) -> int:
@@ -755,9 +758,13 @@ def with_max_staleness(database: AsyncDatabase, max_staleness: float | None) -> 
     return twin
 
 
-async def _on_demand_status(checkout: Checkout, keep: Sequence[bytes]) -> OnDemandStatus:
+async def _on_demand_status(checkout: Checkout, keep: Sequence[bytes], why_wide: str | None) -> OnDemandStatus:
     cached_bytes = await checkout.env.offload(checkout.local.fetched_bytes)
-    return OnDemandStatus([prefix.decode() for prefix in keep], cached_bytes, checkout.env.tuning.fetched_bytes)
+    why_wide = why_wide and (
+        await checkout.read_as_is(lambda _: checkout.narrowing.obstacle(checkout.health.header)) or why_wide
+    )
+    sizes = cached_bytes, checkout.env.tuning.fetched_bytes
+    return OnDemandStatus([prefix.decode() for prefix in keep], *sizes, why_wide is None, why_wide)
 
 
 async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:

@@ -228,6 +228,8 @@ class OnDemandStatus(Struct, frozen=True):
     keep: list[str]  # the prefixes that it holds in full
     cached_bytes: int  # of other records, which the machine's checkouts have fetched
     cache_limit_bytes: int
+    is_narrow: bool = False  # it follows only its channel
+    why_wide: str | None = None
 
 
 class Problem(Struct, frozen=True):

@@ -91,11 +91,11 @@ class AsyncWatch(AsyncStream[E]):
         self._complete_through = 0  # once the batch has been handed out
         self._start = start
         self._footing = Footing(database._checkout)
-        self._after = database._checkout.mark_now() if after is None else after
+        self._after = database._checkout.mark_now(may_be_thin=True) if after is None else after
         self._feed: Feed | None = None
         self._known_commit = 0  # which surely came before the call
         with suppress(Error):
-            self._known_commit = database._checkout.position.commit
+            self._known_commit = database._checkout.shown_position.commit
 
     @classmethod
     def of(
@@ -105,7 +105,7 @@ class AsyncWatch(AsyncStream[E]):
         if after is not None:
             return cls(database, start, require_commit_number(after, "commit to resume from"))
         with suppress(Corrupt):
-            if view := database._checkout.fresh_view(database._max_staleness):
+            if view := database._checkout.fresh_view(database._max_staleness, may_be_thin=True):
                 return cls(database, start, view.position)
         return cls(database, start, None)
 
@@ -211,8 +211,8 @@ class AsyncPositions(AsyncStream[Position]):
     async def _next_batch(self) -> list[Position]:
         checkout = self._database._checkout
         max_staleness = self._database._max_staleness if self._shown is None else None
-        position = await checkout.read(lambda view: view.position, max_staleness)
+        position = await checkout.read(lambda view: view.position, max_staleness, may_be_thin=True)
         while position.commit == self._shown:
-            position = await checkout.wait_for_round(position.round)
+            position = await checkout.wait_for_round(position.round, may_be_thin=True)
         self._shown = position.commit
         return [Position.of(position)]

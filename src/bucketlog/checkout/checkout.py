@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, contextmanager, nullcontext, suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
@@ -100,6 +100,7 @@ class Health(NamedTuple):
     has_role: bool  # of the combiner, however few post
     swapped_round: int  # the last round that it made
     sealed_keys: tuple[str, ...]  # the last segments that it began to upload
+    sections: int  # that it polls in place of the log. While there are any, its copy and `header` stand still
 
 
 class Checkout:
@@ -113,6 +114,9 @@ class Checkout:
     - `client`: the bucket's objects, other than `head` and the inbox.
     - `rebuilder`: for a recovery.
     - `fetching`: for reads of a copy on demand, outside `read`, `update` and `repairing`.
+
+    A narrow checkout has *thin* rounds beyond its copy. Only a call that says `may_be_thin` is given them, and only for
+    users' records. Any other first brings the copy up to them, and keeps the process wide for a while.
 
     Call it on its loop, unless a method says otherwise.
     """
@@ -142,6 +146,7 @@ class Checkout:
         self.line: Line | None = Line()  # none for threads, which have no order among themselves
         self.local: LocalData = local
         self.poller: PollControl = log.poller
+        self.narrowing = log.poller.narrowing
         self.clock = client.clock
         self.stamps, self._write_stamped_at = Stamps(folder, env, local.identity), -math.inf
         self.rebuilder = Rebuilder(client, local, log.replica)
@@ -186,14 +191,15 @@ class Checkout:
     def health(self) -> Health:
         """Makes no request. Safe from any thread."""
         replica, known, poller, writer = self._replica, self._replica.known, self._poller, self._writer
-        seen = known.header, known.head, known.etag, known.confirmed_at, replica.requests.count
+        confirmed_at = max(known.confirmed_at, replica.narrowly_known.confirmed_at)
+        seen = known.header, known.head, known.etag, confirmed_at, replica.requests.count
         trouble = poller.schedule.slowdown, poller.schedule.failures.are_frequent
         pace = *trouble, known.pace_s(self.env.tuning), replica.requests.is_behind(known)
         polls = poller.is_awake, replica.is_damaged, poller.error
         has_role = writer is not None and writer.has_role
         written = known.swapped_round, writer.rounds.builder.sealer.last_keys if writer else ()
         is_combining = has_role and known.combining.is_shared and self.env.now() - known.advanced_at < 1
-        return Health(*seen, *pace, *polls, is_combining, has_role, *written)
+        return Health(*seen, *pace, *polls, is_combining, has_role, *written, self.narrowing.section_count)
 
     @property
     def poll_overdue_at(self) -> float:
@@ -286,11 +292,18 @@ class Checkout:
             raise NotRestored(NOT_RESTORED)
         return status.position
 
-    async def sync(self) -> Position:
+    @property
+    def shown_position(self) -> Position:
+        """Like `position`, counting thin rounds."""
+        position = self.position
+        return self._local.shown_position() if self._local.has_thin else position
+
+    async def sync(self, *, may_be_thin: bool = False) -> Position:
         """Reach a position that was current after this call began."""
         is_for_a_write, self._is_write_expected = self._is_write_expected, False
-        await self.while_progressing(self._committer.writer.read_ahead() if is_for_a_write else self._log.sync())
-        return self.position
+        syncing = self._committer.writer.read_ahead() if is_for_a_write else self._log.sync(may_be_thin)
+        await self.while_progressing(syncing)
+        return self.shown_position if may_be_thin else self.position
 
     def begin_lineage(self) -> CallLineage:
         """For a call that begins now."""
@@ -327,9 +340,10 @@ class Checkout:
         """The only one in which the current call may write."""
         return await self._place().lineage.settle(self.client, self._log, self.timeout_s)
 
-    def mark_now(self) -> Mark:
+    def mark_now(self, *, may_be_thin: bool = False) -> Mark:
         """A `sync` for a caller that cannot wait for it. Writes do, so that they come after the position."""
-        self._marks = [*(old for old in self._marks if not old.is_placed), mark := Mark(self.sync, self.env)]
+        mark = Mark(partial(self.sync, may_be_thin=may_be_thin), self.env)
+        self._marks = [*(old for old in self._marks if not old.is_placed), mark]
         return mark
 
     async def _after_marks(self, timeout_s: float) -> None:
@@ -404,7 +418,7 @@ class Checkout:
             if not task.done():
                 await stop(task)  # the caller may be about to close the generator that it is reading
 
-    def fresh_view(self, max_staleness_s: float | None) -> LocalView | None:
+    def fresh_view(self, max_staleness_s: float | None, may_be_thin: bool = False) -> LocalView | None:
         """The local copy, if it may answer without asking the bucket. Safe from any thread."""
         if max_staleness_s is not None and not self._has_sought_damage_note:  # an offline read cannot wait for a repair
             self._has_sought_damage_note = True
@@ -415,11 +429,20 @@ class Checkout:
         owed, view = self._local.owed.highest(), self._local.view()
         if view.status.is_diverged or view.position.round < max(owed.round, self._replica.known.round):
             return None  # it may hold what no commit does, or it lacks a write that some process of this checkout saved
+        if not may_be_thin:
+            self.narrowing.widen()
+        if self._local.has_thin:
+            if may_be_thin and (shown := self._local.shown_view()):
+                view = shown
+            elif view.position.round < self._local.shown_position().round:
+                return None
         if max_staleness_s is None:
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None
 
-    async def read(self, reader: Callable[[LocalView], T], max_staleness_s: float | None) -> T:
+    async def read(
+        self, reader: Callable[[LocalView], T], max_staleness_s: float | None, *, may_be_thin: bool = False
+    ) -> T:
         """Run `reader` on a view that is fresh enough, repairing the local copy if it meets damage."""
         was_idle = self._poller.note_read() or self._poller.may_lack_news
         if self._poller.may_lack_news:
@@ -427,13 +450,20 @@ class Checkout:
 
         async def read_once() -> T:
             try:
-                if (view := self.fresh_view(max_staleness_s)) is None and max_staleness_s and self._replica.bulletin:
+                if (
+                    (view := self.fresh_view(max_staleness_s, may_be_thin)) is None
+                    and max_staleness_s
+                    and self._replica.bulletin
+                ):
                     await self.while_progressing(self._replica.take_news())
-                    view = self.fresh_view(max_staleness_s)
+                    view = self.fresh_view(max_staleness_s, may_be_thin)
                 if view is None and max_staleness_s and self._replica.requests.is_behind(self._replica.known):
                     called_at = self.env.moment()  # the poll under way may be recent enough, and the next is far off
                     await self.while_progressing(self._poller.landing())
-                    view = self.fresh_view(max_staleness_s + self.env.age_s(called_at))
+                    view = self.fresh_view(max_staleness_s + self.env.age_s(called_at), may_be_thin)
+                if view is None and may_be_thin:
+                    await self.sync(may_be_thin=True)
+                    view = self._local.shown_view()
                 if view is None:
                     await self.sync()
             except Unavailable as error:
@@ -657,23 +687,27 @@ class Checkout:
         write.decide(decision := await self.outcome(write.id))
         self._saved_by_host = decision if decision and decision.verdict is Verdict.COMMITTED else None
 
-    async def wait_for_round(self, after: int, timeout_s: float | None = None) -> Position:
+    async def wait_for_round(
+        self, after: int, timeout_s: float | None = None, *, may_be_thin: bool = False
+    ) -> Position:
         """The local position once it is past that round, or after the timeout. It keeps the checkout awake."""
         give_up_at = math.inf if timeout_s is None else self.env.work_time() + timeout_s
         if not self._is_closing:
             self._start_tending()
         while True:
-            if (position := self._sound_position() or await self.sync()).round > after:
+            if (position := self._sound_position(may_be_thin) or await self.sync()).round > after:
                 return position
             if (left_s := None if timeout_s is None else self.env.left_s(give_up_at)) == 0:
                 return position
-            await (self._replica.advanced.wait(left_s) if self._is_closing else self._poller.watch(left_s))
+            await (self._replica.advanced.wait(left_s) if self._is_closing else self._poller.watch(left_s, may_be_thin))
             if error := self._poller.error:
                 raise error
 
-    def _sound_position(self) -> Position | None:
+    def _sound_position(self, may_be_thin: bool) -> Position | None:
         try:
-            return None if self._replica.is_damaged or self._is_closed else self.position
+            if self._replica.is_damaged or self._is_closed:
+                return None
+            return self.shown_position if may_be_thin else self.position
         except Corrupt as error:
             self.note_damage(error)
             return None
@@ -698,7 +732,7 @@ class Checkout:
             with suppress(Error):
                 if self._replica.is_damaged:
                     await self.sync()
-                elif self._replica.known.confirmed_by:
+                elif self._replica.known.confirmed_by or self._replica.narrowly_known.confirmed_by:
                     self._stamp()
                     await self.fetching.move_on_in_parting()
                     if self._local.needs_compacting():

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
@@ -24,6 +24,9 @@ from bucketlog.replica.restore import Plan, restore
 from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.snapshots import read_numbered_manifest
 
+if TYPE_CHECKING:
+    from bucketlog.local.thin import Stretch
+
 
 class LocalData(Protocol):
     """A `LocalCopy`, without the methods that could move it along the log. Nothing here is known to be current."""
@@ -31,6 +34,8 @@ class LocalData(Protocol):
     def status(self) -> CopyStatus | None: ...
     def identity(self) -> tuple[object, Position | None]: ...
     def view(self) -> LocalView: ...
+    def shown_view(self) -> LocalView | None: ...
+    def thin_after(self, round: int, chain: bytes) -> "Stretch | None": ...
     def frames_after(self, round: int) -> list[Frame] | None: ...
     def recent_frames(self) -> list[Frame]: ...
     def attachments(self, frames: Iterable[Frame]) -> dict[str, bytes] | None: ...

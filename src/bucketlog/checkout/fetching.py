@@ -6,23 +6,27 @@ import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import wait
 from contextlib import suppress
-from typing import Final, Protocol, TypeVar
+from typing import TYPE_CHECKING, Final, Protocol, TypeVar, cast
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.forks import FORKED
 from bucketlog.errors import Error, NotFetched
 from bucketlog.job_clock import JobClock, on_clock
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.holding import Miss
+from bucketlog.local.holding import Miss, Outside
 from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.tasks import SHORTAGES, call_on
 from bucketlog.threads import OFFLOADED
 from bucketlog.writer.pending import CLOSED
 
+if TYPE_CHECKING:
+    from bucketlog.local.thin_view import ThinView
+
 T = TypeVar("T")
 
 _CHECK_S: Final = 1.0  # for a signal, and for a loop that has ended
+_OVERDUE: Final = 3
 _LOOK_AGAIN_S: Final = 5.0, 30.0  # for a newer snapshot
 
 
@@ -55,7 +59,10 @@ class Fetching:
         """Raises `Collected` if only a newer view can be read."""
         if self.is_offline:
             raise NotFetched(miss.problem, advice="Read without --offline, or join again with --keep and their prefix.")
-        await self._while_progressing(self._log.fetcher.fetch(miss), "fetch records from")
+        fetch = (
+            self._log.widen(cast("ThinView", miss.view)) if isinstance(miss, Outside) else self._log.fetcher.fetch(miss)
+        )
+        await self._while_progressing(fetch, "fetch records from")
 
     def wait_for(self, miss: Miss) -> bool:
         if os.getpid() != self._pid:
@@ -100,12 +107,18 @@ class Fetching:
 
     async def keep_moving_on(self) -> None:
         replica, tried_round = self._log.replica, -1
+
+        def newest_round() -> int:
+            return max(replica.known.round, replica.narrowly_known.round)
+
         while True:
-            while (round := replica.known.round) == tried_round or not self._local.needs_newer_snapshot():
+            while (round := newest_round()) == tried_round or not self._local.needs_newer_snapshot():
                 await replica.advanced.wait()
             try:
                 await self.move_on_if_due()
                 tried_round = round
+                if self._local.thin_fullness() >= _OVERDUE:  # nobody is making snapshots, and only a wide one can
+                    self._log.poller.narrowing.widen(self._local.env.tuning.snapshot_every_s)
             except (Error, *SHORTAGES) as error:
                 logger.debug("could not move to a newer snapshot: %s", error)
             await asyncio.sleep(self._local.env.random.uniform(*_LOOK_AGAIN_S))

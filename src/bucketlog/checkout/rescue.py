@@ -43,8 +43,10 @@ async def _view_as_it_is(checkout: Checkout) -> LocalView:
     """Unless it lacks a write that it saved."""
     with suppress(Diverged):
         if not await checkout.read_as_is(lambda view: view.status.is_diverged):
-            return await checkout.read(lambda view: view, None)
-    if (view := checkout._local.view()).position.round < checkout._local.owed.highest().round:
+            return await checkout.read(lambda view: view, None, may_be_thin=True)
+    if (
+        view := checkout._local.shown_view() or checkout._local.view()
+    ).position.round < checkout._local.owed.highest().round:
         with suppress(Diverged):
             return await checkout.read(lambda view: view, None)
         raise divergence.lost_write()

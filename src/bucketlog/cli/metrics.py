@@ -49,6 +49,7 @@ def serving(address: tuple[str, int], checkout: Checkout, job_events: Mapping[st
 class _Checkout(Collector):
     def __init__(self, checkout: Checkout, job_events: Mapping[str, int] | None) -> None:
         self._checkout = checkout
+        checkout.narrowing.widen(math.inf)  # it counts leases and jobs
         self._job_events = job_events
         self._queues: tuple[float, list[Queue]] = -math.inf, []
 

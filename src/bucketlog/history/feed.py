@@ -18,7 +18,7 @@ from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import Changes, shared_prefix
+from bucketlog.protocol.records import SYSTEM, Changes, shared_prefix
 
 Batch = tuple[list[Any], int]  # with the commit through which the feed is then complete
 
@@ -71,6 +71,13 @@ class Feed(reading.Resumable[Batch]):
             await self._footing.require(head.position)
             reading.require_made(head, self._commit)
             self._find_place(head)
+        prefixes = [SYSTEM if self._events_in else shared_prefix(self._start, self._end)]
+        with self._checkout.narrowing.covering(prefixes):
+            async with aclosing(self._follow_from_place()) as batches:
+                async for batch in batches:
+                    yield batch
+
+    async def _follow_from_place(self) -> AsyncGenerator[Batch, None]:
         retry, is_lost = Retry(self._checkout.env), False
         while self._commit < self._through:
             try:
@@ -82,7 +89,7 @@ class Feed(reading.Resumable[Batch]):
                         raise reading.history_gone(head, self._commit + 1)
                 is_lost = False
                 await self._sleep()
-                newest = await self._checkout.wait_for_round(self._round)
+                newest = await self._checkout.wait_for_round(self._round, may_be_thin=True)
                 retry.reset()
                 async with aclosing(self._read(newest.round)) as batches:
                     async for batch in batches:
@@ -108,6 +115,22 @@ class Feed(reading.Resumable[Batch]):
         self._round, self._chain, self._is_placed = reading.round_before(head, self._commit + 1), None, True
 
     async def _read(self, through_round: int) -> AsyncGenerator[Batch, None]:
+        checkout, stretch, copy_round = self._checkout, None, 0
+        with checkout.noting_damage():
+            if through_round > (copy_round := checkout.position.round) and self._chain and not self._events_in:
+                stretch = checkout.local.thin_after(self._round, self._chain)
+        if stretch and stretch.reach.covers(self._start, self._end):
+            await self._footing.require(self._read_to)
+            at = stretch.position
+            after, self._commit = self._commit, max(self._commit, int(min(at.commit, self._through)))
+            changes = stretch.changes_between(after, self._commit)
+            self._round, self._chain, self._read_to = at.round, at.chain, at
+            if after < self._commit:
+                yield decoded(changes, self._start, self._end, at.lineage.hex()), self._commit
+            return
+        if copy_round <= self._round:
+            copy_round = (await checkout.sync()).round
+        through_round = min(through_round, copy_round)
         async with aclosing(self._checkout.rounds(self._round, through_round)) as rounds:
             while self._commit < self._through:
                 try:

@@ -117,9 +117,11 @@ class Sieve:
 
     async def _sift(self, at: Position) -> None:
         """It ends at anything but an ordinary round."""
-        with suppress(Error):
+        with suppress(Error), self._checkout.narrowing.covering(self._sleepers):
             while True:
-                newest = await self._checkout.wait_for_round(at.round)
+                newest = await self._checkout.wait_for_round(at.round, may_be_thin=True)
+                if newest.round > self._checkout.position.round:
+                    return
                 async with aclosing(self._checkout.rounds(at.round, newest.round)) as batches:
                     async for frames in batches:
                         for frame in frames:

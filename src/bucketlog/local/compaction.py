@@ -31,7 +31,7 @@ from bucketlog.local.imports import sweep_workspaces
 from bucketlog.local.machine_cache import DOWNLOADS, PoolClaim, machine_cache
 from bucketlog.local.merge import Stream, merge, newest_by_key, select
 from bucketlog.local.shared_tables import SharedTables
-from bucketlog.local.state import CopyState
+from bucketlog.local.state import THIN_FOLDER, CopyState
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet, jitter
 from bucketlog.local.table_writer import write_run
@@ -97,7 +97,8 @@ class Compactor:
         can_purge = can_purge or self._cache.is_due(state)
         if self._look_at == math.inf or (now >= self._look_at and not self._shared.has_other_parts(state)):
             self._look_at = now + _LOOK_AGAIN_S
-        return can_flush or can_sweep or can_purge or now >= self._look_at or self._files.database.needs_rewriting()
+        is_untidy = self._files.database.needs_rewriting() or (state.has_thin and self._files.thin.is_untidy(state))
+        return can_flush or can_sweep or can_purge or now >= self._look_at or is_untidy
 
     def sweep(self) -> None:
         self._unpin_old_files()
@@ -125,6 +126,8 @@ class Compactor:
                 self.sweep()
             if files.database.needs_rewriting():
                 files.database.rewrite()
+            if (state := files.state()).has_thin and files.thin.is_untidy(state):
+                files.thin.tidy(state)
 
     def move_down(self, may_merge: bool, aside_from: float = math.inf) -> None:
         files = self._files
@@ -197,6 +200,10 @@ class Compactor:
 
         while not (files.consistently(forget) and database.rewrite()):
             raise_if_stopped(files.closed)
+        if state.has_thin:
+            files.thin.tidy(state)
+        else:  # any are those of a copy that was lost
+            remove_tree(files.folder / THIN_FOLDER)
 
     def _turn_to_flush(self, overdue: float) -> PoolClaim | None:
         """A machine's checkouts follow one log, so their tails fill together. They share a few turns at its cores.

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import Final, cast
+from typing import TYPE_CHECKING, Final, cast
 from weakref import WeakSet
 
 from msgspec.structs import replace
@@ -18,21 +18,26 @@ from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
 from bucketlog.local.fold import fold, recounted_digest, with_tail_as_run
 from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read_membership
-from bucketlog.local.holding import Keep, Need, Remote, kept_ranges, lost_piece, not_whole
+from bucketlog.local.holding import Holding, Keep, Need, Remote, kept_ranges, lost_piece, not_whole
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate
 from bucketlog.local.owed import OwedRound
-from bucketlog.local.state import Confirmation, CopyState, CopyStatus
+from bucketlog.local.state import THIN_FOLDER, Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.table import Table
-from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set
+from bucketlog.local.table_set import SHELVES, TableSet, has_sealed_table_set, jitter
 from bucketlog.local.tail import AnyLayer, Rounds, with_rounds
 from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
 from bucketlog.local.workers import Stopped
 from bucketlog.operating_system import release_free_memory
 from bucketlog.protocol.frames import Frame, require_chained
+from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.manifest import total_digest
 from bucketlog.protocol.position import Position
+
+if TYPE_CHECKING:
+    from bucketlog.local.thin import Place, Stretch, ThinState
+    from bucketlog.local.thin_view import ThinView
 
 __all__ = ["Confirmation", "CopyStatus", "LocalCopy", "LocalView"]
 
@@ -69,11 +74,12 @@ class LocalCopy:
         self._layers: tuple[CopyState, Sequence[AnyLayer]] | None = None  # that view's, which may outlast its tables
         self._status: tuple[CopyState, str, CopyStatus] | None = None  # in a boot; `redate` moves its stamp
         self._appended: tuple[Position, Position, Rounds] | None = None  # the last, so that no view reads them back
+        self._thin_view: ThinView | None = None
         _copies.add(self)
 
     def close(self) -> None:
         """Views stay valid. A `compact` or `folded_parts` in another thread stops soon."""
-        self._newest = self._layers = self._appended = None
+        self._newest = self._layers = self._appended = self._thin_view = None
         self.files.close()
 
     def has_files(self) -> bool:
@@ -110,7 +116,7 @@ class LocalCopy:
         if state:  # a process that no longer reads must not pin old files
             self.files.release_all_but(state)
             if not (newest and newest[0].parts == state.parts and newest[0].runs == state.runs):
-                self._newest = None
+                self._newest = self._thin_view = None
                 self._layers_for(state)
         return state
 
@@ -131,6 +137,75 @@ class LocalCopy:
         view = LocalView(self._status_of(state), tables, layers)
         self._newest, self._layers, self._appended = (state, view), (state, layers), None
         return view
+
+    @property
+    def has_thin(self) -> bool:
+        """Whether it has ever been narrow, by the state as this process last saw it."""
+        return (state := self._database.last_state) is not None and state.has_thin
+
+    def thin_state(self) -> "ThinState | None":
+        """None unless the checkout is narrow, and has shown a later round than the copy's own."""
+        if not ((state := self._database.state()) and state.has_thin):
+            return None
+        contents = self.files.thin.contents()
+        return self.files.thin.ahead_of(self.files.state(), contents)
+
+    def shown_position(self) -> Position:
+        """The furthest that any read has been given, counting thin rounds."""
+        return thin.position if (thin := self.thin_state()) else self.files.state().position
+
+    def shown_view(self) -> LocalView | None:
+        """The view at that position. None if the thin rounds do not lie on the copy, so that only `head` can tell."""
+        view = self.view()
+        if not self.has_thin:
+            return view
+        from bucketlog.local.thin_view import ThinView
+
+        contents, view = self.files.thin.contents(), self.view()
+        copy = replace(self.files.state(), position=view.position)
+        if not (contents and (state := self.files.thin.ahead_of(copy, contents))):
+            self._thin_view = None
+            return view
+        earlier = self._thin_view
+        if earlier and earlier.under is view and earlier.state is state:
+            return earlier
+        for known in ([earlier] if earlier and earlier.under.position == view.position else []) + [None]:
+            at = known.position if known else view.position
+            added = self.files.thin.after(contents, at.store_id, at.round, at.chain)
+            if added or at == state.position:
+                self._thin_view = thin = ThinView.of(view, state, self.env.boot_id(), known, added and added.since(at))
+                return thin
+        return None
+
+    def thin_after(self, round: int, chain: bytes) -> "Stretch | None":
+        return self.files.thin_after(self.files.state(), round, chain)
+
+    def append_thin(
+        self, stretch: "Stretch", header: HeadHeader, confirmation: Confirmation, places: "list[Place]"
+    ) -> bool:
+        """False, with nothing changed, unless they continue what the checkout shows, or it has passed them."""
+        while True:
+            state = self.files.state()
+            if state.keep is None or state.is_diverged or state.began_after(confirmation, self.env.boot_id()):
+                return False
+            if stretch.position.round <= state.position.round:
+                self.confirm(confirmation)
+                return True
+            new = replace(state, has_thin=True, history_round=max(state.history_round, header.history_round))
+            if new == state or self._database.swap(state, new):
+                return self.files.thin.extend(new, stretch, header, confirmation, places)
+
+    def thin_fullness(self) -> float:
+        with suppress(Corrupt):  # the next poll meets it too
+            if self.has_thin and (thin := self.thin_state()):
+                return self.files.thin.fullness(thin) / jitter(self.files.state().runs)
+        return 0.0
+
+    def base_view(self) -> LocalView:
+        """Only its tables. If they are a reset's, they are right only under its round."""
+        return self.files.consistently(
+            lambda state: LocalView(CopyStatus(state.base, "", None), self.files.tables(state))
+        )
 
     def renew_tables_of(self, view: LocalView) -> bool:
         """Give a view of a copy on demand the copy's tables, unless they stand at a later round than it does.
@@ -324,7 +399,7 @@ class LocalCopy:
         state = self._database.last_state
         if state is None or state.keep is None:
             return False
-        return state.rests_on_erased or tail_fullness(state, self.env.tuning) >= 1
+        return state.rests_on_erased or max(tail_fullness(state, self.env.tuning), self.thin_fullness()) >= 1
 
     def compact(self, quick: bool = False, *, aside_from: float = math.inf) -> None:
         """Slow. `quick` leaves merging and folding to a longer-lived process, unless they are long overdue.
@@ -355,7 +430,7 @@ class LocalCopy:
 
     def unpin(self) -> None:
         """Only views keep files from here on."""
-        self._newest = None
+        self._newest = self._thin_view = None
         self.files.release_all()
 
     def sweep(self) -> None:
@@ -409,7 +484,8 @@ class LocalCopy:
     def disk_bytes(self) -> int:
         """Counts a file once however many links it has, here or in the machine's cache."""
         sizes = {}
-        for folder in self.folder / STATE_FOLDER, self.folder / DOWNLOADS, *entries(self.folder / SHELVES):
+        named = (self.folder / name for name in (STATE_FOLDER, THIN_FOLDER, DOWNLOADS))
+        for folder in *named, *entries(self.folder / SHELVES):
             for path in entries(folder):
                 with suppress(FileNotFoundError):
                     stat = path.stat()
@@ -455,6 +531,15 @@ def _with_rounds(state: CopyState, rounds: Rounds) -> CopyState:
     )
 
 
+def view_after(view: LocalView, rounds: Rounds) -> LocalView:
+    """A view of a copy on demand, under the rounds that follow it."""
+    from bucketlog.local.remote_attachments import with_outlined_rounds
+
+    store_id = view.position.store_id
+    layers = with_outlined_rounds(view.layers, rounds, store_id, cast(Holding, view.tables.holding))
+    return LocalView(CopyStatus(rounds.frames[-1].position(store_id), "", None), view.tables, layers)
+
+
 def _extended(layers: Sequence[AnyLayer], rounds: Rounds, state: CopyState, tables: Tables) -> list[AnyLayer]:
     if tables.holding is None:
         return with_rounds(layers, rounds)
@@ -493,6 +578,8 @@ def _check_files(files: Files, state: CopyState, thorough: bool, recount: bool, 
     _check_digests(tables, state)
     if thorough:
         files.database.check()
+        if state.has_thin:
+            files.thin.check(state)
     if recount:
         view = LocalView(state.status(""), tables)
         try:

@@ -12,6 +12,7 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotRestored
 from bucketlog.local.disk import damaged, disk_errors, remove_tree
 from bucketlog.local.holding import Holding, Waiting
+from bucketlog.local.lazy import lazy
 from bucketlog.local.machine_cache import DOWNLOADS, SharedFiles
 from bucketlog.local.state import CopyState
 from bucketlog.local.state_db import StateDb
@@ -23,6 +24,7 @@ from bucketlog.protocol.position import Position
 
 if TYPE_CHECKING:
     from bucketlog.local.pieces import PieceCache
+    from bucketlog.local.thin import Stretch, ThinTail
 
 T = TypeVar("T")
 
@@ -43,6 +45,22 @@ class Files:
         self.closed.set()
         self._open = {}
         self.database.close()
+        if "thin" in vars(self):
+            self.thin.close()
+
+    @lazy
+    def thin(self) -> "ThinTail":
+        from bucketlog.local.thin import ThinTail  # most checkouts are never narrow
+
+        return ThinTail(self.folder, self.env)
+
+    def thin_after(self, state: CopyState, round: int, chain: bytes) -> "Stretch | None":
+        """The thin rounds from there on, or from a little before, if they also lie on that state."""
+        contents, at = self.thin.contents() if state.has_thin else None, state.position
+        if not (contents and self.thin.ahead_of(state, contents)):
+            return None
+        stretch = self.thin.after(contents, at.store_id, round, chain)
+        return stretch if stretch and (round >= at.round or stretch.passes(at.round, at.chain)) else None
 
     def state(self) -> CopyState:
         state = self.database.state()

@@ -20,7 +20,7 @@ class HeldRecords(LocalView):
         layers = (it.without_attachments() if isinstance(it, OutlinedLayer) else [it] for it in view.layers)
         status = replace(view.status, position=replace(view.position, commit=commit))
         super().__init__(status, _KeptRanges(view.tables, holding), list(chain.from_iterable(layers)))
-        self._keep = holding.keep
+        self._keep, self._speaks_for = holding.keep, view.speaks_for
         self.unfetched = [each for layer in outlined for each in layer.attachments if each.commit <= commit]
 
     def _stream(self, start: bytes, end: bytes, reverse: bool) -> Stream:
@@ -31,7 +31,8 @@ class HeldRecords(LocalView):
     def _is_known(self, key: bytes, version: int) -> bool:
         later = () if key.startswith(self._keep) else (each for each in self.unfetched if each.commit > version)
         try:
-            return version <= self.position.commit and not any(each.find(key) for each in later)
+            is_told = version <= self.position.commit and self._speaks_for(key)
+            return is_told and not any(each.find(key) for each in later)
         except Miss:
             return False
 

@@ -66,6 +66,19 @@ class Miss(NotFetched):
         return NotFetched(self.problem, advice=self.advice).__reduce__()
 
 
+class Outside(Miss):
+    """A narrow checkout's thin rounds say nothing of what the read needs."""
+
+    def __init__(self, view: "LocalView") -> None:
+        problem = "This checkout has followed only its channel, and the read needs records outside it"
+        NotFetched.__init__(self, problem, advice="Read them in a call that can wait for the bucket.")
+        self.view = view
+
+    @property
+    def what(self) -> object:
+        return self.view and self.view.position.chain
+
+
 class Waiting(Protocol):
     """The two ways to wait for what a read misses."""
 

@@ -13,7 +13,7 @@ from bucketlog.local.compaction import first_to_merge
 from bucketlog.local.disk import disk_errors, sync
 from bucketlog.local.files import Files
 from bucketlog.local.holding import Keep, kept_ranges
-from bucketlog.local.merge import Stream, merge, newest_by_key, select, within, without_deletions
+from bucketlog.local.merge import Stream, concatenate, merge, newest_by_key, select, within, without_deletions
 from bucketlog.local.remote_table import seal_on_demand, without_misses
 from bucketlog.local.state import CopyState, ManifestRef
 from bucketlog.local.table import Table
@@ -23,9 +23,9 @@ from bucketlog.local.tail import Rounds
 from bucketlog.local.view import Tables, levels_of
 from bucketlog.local.workers import until
 from bucketlog.protocol.frames import NO_WRITES
-from bucketlog.protocol.index import Index
+from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import PartRef
-from bucketlog.protocol.records import Changes
+from bucketlog.protocol.records import Changes, prefix_end
 from bucketlog.tuning import Tuning
 
 _MOST_LEVELS: Final = 32  # only short commands leave so many, since they merge only small runs
@@ -67,6 +67,24 @@ def move_by_tail(files: Files, index: Index) -> bool:
         return files.state().snapshot != state.snapshot
 
     return files.consistently(move)
+
+
+def thin_changes_to(files: Files, state: CopyState, snapshot: SnapshotRef) -> Changes | None:
+    """Those after the copy's position. None unless its thin rounds lead to the snapshot, and have all that it keeps."""
+    at, goal = state.position, snapshot.position
+    if not state.has_thin or state.keep is None or snapshot.reset_commit or goal.round <= at.round:
+        return None
+    stretch = files.thin_after(state, at.round, at.chain)
+    if not (stretch and stretch.passes(goal.round, goal.chain) and stretch.reach.keeps(state.keep)):
+        return None
+    return stretch.changes_between(at.commit, goal.commit) if can_add_runs(files.tables(state)) else None
+
+
+def run_of_users_kept(table_set: TableSet, rounds: Rounds, later: Changes, keep: Keep) -> list[Table]:
+    """Like `run_of_kept`, with later changes, and without system records."""
+    changes = newest_by_key(concatenate([*_kept_changes(rounds, keep), later]))
+    batches = (within(changes, prefix, prefix_end(prefix)) for prefix in keep)
+    return _write_synced(table_set, (batch for batch in batches if batch.keys))
 
 
 def run_of_kept(table_set: TableSet, rounds: Rounds, keep: Keep) -> list[Table]:

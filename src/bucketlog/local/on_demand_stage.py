@@ -10,7 +10,7 @@ from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.folder import keep_from_git
 from bucketlog.local.holding import Keep, Need, kept_ranges
-from bucketlog.local.kept_runs import reaches_kept, run_of_kept
+from bucketlog.local.kept_runs import reaches_kept, run_of_kept, run_of_users_kept, thin_changes_to
 from bucketlog.local.missed_changes import Leg, legs_to_newest
 from bucketlog.local.pieces import PieceCache
 from bucketlog.local.remote_manifest import RemoteManifest
@@ -26,7 +26,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import JOB_RECORDS, Layer, Manifest, PartRef, reaching, total_digest
 from bucketlog.protocol.position import Position
-from bucketlog.protocol.records import SYSTEM
+from bucketlog.protocol.records import SYSTEM, Changes
 
 
 class OnDemandStage:
@@ -49,6 +49,7 @@ class OnDemandStage:
         self._held: dict[bytes, Table] = {}
         self.legs: list[Leg] = []  # from the live copy's tables to the snapshot
         self._extensible: tuple[CopyState, Tables] | None = None  # a live copy whose own runs may stay
+        self._thin: tuple[Rounds, Changes] | None = None  # its tail and thin rounds, if they lead there instead
         self.held_rounds = Rounds()  # from the snapshot to `head`, if the live copy has them all
         with suppress(Corrupt):
             if (state := local.files.database.state()) and state.keep is not None:
@@ -61,10 +62,21 @@ class OnDemandStage:
         self._held = {table.ref.checksum: table for table in (*tables.parts, *tables.runs) if table.ref.key}
         if not self._repair:
             if state.keep == self._keep and not afresh:
-                self.legs = legs_to_newest(state, tables, self._head.index, files.env.tuning)
-                self._extensible = (state, tables) if self.legs else None
+                if (changes := thin_changes_to(files, state, self.snapshot)) is not None:
+                    self._thin = Rounds.joined(files.tail(state.base, state.position)), changes
+                else:
+                    self.legs = legs_to_newest(state, tables, self._head.index, files.env.tuning)
+                self._extensible = (state, tables) if self.extends_copy else None
             rounds = Rounds.joined(files.tail(after, self._head.position))
             self.held_rounds = rounds if rounds.suffice_for(self._keep) else Rounds()
+
+    @property
+    def is_by_thin(self) -> bool:
+        return self._thin is not None
+
+    @property
+    def extends_copy(self) -> bool:
+        return self.is_by_thin or bool(self.legs)
 
     def remote_manifest(self, snapshot: SnapshotRef) -> RemoteManifest:
         round = self._extensible[0].folded_round if self._extensible else self._folded_round
@@ -111,6 +123,12 @@ class OnDemandStage:
         if not all(missed.values()):  # before it makes any run, which no erasure would find among a new copy's files
             return
         parts, runs = [part.ref for part in tables.parts], [run.ref for run in tables.runs]
+        if self._thin:  # which lacks jobs and leases, so every system record is the snapshot's
+            runs += [run.ref for run in run_of_users_kept(self._table_sets[1], *self._thin, self._keep)]
+            parts, runs = (
+                [ref for ref in own if ref.first < SYSTEM] + [ref for ref in published if ref.first >= SYSTEM]
+                for own, published in zip((parts, runs), self._refs, strict=True)
+            )
         for start, goal in self.legs:
             if goal.is_base:
                 _require_leading(gaps[goal].frames, start, goal.position)

@@ -12,6 +12,8 @@ from bucketlog.protocol.head import HeadHeader, Origins
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.position import Position
 
+THIN_FOLDER = "thin"
+
 _DIVERGED_IN = "diverged in "  # before a boot's id, so that no release takes the time beside it for a stamp
 
 
@@ -102,6 +104,7 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
     unused: tuple[object, ...] = ()  # 0.4.0 had leaps of the date here
     features: Features = Features()  # as of `position`
     sections_end: int = 0
+    has_thin: bool = False  # it has been narrow, so thin rounds may lie on it
 
     @property
     def table_sets(self) -> tuple[str, str]:
@@ -131,12 +134,16 @@ class CopyState(Struct, frozen=True, array_like=True, gc=False):
         mark = _DIVERGED_IN + boot_id
         return replace(self, etag="", boot_id=mark, confirmed_at=now, confirmed_wall=0.0, is_diverged=True)
 
+    def is_diverged_since(self, confirmation: Confirmation, boot_id: str) -> bool:
+        """Then the reply may be from before the bucket went back."""
+        return self.boot_id == _DIVERGED_IN + boot_id and confirmation.sent_at < self.confirmed_at
+
     def confirmed(self, confirmation: Confirmation | None, boot_id: str) -> "CopyState":
         """A copy that is behind the confirmed position learns nothing from it."""
         if confirmation is None or confirmation.position.round > self.position.round:
             return self
-        if self.boot_id == _DIVERGED_IN + boot_id and confirmation.sent_at < self.confirmed_at:
-            return self  # the reply may be from before the bucket went back
+        if self.is_diverged_since(confirmation, boot_id):
+            return self
         is_stamped = self.boot_id == boot_id
         if confirmation.vouched and not is_stamped:
             return self  # only `head` can say that the copy is a prefix of the log

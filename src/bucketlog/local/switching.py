@@ -29,6 +29,8 @@ def switch_to(
         state, later = built, Rounds()
         if held and held.began_after(confirmation, boot_id):
             raise local.joined_again()
+        if held and held.has_thin and confirmation and held.is_diverged_since(confirmation, boot_id) and not repair:
+            return False
         if held and built.keep is not None and (held.keep is None or held.keep not in (built.keep, replaces)):
             return False
         if held and (held.position.commit, held.position.round) >= (position.commit, position.round):
@@ -46,12 +48,17 @@ def switch_to(
             state = replace(held.with_tables_of(built), tail_changes=sizes[0], tail_bytes=sizes[1])
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
         began = held.began if held else (boot_id, confirmation.sent_at) if confirmation else None
-        state = replace(state, began=began).confirmed(confirmation, boot_id)
+        has_thin = held is not None and held.has_thin and built.keep is not None
+        state = replace(state, began=began, has_thin=has_thin).confirmed(confirmation, boot_id)
         # Its own files may be newer than the history, but the machine's cache need not be.
         state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
         if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
             database.make_durable()
+            if held and held.has_thin and not has_thin:
+                local.files.thin.drop()
+            elif repair and has_thin:
+                local.files.thin.drop_if_damaged(state)
             if repair:
                 take_damage_note(local.folder)
             if held is None:  # a checkout that is thrown away never hears of an erasure, so the next one acts on it

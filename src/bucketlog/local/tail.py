@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Final, Protocol
+from typing import Final, Protocol, TypeVar
 
 from msgspec import Struct
 
@@ -236,6 +236,9 @@ class AnyLayer(Protocol):
     def stream(self, start: bytes, end: bytes, reverse: bool = False) -> Stream: ...
 
 
+L = TypeVar("L", bound=AnyLayer)
+
+
 def _price_of(frames: list[Frame]) -> int:
     return sum(frame.change_count + _OPENING_COST for frame in frames)
 
@@ -249,6 +252,19 @@ def with_changes(layers: Iterable[AnyLayer], changes: Changes) -> list[AnyLayer]
     return [*layers, _index(changes)]
 
 
+def with_indexed(layers: Sequence[Layer], changes: Changes) -> list[Layer]:
+    return _with_merged(list(layers), _index(changes)) if changes.keys else list(layers)
+
+
+def _with_merged(stack: list[L], top: Layer) -> list[L | Layer]:
+    """Each indexed layer is over twice the size of the next, so few are ever copied."""
+    entries = top.entries
+    while stack and isinstance(below := stack[-1], Layer) and len(below.entries) <= 2 * len(entries):
+        entries = below.entries | entries
+        stack.pop()
+    return [*stack, top if entries is top.entries else Layer(entries)]
+
+
 def with_rounds(layers: Iterable[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
     stack, start = list(layers), 0
     for at, frame in enumerate(rounds.frames if rounds.attachments else ()):
@@ -259,7 +275,6 @@ def with_rounds(layers: Iterable[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
 
 
 def _with_lazy(stack: list[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
-    """Each indexed layer is over twice the size of the next, so few are ever copied."""
     if not rounds.frames:
         return stack
     if stack and isinstance(top := stack[-1], LazyLayer):
@@ -267,9 +282,5 @@ def _with_lazy(stack: list[AnyLayer], rounds: Rounds) -> list[AnyLayer]:
         if isinstance(contents := top.contents, Rounds):
             joined = Rounds(contents.frames + rounds.frames, contents.attachments | rounds.attachments)
             return [*stack, LazyLayer(joined, top, len(contents.frames))]
-        entries = contents.entries
-        while stack and isinstance(below := stack[-1], Layer) and len(below.entries) <= 2 * len(entries):
-            entries = below.entries | entries
-            stack.pop()
-        stack.append(contents if entries is contents.entries else Layer(entries))
+        stack = _with_merged(stack, contents)
     return [*stack, LazyLayer(rounds)]

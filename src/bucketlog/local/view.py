@@ -160,6 +160,10 @@ class LocalView:
     def always_holds(self, start: bytes, end: bytes) -> bool:
         return (holding := self.tables.holding) is None or holding.covers(start, end)
 
+    def speaks_for(self, key: bytes) -> bool:
+        """Whether its tail has every change to the key."""
+        return True
+
     async def fetching(self, read: Callable[[], T]) -> T:
         """On its checkout's loop: run a read of it until that misses nothing."""
 

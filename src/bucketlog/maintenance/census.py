@@ -150,6 +150,8 @@ class Census:
         checkout, now, old = self._checkout, self._env.now(), self._note()
         period_s, check_s = self._tuning.census_period_s, self._check_s
         share, left_s = share_of_polls(checkouts, checkout.client.distance_s, self._tuning), old.until - now
+        if sections := checkout.health.sections:  # each takes a poll of its own
+            share = checkouts * sections * share_of_polls(1, checkout.client.distance_s, self._tuning)
         if 0 < left_s <= period_s:
             pairs = (share, old.share), (checkouts, old.checkouts)
             if now - old.made_at < check_s or all(math.isclose(*each, rel_tol=_LEAST_OWN_CHANGE) for each in pairs):

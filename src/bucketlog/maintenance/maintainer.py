@@ -76,7 +76,7 @@ class Maintainer:
     async def _step(self) -> bool:
         """Whether it did any chore."""
         health, now = self._checkout.health, self._env.now()
-        if health.header is None or health.is_damaged or health.error:
+        if health.header is None or health.is_damaged or health.error or health.sections:
             return False
         self._expirer.look(health.header.position.commit)
         self._head = head = health.head or self._head

@@ -132,7 +132,7 @@ class Layout(NamedTuple):
         busy_at = now if is_busy else self.busy_at
         if not (channels.scopes and (is_busy or (self.sections and abs(now - busy_at) < tuning.section_quiet_s))):
             return Layout()
-        keep_s = min(_LONGEST_KEEP_S, max(tuning.section_keep_s, _KEPT_POLLS * pace_ms / 1000))
+        keep_s = kept_s(pace_ms, tuning)
         ticks = _ticked(self.ticks, frame, keep_s)
         needed_rounds = min(frame.round + 1 - ticks[0][0], 1 + int(keep_s * _MOST_ROUNDS_PER_S))
         since_snapshots = frame.round - index.snapshots[-2:][0].position.round
@@ -169,6 +169,11 @@ class Layout(NamedTuple):
             for offset, _ in each.former:
                 put(offset, SectionHeader(each.id, 0, 0, 0, each.offset, header).encode(packed))
         return bytes(memoryview(data)[HEADER_ROOM:-SECTIONS_CHECKSUM_BYTES])
+
+
+def kept_s(pace_ms: int, tuning: Tuning) -> float:
+    """For how long a section has its entries, at least."""
+    return min(_LONGEST_KEEP_S, max(tuning.section_keep_s, _KEPT_POLLS * pace_ms / 1000))
 
 
 def is_busy(head: Head, tuning: Tuning) -> bool:

@@ -304,8 +304,7 @@ def bodies_of(frame: Frame, channels: Channels, most_bytes: int, changes: Change
         return [pack(_Reset())] * (len(channels.scopes) + 1)
     changes = changes or frame.inline_changes()
     keys, values, versions = changes.keys, changes.values, changes.versions
-    notes: list[tuple[int, Note]] = frame.commit_notes() if frame.has_attachments else []
-    attached = [Attached(commit, note.attachment, note.outline) for commit, note in notes if note.attachment]
+    attached = _attached_in(frame)
     most_bytes = max(most_bytes, frame.expanded_bytes // 4)  # or every laptop would fetch all of a crowd's round
     bodies, packed = [], dict[tuple[int, ...], bytes]()  # a shared prefix gives many scopes the same
     for scope, places in zip(channels.scopes, channels.route(keys), strict=True):
@@ -321,6 +320,16 @@ def bodies_of(frame: Frame, channels: Channels, most_bytes: int, changes: Change
         bodies.append(body)
     hashes = b"".join([key_hash(key) for key in dict.fromkeys(keys)])
     return [*bodies, pack(Hashed(frame.start, frame.size, hashes, attached))]
+
+
+def listed_in(frame: Frame) -> Listed:
+    """What it would say to a section of every key."""
+    return Listed(frame.commit, frame.inline_changes(), _attached_in(frame))
+
+
+def _attached_in(frame: Frame) -> list[Attached]:
+    notes: list[tuple[int, Note]] = frame.commit_notes() if frame.has_attachments else []
+    return [Attached(commit, note.attachment, note.outline) for commit, note in notes if note.attachment]
 
 
 def plain(body: bytes) -> bytes:

@@ -120,6 +120,18 @@ class CatchUp:
         """Replace a copy on demand that has reached `head` with one that keeps those prefixes, or every record."""
         await (self._restore_whole(head, None) if keep is None else self._restore_on_demand(head, None, keep))
 
+    async def move_by_thin(self, head: Head) -> None:
+        """To its newest snapshot, if thin rounds lead there. It needs only the index, and is no fresher afterwards."""
+        from bucketlog.replica.on_demand import restore_on_demand
+
+        held, at = self._local.status(), head.index.snapshots[-1].position
+        if held and held.keep is not None and held.confirmed_at is not None:
+            stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round)
+            options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None
+            await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=True)
+            if self._local.files.state().position == at:
+                note_leap(self._local.folder, held.position, at)
+
     async def _restore_on_demand(
         self, head: Head, confirmation: Confirmation | None, keep: Keep, repair: bool = False
     ) -> None:

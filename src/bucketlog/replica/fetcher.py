@@ -4,16 +4,20 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import cached_property, partial
+from itertools import takewhile
 from typing import TYPE_CHECKING, Final, TypeVar
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, Retry, logger
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.local.copy import LocalCopy
+from bucketlog.local.copy import LocalCopy, LocalView
 from bucketlog.local.holding import Keep, Miss, Need, outgrown
 from bucketlog.protocol.head import Head
 from bucketlog.replica.replica import Replica
 
 if TYPE_CHECKING:
+    from bucketlog.local.thin_view import ThinView
     from bucketlog.stored_log.ranges import RangeReader
 
 T = TypeVar("T")
@@ -76,13 +80,38 @@ class Fetcher:
     async def shorten_tail(self) -> None:
         """Like `move_on`, but while the copy's own tail will do, it reads only the index of `head`."""
         async with self._moving:
-            head, state = self._lost.left_out_of(await self._index_of_head()), self._local.files.state()
+            head, state = await self._index_within_reach(), self._local.files.state()
             newest = head.index.snapshots[-1]  # a base may have replaced later layers, and then the next is soon due
             is_there = state.snapshot == newest.key or state.base.round > newest.position.round
-            if not ((is_there or await self._move_by_tail(head)) and await self._erase(head)):
+            has_moved = is_there or await self._move_by_tail(head) or await self._move_by_thin(head)
+            if not (has_moved and await self._erase(head)):
                 await self._restore(lambda: self._local.keep_prefixes)
         if state.keep == ():  # then every read of a record needs it, and a job's start would wait
             await self._fetch_manifest()
+
+    async def view_to_widen(self, view: "ThinView") -> LocalView:
+        """One of all records, from which only a little of the log leads to that view."""
+        if self._local.files.state().position.round < view.position.round:
+            async with self._moving:
+                with suppress(Missing, DamagedObject):
+                    await self._move_by_thin(await self._index_within_reach(view.position.round - 1))
+        base = self._local.base_view()
+        is_nearer = not base.is_whole and view.under.position.round < base.position.round < view.position.round
+        return base if is_nearer else view.under
+
+    async def _index_within_reach(self, through: int | None = None) -> Head:
+        """Without the snapshots that a narrow checkout's thin rounds have yet to reach."""
+        head = self._lost.left_out_of(await self._index_of_head())
+        if thin := self._local.thin_state():
+            through = through or thin.position.round
+            if snapshots := list(takewhile(lambda it: it.position.round <= through, head.index.snapshots)):
+                return replace(head, index=replace(head.index, snapshots=snapshots))
+        return head
+
+    async def _move_by_thin(self, head: Head) -> bool:
+        if self._local.thin_state() and not self._replica.is_damaged:
+            await self._replica.catch_up.move_by_thin(head)
+        return self._local.files.state().snapshot == head.index.snapshots[-1].key
 
     async def _fetch_manifest(self) -> None:
         from bucketlog.local.split_tables import SplitTables

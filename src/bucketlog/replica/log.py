@@ -4,12 +4,13 @@ import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import aclosing, suppress
 from itertools import takewhile
-from typing import cast
+from typing import TYPE_CHECKING, cast
 
 from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retry
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.errors import Corrupt, Error, HistoryGone
-from bucketlog.local.copy import LocalCopy
+from bucketlog.local.copy import LocalCopy, view_after
+from bucketlog.local.tail import Rounds
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.frames import Decision, Frame
@@ -18,11 +19,14 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
 from bucketlog.replica.confirmation import Confirmer
-from bucketlog.replica.fetcher import Fetcher
+from bucketlog.replica.fetcher import Collected, Fetcher
 from bucketlog.replica.mirror.choice import MirrorChoice
 from bucketlog.replica.poller import Poller
 from bucketlog.replica.replica import Replica
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
+
+if TYPE_CHECKING:
+    from bucketlog.local.thin_view import ThinView
 
 _INDEX_GROWTH_BYTES = 512
 _INDEX_MARGIN_BYTES = 8 << 10
@@ -46,10 +50,30 @@ class Log:
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
 
-    async def sync(self) -> None:
+    async def sync(self, may_be_thin: bool = False) -> None:
         """Reach a head that was current after this call began."""
         replica, sent_before = self.replica, self.replica.requests.count
-        await self._poll_until(lambda: replica.known.confirmed_by > sent_before, whole=False)
+
+        def is_done() -> bool:
+            return max(replica.known.confirmed_by, replica.narrowly_known.confirmed_by * may_be_thin) > sent_before
+
+        await self._poll_until(is_done, whole=False, may_be_thin=may_be_thin)
+
+    async def widen(self, view: "ThinView") -> None:
+        """Give it the rest of the records at its position."""
+        self.poller.narrowing.widen()
+        under, at = await self.fetcher.view_to_widen(view), view.position
+        await self.sync()
+        try:
+            async with aclosing(self.rounds(under.position.round, at.round)) as batches:
+                frames = [frame async for batch in batches for frame in batch]
+            if not (frames and frames[0].follows(under.position) and frames[-1].chain == at.chain):
+                raise Collected(at.chain.hex())
+            keep = under.tables.holding.keep if under.tables.holding else None
+            payloads = await read_attachments(self.replica.objects, at.store_id, frames, keep=keep)
+        except (HistoryGone, Missing) as error:
+            raise Collected(at.chain.hex()) from error
+        view.wide = view_after(under, Rounds(frames, payloads))
 
     async def current_lineage(self) -> bytes:
         """One that was current after this call began. It reads only `head`'s header, unless that fails."""
@@ -67,7 +91,7 @@ class Log:
     async def index_of_head(self) -> Head:
         """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
         retry = Retry(self._client.env)
-        if (header := self.replica.known.header) and header.origins:
+        if (header := self.replica.newest_header) and header.origins:
             start = header.sections_end
             most = header.frames_at - start + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
             for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}):
@@ -95,10 +119,10 @@ class Log:
         else:
             await self.confirmer.confirm_last(self.replica.known.head or await self.whole_head())
 
-    async def _poll_until(self, is_done: Callable[[], bool], whole: bool) -> None:
+    async def _poll_until(self, is_done: Callable[[], bool], whole: bool, may_be_thin: bool = False) -> None:
         retry, denials = Retry(self._client.env), Denials(self._client, Action.READ)
         while not is_done() or self.replica.is_damaged:
-            if not await self.poller.poll(whole=whole):
+            if not await self.poller.poll(whole=whole, may_be_thin=may_be_thin):
                 self._client.require_keys()
                 if denials.are_lasting:
                     raise self._client.unavailable(f"read {self._client.bucket.url}")

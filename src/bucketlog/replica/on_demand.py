@@ -34,19 +34,23 @@ async def restore_on_demand(
     progress: Progress | None,
     limit_bytes_per_s: float | None,
     before_switching: Callable[[], Awaitable[object]] | None,
+    *,
+    only_by_thin: bool = False,
 ) -> None:
     """Like `restore`, from the newest snapshot. It also replaces a copy on demand that has reached `head`."""
     offload, report, store_id = client.env.offload, progress or unreported, head.position.store_id
     new_stage = partial(OnDemandStage, local, head, keep, repair=repair)
     stage = await offload(new_stage)
+    if only_by_thin and not stage.is_by_thin:
+        return
     rounds, ranges = stage.held_rounds, RangeReader(client, Pacer(client, limit_bytes_per_s).wait)
 
     async def fetch_manifest(snapshot: SnapshotRef) -> Manifest:
         """A new copy needs every piece, and gets them in one request."""
-        if snapshot.reset_commit or not (snapshot.root or stage.legs):
+        if snapshot.reset_commit or not (snapshot.root or stage.extends_copy):
             return await read_manifest(client, snapshot)
         remote = stage.remote_manifest(snapshot)
-        if stage.legs:
+        if stage.extends_copy:
             await ranges.fetch([remote], Need())
         else:
             remote.store(0, await client.read(snapshot.key, remote.verified))

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
@@ -13,6 +13,7 @@ from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, logger
 from bucketlog.errors import Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.replica.bulletin import Interest
+from bucketlog.replica.narrow import Narrowing
 from bucketlog.replica.replica import Replica
 from bucketlog.replica.schedule import OWN_POLL_S, Facts, Next, Schedule
 from bucketlog.tasks import Children, Flag, Signal, retrieve_failure
@@ -45,6 +46,7 @@ class Poller:
         self._client = client
         self._env = env = client.env
         self.schedule = Schedule(env.tuning, env.random, interval_s)
+        self.narrowing = Narrowing(client, local, replica, interval_s)
         self.mirror: Callable[[], Mirror | None] = lambda: None  # which its `Log` sets
         self._serving: Mirror | None = None  # to which the polls that are planned go
         self._head_polled_at = env.now()
@@ -60,7 +62,7 @@ class Poller:
         self._read_at = env.now()
         self._watchers = dict.fromkeys(Interest, 0)
         self._asked: asyncio.Future[bool] | None = None  # the end of the next poll
-        self._wants_whole = False
+        self._wants_whole = self._wants_log = False  # all of `head`, and more than sections
         self._wholes = 0  # under way
         self._followers = 0
         self._took_s = 0.0, 0.0  # the last two polls
@@ -72,8 +74,10 @@ class Poller:
 
     # Demands
 
-    async def poll(self, *, whole: bool = False) -> bool:
+    async def poll(self, *, whole: bool = False, may_be_thin: bool = False) -> bool:
         """Try once, with a request that is sent after this call. A restore goes on if the caller stops waiting."""
+        if not may_be_thin:
+            self._widen()
         if self._asked is None:
             self._asked = asyncio.get_running_loop().create_future()
             self._asked.add_done_callback(retrieve_failure)
@@ -88,10 +92,15 @@ class Poller:
 
     def want_fresh(self, max_age_s: float, is_of_head: bool = False) -> None:
         """Poll, unless a process of this machine has done so within that time."""
+        self._widen()
         if is_of_head:
             self._head_polled_at = -math.inf
         self.schedule.look(self._env.now() - max_age_s)
         self._wake()
+
+    def _widen(self) -> None:
+        self._wants_log = True
+        self.narrowing.widen()
 
     def follow(self) -> None:
         self._followers += 1
@@ -103,12 +112,13 @@ class Poller:
         self.schedule.is_following = False
         self._plan_again()
 
-    async def watch(self, timeout_s: float | None) -> None:
+    async def watch(self, timeout_s: float | None, may_be_thin: bool = False) -> None:
         """Wait until the copy may have advanced, even in a process that follows the log at no other time."""
         self.follow()
         self._begin_watching(Interest.ALL)
         try:
-            await self._replica.advanced.wait(timeout_s)
+            with nullcontext() if may_be_thin else self.narrowing.staying_wide():
+                await self._replica.advanced.wait(timeout_s)
         finally:
             self._end_watching(Interest.ALL)
             self._followers -= 1
@@ -164,7 +174,8 @@ class Poller:
         """Keeps the process woken for the news that concerns it."""
         self._begin_watching(interest)
         try:
-            yield
+            with self.narrowing.staying_wide():
+                yield
         finally:
             self._end_watching(interest)
 
@@ -191,6 +202,7 @@ class Poller:
 
     async def close(self) -> None:
         await self._children.close()
+        self.narrowing.rest()
         if self._asked:
             self._asked.cancel()
 
@@ -220,7 +232,7 @@ class Poller:
             self._end_rests(now)
             return
         self._plan_again()
-        if not bulletin:
+        if not bulletin or self.narrowing.is_on:
             self._replica.wake_all()  # another process may have advanced the copy
 
     def _end_rests(self, now: float) -> None:
@@ -260,6 +272,7 @@ class Poller:
         finally:
             self.may_lack_news, self._doze_s = False, 0.0
             self._set_alarm(math.inf)
+            self.narrowing.rest()
 
     def _plan(self, now: float) -> None:
         """Send any poll that is due, and set the alarm for the next."""
@@ -300,6 +313,8 @@ class Poller:
     def _facts(self) -> Facts:
         replica, client, bulletin, stamp = self._replica, self._client, self._replica.bulletin, -math.inf
         is_stuck = self.error is not None or replica.is_damaged
+        if self._decide_narrow():
+            return self._narrow_facts()
         if self.schedule.is_following and (is_stuck or not bulletin):
             with suppress(Error):  # the poll will meet it too, and report it
                 stamp = ((status := self._local.status()) and status.confirmed_at) or stamp
@@ -323,6 +338,22 @@ class Poller:
             is_mirrored=self._serving is not None,
         )
 
+    def _decide_narrow(self) -> bool:
+        is_lasting = (self.schedule.is_following and self.is_awake) or self._watchers[Interest.SYSTEM] > 0
+        is_narrow = self.narrowing.decide(is_lasting or self._watchers[Interest.IDLE] > 0)
+        return is_narrow and not (self._wants_log or self.error or self._replica.is_damaged)
+
+    def _narrow_facts(self) -> Facts:
+        """Sections make no news, so it shares its polls only with its own checkout's processes, by their stamp."""
+        replica, client, stamp, self._serving = self._replica, self._client, -math.inf, None
+        with suppress(Error):
+            if (thin := self._local.thin_state()) and thin.boot_id == self._env.boot_id():
+                stamp = thin.confirmed_at
+        facts = Facts(replica.narrowly_known, header.pace_ms if (header := replica.newest_header) else 0, self.is_awake)
+        facts.is_busy, facts.stamp, facts.idle_gap_s = replica.applying > 0, stamp, self.narrowing.longest_gap_s
+        facts.distance_s, facts.latency_s = client.distance_s, client.latency_s
+        return facts
+
     def serving_mirror(self) -> "Mirror | None":
         if self.awaits_verdicts and (info := self._replica.known.combining).combiner and not info.hears_mirror:
             return None  # that combiner's rounds may reach the mirror only when someone checks it
@@ -341,10 +372,10 @@ class Poller:
             self._children.start(self._poll_mirror(self._serving, now))
             return
         self._head_polled_at = now
-        asked, whole = self._asked, self._wants_whole
-        self._asked, self._wants_whole = None, False
+        asked, whole, is_narrow = self._asked, self._wants_whole, self._decide_narrow()
+        self._asked, self._wants_whole, self._wants_log = None, False, False
         self._wholes += whole
-        self._children.start(self._poll(asked, whole, now))
+        self._children.start(self._poll(asked, whole, is_narrow, now))
 
     async def _poll_mirror(self, mirror: "Mirror", sent_at: float) -> None:
         before = self._replica.known.header
@@ -357,14 +388,19 @@ class Poller:
             if is_sooner or before is not self._replica.known.header or self._due_at == math.inf or not mirror.serves:
                 self._plan_again()
 
-    async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, sent_at: float) -> None:
-        succeeded, before = True, (self._replica.known.header, self._replica.bulletin, self._error)
+    async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, is_narrow: bool, sent_at: float) -> None:
+        succeeded, before = True, (self._replica.newest_header, self._replica.bulletin, self._error)
         try:
-            succeeded, self._error = await self._replica.read_head(whole), None
+            succeeded, self._error = (
+                await (self.narrowing.poll() if is_narrow else self._replica.read_head(whole)),
+                None,
+            )
             if asked:
                 asked.set_result(succeeded)
             if succeeded and (mirror := self._wanted_mirror()):
                 mirror.try_again(self._plan_again)
+            if succeeded and not is_narrow and self.schedule.is_following and self.narrowing.is_worth_considering():
+                self._children.ensure(self.narrowing.consider)
         except Exception as error:
             if asked:
                 asked.set_exception(error)
@@ -391,6 +427,6 @@ class Poller:
             if bulletin and (rota := bulletin.rota()).polled_at == sent_at:
                 bulletin.sign(replace(rota, failures=self.schedule.failures))  # for the next poller
             self._landed.notify()
-            has_changed = before != (self._replica.known.header, self._replica.bulletin, self._error)
+            has_changed = before != (self._replica.newest_header, self._replica.bulletin, self._error)
             if is_sooner or has_changed or asked or self._due_at == math.inf:
                 self._plan_again()

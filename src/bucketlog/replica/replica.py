@@ -71,6 +71,7 @@ class Replica:
         self._advance_told_at = -math.inf
         self.announced, self.announced_round = Signal(), -1  # a round named an upload that is about to be proposed
         self.known = Known()
+        self.narrowly_known = Known()  # by sections. Only thin rounds have reached it, so it says nothing of any id
         self.is_joining = False  # there may be no copy yet, and it is to be restored
         self.found_store: FoundStore | None = None  # a join's read of `head`, which can serve as the first
         self.is_damaged = False  # it is to be restored, and answers no read until then
@@ -92,6 +93,20 @@ class Replica:
     def bulletin(self) -> Bulletin | None:
         """Only a process that has read `head` itself knows which bucket it is talking to, and that it may."""
         return self._bulletin if self._confirmed_by is self._client.bucket else None
+
+    @property
+    def newest_header(self) -> HeadHeader | None:
+        """For hints."""
+        return (self.narrowly_known if self.narrowly_known.round > self.known.round else self.known).header
+
+    def note_thin(self, header: HeadHeader, sent: Sent) -> None:
+        """The checkout shows that round, or a later one."""
+        if header.position.round > self.narrowly_known.round:
+            self._advance_told_at = -math.inf
+        seen = self.narrowly_known.seeing(header, None, "", self._env.now())
+        self.narrowly_known = seen.confirming(sent.at, sent.number, sent.wall)
+        self._join_bulletin(sent)
+        self._note_heard(sent.at)
 
     @contextmanager
     def wanting_sections(self) -> Iterator[None]:
@@ -128,7 +143,7 @@ class Replica:
             self.note_damage()
             return False
         except Diverged as error:
-            self.known = self.known.distrusted()
+            self.known, self.narrowly_known = self.known.distrusted(), self.narrowly_known.distrusted()
             with suppress(Corrupt, DiskError):
                 self._local.unconfirm()
                 self._mark_diverged(error)
@@ -270,9 +285,20 @@ class Replica:
 
     def _begin_read(self, remains: CopyStatus | None = None) -> tuple[HeadRead, CopyStatus | None]:
         held, seen = self._status() or remains, self.known.header
+        if held and (thin := self._thin_header()):  # which also knows better where the rounds lie
+            seen = thin if thin.position.round > self.known.round else seen
+            held = replace(held, origins=thin.origins, sections_end=thin.sections_end, etag="")
         positions = held.position if held else None, seen.position if seen else None
         saved_round = self._local.owed.highest().round
         return HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, saved_round=saved_round), held
+
+    def _thin_header(self) -> HeadHeader | None:
+        """Of the round that the checkout has shown, if its copy is behind that."""
+        try:
+            return thin.header if self._local.has_thin and (thin := self._local.thin_state()) else None
+        except Corrupt:
+            self.note_damage()
+            return None
 
     def _etag_of(self, held: CopyStatus | None) -> str | None:
         """A 304 says nothing about the head, so it will do only if the copy is at the one that is in memory."""
@@ -291,7 +317,7 @@ class Replica:
         (read, held), in_hand = self._begin_read(await self._remains()), self.known.head
         in_hand = None if in_hand and in_hand.lacks_sections and self._wanting_sections else in_hand
         etag, first, self.found_store = self._etag_of(held) if in_hand else None, self.found_store, None
-        start = last.sections_end if (last := self.known.header or held) and not self._wanting_sections else 0
+        start = last.sections_end if (last := self.newest_header or held) and not self._wanting_sections else 0
         if first and held is None:  # a copy that another process has made since may be ahead of it
             (sent, reply), start = self.requests.adopt(first.asked, first.head), 0
         else:
@@ -343,6 +369,8 @@ class Replica:
         try:
             if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
                 await self._require_owed(found, owed)
+            if (thin := self._thin_header()) and thin.position.round <= found.header.position.round:
+                await self._require_shown(found, thin.position)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
             elif found.step is Step.CATCH_UP and held:
@@ -374,6 +402,14 @@ class Replica:
         if frames and owed.is_contradicted_by(frames[0].chain):
             raise divergence.lost_write()
 
+    async def _require_shown(self, found: Finding, shown: Position) -> None:
+        """The copy is about to pass its thin rounds, which a bucket that went back may have replaced."""
+        if frames := [frame for frame in found.frames if frame.round == shown.round]:
+            if frames[0].chain != shown.chain:
+                raise divergence.other_history(shown)
+        elif found.head:
+            await self.catch_up.is_proven_prefix(shown, found.head)  # with no evidence, the copy's own check keeps it
+
     def _forget_owed_if_left_out(self, head: Head) -> None:
         """The copy has followed the recovery, so that round held no commit. A later repair could not tell."""
         if divergence.was_left_out(self._local.owed.highest().round, head.index.lineages):
@@ -401,17 +437,20 @@ class Replica:
         self.known = self.known.seeing(found.header, found.head, etag, self._env.now())
 
     def _confirm(self, sent: Sent, confirmation: Confirmation, frames: list[Frame]) -> None:
-        self._client.allowed.add(Action.READ)
+        self._join_bulletin(sent)
         if sent.bucket is self._client.bucket:
-            if self._confirmed_by is not sent.bucket:
-                self.close()
-                files, folder = self._local.files.shared, self._local.folder
-                self._bulletin = Bulletin.of(self._client, files, folder, self.store_id, self.tag)
-                self._confirmed_by = sent.bucket
             self._post(confirmation, frames)
         self.known = self.known.confirming(sent.at, sent.number, sent.wall, confirmation.position.round)
         self.requests.note_confirmed(sent, confirmation.position.lineage)
         self._note_heard(sent.at)
+
+    def _join_bulletin(self, sent: Sent) -> None:
+        self._client.allowed.add(Action.READ)
+        if sent.bucket is self._client.bucket and self._confirmed_by is not sent.bucket:
+            self.close()
+            files, folder = self._local.files.shared, self._local.folder
+            self._bulletin = Bulletin.of(self._client, files, folder, self.store_id, self.tag)
+            self._confirmed_by = sent.bucket
 
     def _post(self, confirmation: Confirmation, frames: list[Frame]) -> None:
         if self.bulletin and (header := self.known.header) and header.position == confirmation.position:

@@ -64,6 +64,7 @@ class Facts(Struct, gc=False):
     rota: Rota | None = None  # None if the machine shares nothing
     advance_gap_s: float = 0.0  # that a process with no neighbours should leave, on a host that is short of cores
     is_mirrored: bool = False  # polls go to a mirror, which has reads to spare
+    idle_gap_s: float = math.inf  # the most that it may leave between polls while nobody reads
 
 
 class Next(Struct, gc=False):
@@ -219,7 +220,12 @@ class Schedule:
         if failures.share:
             gap_s += min(gap_s * (failures.pace_factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
         gap_s += (stretch_s + failures.outage_s) * (self._interval_s or 1)
-        return max(gap_s, facts.advance_gap_s * (not self._interval_s) if facts.is_awake else tuning.idle_poll_s)
+        return max(
+            gap_s,
+            facts.advance_gap_s * (not self._interval_s)
+            if facts.is_awake
+            else min(tuning.idle_poll_s, facts.idle_gap_s),
+        )
 
     def is_poller(self, facts: Facts) -> bool:
         """Whether a poll that it sends now is the machine's, and not only for this process's own sake."""

@@ -329,7 +329,7 @@ class PendingWrites:
         if write.request and header and (write.seen != header.position or self.answered[0] > header.position.round):
             held = header.position
             with suppress(Corrupt):
-                held = status.position if (status := self._local.status()) else held
+                held = self._local.shown_position() if self._local.status() else held
             answers = [self.answered] if self.answered[0] > held.round else []
             proposal.ancestors = (held.round, held.chain), *answers
         return proposal

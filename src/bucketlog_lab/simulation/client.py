@@ -43,6 +43,7 @@ class Stage:
     damaged: set[str] = field(default_factory=set)  # machines whose files have been tampered with
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs
+    keeps: dict[str, tuple[str, ...]] = field(default_factory=dict)  # of laptops, by member
     retried_jobs: set[str] = field(default_factory=set)
     pipeline_jobs: list[str] = field(default_factory=list)
     recorded: int | None = None  # events and requests when the run ended, before its tasks were unwound

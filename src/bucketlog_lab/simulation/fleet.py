@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, InvalidInput, JoinRefused, NotRestored, Unfinished
 from bucketlog_lab.checker.events import Frozen
+from bucketlog_lab.simulation import laptops
 from bucketlog_lab.simulation.client import Activity, Client, Stage
 from bucketlog_lab.simulation.plan import Plan, pick
 from bucketlog_lab.simulation.world import Machine, Node
@@ -48,6 +49,8 @@ class Fleet:
         ]
         for number, member in enumerate(self.members):
             member.keep = plan.keep_of(number)
+        for member in self.members[len(self.members) - plan.laptops :]:
+            member.keep = stage.keeps[member.name] = self._rng.choice(laptops.KEEPS)
         for member in self.members[: plan.neighbours]:
             first = self.members[0].machine.with_cache()
             if member.machine is not first:
@@ -179,7 +182,8 @@ class Fleet:
             await asyncio.sleep(client.rng.expovariate(1 / self._gap_s))
 
     def _next_activity(self, client: Client) -> Awaitable[object]:
-        name = pick(client.rng, self._plan.activities)
+        is_laptop = client.node.machine.name[0] in self._stage.keeps
+        name = pick(client.rng, laptops.WEIGHTS if is_laptop else self._plan.activities)
         self._stage.note(f"{client.name}: {name}")
         return self._activities[name](client)
 

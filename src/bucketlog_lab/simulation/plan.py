@@ -73,6 +73,11 @@ _SECTION_TUNINGS: dict[str, Sequence[Any]] = {
     "section_least_bytes": (0, 200, 2 << 10),
     "section_body_bytes": (100, 4 << 10),
     "sections_most_bytes": (16_000, 8 << 20),
+    "narrow_from_bytes_per_s": (0.0,),
+    "narrow_share": (1e6,),
+    "narrow_sample_s": (0.1,),
+    "narrow_window_s": (1.0,),
+    "narrow_after_s": (0.0, 0.3, 1.0),
 }
 
 # Most seeds lean on one theme: activities, and the faults that they have most to fear from.
@@ -141,6 +146,7 @@ class Plan:
     mirror_copies: int = 0  # none if the store has no mirror
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
     has_channels: bool = False
+    laptops: int = 0  # the last members, which mostly read what they keep
     is_like_minio: bool = False
     expiring: tuple[str, ...] = ()  # prefixes
     has_throwaways: bool = False  # runners, beside the members
@@ -216,11 +222,23 @@ class Plan:
         )
 
     def with_channels(self, seed: int, activities: Iterable[str], only: Collection[str]) -> "Plan":
-        """Sections that come soon, and have little room."""
+        """Sections that come soon, and have little room, and two more members that follow them."""
+        rng = Random(f"laptops {seed}")
         doing = [name for name in activities if name in only] if only else _some(activities, seed, 0.4)
         tuned = {name: Random(f"{name} {seed}").choice(values) for name, values in _SECTION_TUNINGS.items()}
         more = {} if self.theme in STRICT_THEMES and not only else dict.fromkeys(doing, 1.0)
-        return self.fixing(activities=self.activities | more, has_channels=True, **tuned)
+        plan = self.fixing(activities=self.activities | more, has_channels=True, **tuned)
+        if only or self.theme in STRICT_THEMES:
+            return plan
+        return replace(
+            plan,
+            activities={"burst": sum(plan.activities.values()) / 4}
+            | plan.activities,  # only a combiner begins sections
+            processes=[*self.processes, rng.choice((1, 2)), rng.choice((1, 1, 3))],
+            distances_s=[*self.distances_s, 0.0, 0.04],
+            laptops=2,
+            is_like_minio=self.is_like_minio and rng.random() < 0.15,  # where none is narrow
+        )
 
     def mixed(self, seed: int) -> "Plan":
         """On a server like MinIO, with expiry and throw-away runners, and far more often rewound, lost or moved."""

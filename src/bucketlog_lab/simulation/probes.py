@@ -13,15 +13,20 @@ from bucketlog.jobs.runner.runner import Runner
 from bucketlog.local import compaction as tidy
 from bucketlog.local import kept_runs, on_demand_stage
 from bucketlog.local import staging as stage
+from bucketlog.local.copy import LocalCopy
 from bucketlog.local.on_demand_stage import OnDemandStage
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.remote_manifest import RemoteManifest
 from bucketlog.local.shared_tables import SharedTables
+from bucketlog.local.thin import ThinTail
+from bucketlog.local.thin_view import ThinView
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead
 from bucketlog.protocol.sealed_names import Seal
 from bucketlog.replica.fetcher import Collected
+from bucketlog.replica.log import Log
+from bucketlog.replica.narrow_follower import SectionFollower
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.writer.old_records import OldRecords
@@ -38,6 +43,13 @@ _CALLS = {
     "local: layer laid on": (stage.StagedCopy, "overlay"),
     "local: restored": (stage.StagedCopy, "publish"),
     "local: damage found": (Checkout, "note_damage"),
+    "narrow: thin rounds stored": (ThinTail, "extend"),
+    "narrow: read": (ThinView, "of"),
+    "narrow: gap": (SectionFollower, "_cross_gap"),
+    "narrow: log read": (SectionFollower, "_frames"),
+    "narrow: view widened": (Log, "widen"),
+    "narrow: moved to a snapshot": (on_demand_stage, "run_of_users_kept"),
+    "narrow: watched": (LocalCopy, "thin_after"),
     "on demand: fetched": (RangeReader, "fetch_missed"),
     "on demand: attachment fetched": (RemoteAttachment, "store"),
     "on demand: snapshot taken up": (OnDemandStage, "publish"),

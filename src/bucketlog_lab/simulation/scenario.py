@@ -23,7 +23,17 @@ from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, Kept, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
-from bucketlog_lab.simulation import holding, mirror, on_demand, pipelines, records, schedules, sections, upkeep
+from bucketlog_lab.simulation import (
+    holding,
+    laptops,
+    mirror,
+    on_demand,
+    pipelines,
+    records,
+    schedules,
+    sections,
+    upkeep,
+)
 from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Client, Stage
 from bucketlog_lab.simulation.disaster import lose_and_recover
@@ -71,7 +81,7 @@ def simulate(
     if is_mixed:
         plan = plan.mixed(seed)
         has_on_demand |= Random(f"has on demand {seed}").random() < 0.5
-        has_mirror |= Random(f"has mirror {seed}").random() < 0.5
+        has_mirror |= Random(f"has mirror {seed}").random() < (0.15 if has_channels else 0.5)
     plan = plan.with_channels(seed, sections.ACTIVITIES, only) if has_channels else plan
     plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
@@ -117,7 +127,7 @@ def simulate(
 async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     running_loop().before_close.append(stage.end)
     Witness(stage)
-    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES | sections.ACTIVITIES)
+    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES | sections.ACTIVITIES | laptops.ACTIVITIES)
     founder = fleet.members[0]
     await (node := founder.machine.new_node()).run(node.init())
     if plan.mirror_copies:

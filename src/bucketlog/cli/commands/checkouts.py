@@ -145,6 +145,7 @@ def _status_rows(status: Status) -> Iterator[tuple[str, object]]:
     yield from age_rows(status)
     if held := status.on_demand:
         yield "records", f"on demand; it keeps {', '.join(map(repr, held.keep)) or 'no prefix'}"
+        yield "follows", "only its channel (narrow)" if held.is_narrow else f"the whole log: {held.why_wide}"
         yield "cache", f"{text.size(held.cached_bytes)} of at most {text.size(held.cache_limit_bytes)}"
     yield "disk", text.size(status.disk_bytes)
     for path in status.kept_copies:

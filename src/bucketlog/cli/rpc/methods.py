@@ -111,7 +111,7 @@ class Call:
     async def catch_up(self, db: AsyncDatabase) -> None:
         """Makes the local copy as fresh as this read asks, so that `run` need not ask the bucket."""
         max_staleness = self._with_freshness(db)._max_staleness
-        await checkout_of(db).read(lambda _: None, max_staleness)
+        await checkout_of(db).read(lambda _: None, max_staleness, may_be_thin=True)
         # Given a bound, `jobs.show` still asks the bucket about a job that the copy lacks.
         self._caught_up = with_max_staleness(db, math.inf if max_staleness else None)
 
@@ -208,7 +208,7 @@ async def _ls(db: AsyncDatabase, prefix: str = "", limit: int | None = None, at:
 
 async def _sync(db: AsyncDatabase, to: int | None = None, lineage: str | None = None) -> Position:
     if to is None and lineage is None:
-        return await checkout_of(db).read(lambda view: Position.of(view.position), db._max_staleness)
+        return await checkout_of(db).read(lambda view: Position.of(view.position), db._max_staleness, may_be_thin=True)
     return await db.sync(to, lineage=lineage)
 
 

@@ -73,7 +73,7 @@ async def keep_noting_ages(checkout: Checkout, known_head: Callable[[], Head | N
     await asyncio.sleep(_LEAST_GAIN_S - _LOOK_S)
     while True:
         await asyncio.sleep(_LOOK_S)
-        if is_amazon(checkout.bucket.endpoint):
+        if is_amazon(checkout.bucket.endpoint) or checkout.health.sections:
             continue
         try:
             head = max(filter(None, (head, known_head())), key=lambda it: it.position.round, default=None)

@@ -84,7 +84,7 @@ class Expirer:
             """A short `keep` may fall due again during the wait, which must then start afresh."""
             before = await checkout.read_as_is(lambda at: due_at(at, prefix))
             await asyncio.sleep(self._wait_s(keep_s))
-            return before == await checkout.read_as_is(lambda at: due_at(at, prefix))
+            return before == await checkout.read_as_is(lambda at: due_at(at, prefix)) and not checkout.health.sections
 
         while True:
             try:

@@ -1,0 +1,191 @@
+"""One poll of a narrow checkout: it takes what its sections say, or else reads `head` in the ordinary way.
+
+Only verified entries for every round move it on. A section never shows that the log has forked or gone back: whatever
+does not simply continue what the checkout shows is left to the ordinary read, and to its rules.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Final
+
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
+from bucketlog.bucket.interface import Fetched, Unknown
+from bucketlog.errors import Corrupt, Diverged, Unavailable
+from bucketlog.local.copy import Confirmation, LocalCopy
+from bucketlog.local.merge import concatenate, select
+from bucketlog.local.thin import Reach, Stretch
+from bucketlog.protocol.features import FEATURES_KEY
+from bucketlog.protocol.frames import NO_WRITES, Frame, attachment_payload, decode_frames
+from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.outlines import AttachmentOutline
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import prefix_end
+from bucketlog.protocol.sections import MARK_BYTES, Attached, InFrame, Lacking, Listed, ThinRound, listed_in
+from bucketlog.replica.narrow_reader import Heard, SectionReader
+from bucketlog.replica.reader import OUT_OF_RANGE
+from bucketlog.replica.replica import Replica
+from bucketlog.tasks import run_each, stop
+
+_MOST_ATTACHED_BYTES: Final = 4 << 20  # the ordinary tail reads a larger commit by pages
+
+
+class _NeedsHead(Exception):
+    """The sections will not do for this poll."""
+
+
+class SectionFollower:
+    def __init__(
+        self,
+        client: BucketClient,
+        local: LocalCopy,
+        replica: Replica,
+        reader: SectionReader,
+        prefixes: Callable[[], Sequence[bytes]],
+    ) -> None:
+        """`prefixes` gives those that are kept or watched. Attachments that reach none of them are not fetched."""
+        self._client, self._local, self._replica = client, local, replica
+        self.reader = reader
+        self._prefixes = prefixes
+        self.is_lost = False  # `head` no longer has its sections, or it should not follow them
+
+    async def poll(self) -> bool:
+        """Like `Replica.read_head`."""
+        replica = self._replica
+        try:
+            with suppress(_NeedsHead):
+                return await self._poll()
+        except Unavailable:
+            return False
+        except Corrupt as error:
+            logger.warning("%s. It will be repaired from the bucket.", error.problem)
+            replica.note_damage()
+            return False
+        return await replica.read_head(whole=False)
+
+    async def _poll(self) -> bool:
+        replica, copy = self._replica, self._replica.copy_to_extend()
+        if copy is None or copy.position.round < max(replica.known.round, self._local.owed.highest().round):
+            raise _NeedsHead
+        heard = await self.reader.read(held := self._local.shown_position())
+        if isinstance(heard, Unknown):
+            self._client.note_failure("read head", heard)
+            return False
+        if isinstance(heard, Lacking) or heard.header.mirror:
+            self.is_lost = heard is not Lacking.HEAD
+            raise _NeedsHead
+        if heard.rounds is None:
+            return await self._cross_gap(held, heard)
+        await self._take(heard, heard.rounds)
+        return True
+
+    async def _cross_gap(self, held: Position, gap: Heard) -> bool:
+        """It goes on reading the sections meanwhile. On a slow link, each filling would otherwise leave a new gap."""
+        aside: list[Heard] = []
+        holding = asyncio.create_task(self._hold_aside(gap.header.position, aside))
+        self._replica.applying += 1
+        try:
+            try:
+                await self._take(gap, await self._rounds_from_log(held, gap.header))
+            except _NeedsHead:
+                self.reader.received_bytes += self._client.env.tuning.layer_log_bytes
+                if not await self._replica.read_head(whole=False):
+                    return False
+            with suppress(_NeedsHead):  # the next poll meets it again
+                for heard in aside:
+                    await self._take(heard, heard.rounds or [])
+        finally:
+            self._replica.applying -= 1
+            await stop(holding)
+        return True
+
+    async def _hold_aside(self, at: Position, aside: list[Heard]) -> None:
+        tuning = self._client.env.tuning
+        while True:
+            await asyncio.sleep(max(tuning.quickest_poll_s, tuning.section_keep_s / 3))
+            if isinstance(heard := await self.reader.read(at), Heard) and heard.rounds is not None:
+                aside.append(heard)
+                at = heard.header.position
+            elif not isinstance(heard, Unknown):
+                return
+
+    async def _rounds_from_log(self, held: Position, header: HeadHeader) -> list[ThinRound]:
+        size = header.position.log_bytes - held.log_bytes
+        if not 0 < size <= min(header.frames_bytes, self._client.env.tuning.layer_log_bytes):
+            raise _NeedsHead
+        frames = await self._frames(header, held.log_bytes, size, header.position.chain)
+        if not frames[0].follows(held):
+            raise _NeedsHead
+        return [ThinRound(it.round, it.chain[:MARK_BYTES], it.previous[:MARK_BYTES], listed_in(it)) for it in frames]
+
+    async def _frames(self, header: HeadHeader, start: int, size: int, last_chain: bytes) -> list[Frame]:
+        """Those bytes of the log, if `head` still has them where it had, or where they were to move."""
+        for offset in (start - origin for origin in dict.fromkeys(header.origins or ()) if origin < start):
+            _, reply = await self._replica.requests.get(None, offset, size)
+            if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
+                self._client.note_failure("read head", reply)
+                raise self._client.unavailable("read head")
+            self.reader.received_bytes += size
+            with suppress(Corrupt):
+                frames = decode_frames(reply.body if isinstance(reply, Fetched) else b"")
+                if frames[-1].chain.startswith(last_chain) and not any(frame.is_reset for frame in frames):
+                    return frames
+        raise _NeedsHead
+
+    async def _take(self, heard: Heard, rounds: list[ThinRound]) -> None:
+        header, sent = heard.header, heard.sent
+        stretch = await self._stretch_of(header, rounds)
+        copy = self._replica.copy_to_extend()
+        if copy is None or header.history_round > copy.position.round or FEATURES_KEY in stretch.changes.keys:
+            raise _NeedsHead
+        confirmation = Confirmation.of(header, "", sent.at, sent.wall)
+        try:
+            if not self._local.append_thin(stretch, header, confirmation, self.reader.places):
+                raise _NeedsHead
+        except Diverged:
+            raise _NeedsHead from None
+        self._replica.note_thin(header, sent)
+
+    async def _stretch_of(self, header: HeadHeader, rounds: list[ThinRound]) -> Stretch:
+        bodies: list[Listed] = []
+        for each in rounds:
+            if isinstance(body := each.body, InFrame):
+                body = listed_in((await self._frames(header, body.start, body.size, each.mark))[-1])
+            bodies += [body] if isinstance(body, Listed) else []
+        attached = [each for body in bodies for each in body.attached]
+        payloads = await self._payloads(attached)
+        unread = (it.outline for it in attached if payloads[it.key] is NO_WRITES and it.outline)
+        changes, reach = concatenate(body.all_changes(payloads) for body in bodies), Reach((self.reader.scopes,))
+        changes = select(changes, list(map(reach.holds, changes.keys)))
+        reach = Reach(reach.followed, tuple(it.keys for it in unread if self._is_followed(it)))
+        first = rounds[0].previous if rounds else header.position.chain[:MARK_BYTES]
+        return Stretch(header.position, b"".join([first, *(each.mark for each in rounds)]), reach, changes)
+
+    def _is_followed(self, outline: AttachmentOutline) -> bool:
+        return any(scope.is_reached_by(outline) for scope in self.reader.scopes)
+
+    async def _payloads(self, attached: list[Attached]) -> dict[str, bytes]:
+        payloads, wanted = dict.fromkeys((each.key for each in attached), NO_WRITES), []
+        ranges = [(prefix, prefix_end(prefix)) for prefix in self._prefixes()] if attached else []
+        for each in attached:
+            if not (outline := each.outline):
+                raise _NeedsHead
+            if outline.changes_settings or any(outline.keys.may_reach(*keys) for keys in ranges):
+                wanted.append((each.key, outline.size))
+        if sum(size for _, size in wanted) > _MOST_ATTACHED_BYTES:
+            raise _NeedsHead
+        decode = partial(attachment_payload, self._replica.store_id)
+
+        async def read(key: str) -> None:
+            payloads[key] = await self._replica.objects.read_of_log(key, decode)
+
+        self._replica.applying += 1
+        try:
+            if wanted:
+                await run_each([key for key, _ in wanted], read)
+        except (Missing, DamagedObject):
+            raise _NeedsHead from None
+        finally:
+            self._replica.applying -= 1
+        return payloads

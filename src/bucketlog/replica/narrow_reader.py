@@ -1,0 +1,134 @@
+"""Sends a narrow checkout's requests for its sections, and says what they show. It changes nothing on disk."""
+
+import math
+from typing import Final, NamedTuple
+
+from msgspec import Struct
+
+from bucketlog.bucket.interface import Fetched, NotModified, Unknown
+from bucketlog.local.thin import Place
+from bucketlog.protocol.channels import Scope
+from bucketlog.protocol.head import HEADER_ROOM, HeadHeader
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.sections import (
+    SECTION_HEADER_ROOM,
+    Gap,
+    Lacking,
+    Moved,
+    Row,
+    SectionHeader,
+    Short,
+    ThinRound,
+    Verified,
+    directory_bytes,
+    joined,
+    read_directory,
+    read_section,
+)
+from bucketlog.replica.reader import OUT_OF_RANGE, HeadRequests, Sent
+from bucketlog.tasks import run_all
+
+_MOST_TRIES: Final = 5  # a section may move, and then outgrow a guess or two
+_DEVIATIONS, _SLACK_BYTES = 1.5, 300
+_WEIGHT: Final = (
+    0.1  # of the last poll in the guess. Growth counts for more, or a peak's first polls would all be short
+)
+_GROWTH_WEIGHT: Final = 0.3
+_AGAIN_FACTOR: Final = 1.5
+
+
+class Heard(NamedTuple):
+    """`head` was there, or later, when the request was sent."""
+
+    header: HeadHeader
+    sent: Sent
+    rounds: list[ThinRound] | None  # all since the position that was asked from; None after a gap
+
+
+class _Cursor(Struct):
+    """What saves requests and bytes for one section. No answer rests on it but a 304's, which `last` stands for."""
+
+    scope: Scope
+    offset: int
+    last: tuple[SectionHeader, str] | None = None  # verified, with its ETag
+    mean_bytes: float = SECTION_HEADER_ROOM
+    variance: float = 0.0
+
+    @property
+    def guess(self) -> int:
+        return int(self.mean_bytes + _DEVIATIONS * math.sqrt(self.variance)) + _SLACK_BYTES
+
+    def note_need(self, size: int) -> None:
+        excess = size - self.mean_bytes
+        self.mean_bytes += excess * (_GROWTH_WEIGHT if size > self.guess else _WEIGHT)
+        self.variance += (min(excess, self.mean_bytes) ** 2 - self.variance) * _WEIGHT
+
+
+async def fetch_directory(requests: HeadRequests, scope_count: int) -> dict[bytes, Row] | Unknown:
+    _, reply = await requests.get(None, HEADER_ROOM, directory_bytes(scope_count + 1))
+    if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
+        return reply
+    return read_directory(reply.body) if isinstance(reply, Fetched) else {}
+
+
+class SectionReader:
+    def __init__(self, requests: HeadRequests, places: list[Place], scope_count: int) -> None:
+        self._requests = requests
+        self._cursors = [_Cursor(*place) for place in places]
+        self._scope_count = scope_count  # of the store
+        self.scopes = tuple(scope for scope, _ in places)
+        self.received_bytes = 0
+
+    @property
+    def places(self) -> list[Place]:
+        return [(each.scope, each.offset) for each in self._cursors]
+
+    async def read(self, held: Position) -> Heard | Lacking | Unknown:
+        """As a rule it takes one request for each section. `held` must have been shown before this call."""
+        results: list[tuple[Verified | Gap, Sent] | Lacking | Unknown] = []
+
+        async def read_one(cursor: _Cursor) -> None:
+            results.append(await self._read(cursor, held))
+
+        await (run_all(map(read_one, self._cursors)) if self._cursors[1:] else read_one(self._cursors[0]))
+        for result in results:
+            if isinstance(result, Lacking | Unknown):
+                return result
+        readings = [result for result in results if isinstance(result, tuple)]
+        first = min((sent for _, sent in readings), key=lambda sent: sent.number)
+        for reading, _ in readings:
+            if isinstance(reading, Gap):
+                return Heard(reading.header.head, first, None)
+        found = joined([reading for reading, _ in readings if isinstance(reading, Verified)])
+        return Heard(found[0], first, found[1]) if found else Lacking.HEAD
+
+    async def _read(self, cursor: _Cursor, held: Position) -> tuple[Verified | Gap, Sent] | Lacking | Unknown:
+        last = cursor.last if cursor.last and cursor.last[0].head.position == held else None
+        length, has_looked_up = cursor.guess, False
+        for _ in range(_MOST_TRIES):
+            sent, reply = await self._requests.get(last and last[1], cursor.offset, length)
+            if isinstance(reply, NotModified) and last:
+                return Verified(last[0], [], 0), sent
+            if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
+                return reply
+            body, etag = (reply.body, reply.etag) if isinstance(reply, Fetched) else (b"", "")
+            self.received_bytes += len(body)
+            match reading := read_section(body, cursor.scope.id, held, last and last[0].channel_bytes):
+                case Verified() | Gap():
+                    if isinstance(reading, Verified):
+                        cursor.note_need(reading.used_bytes)
+                    cursor.last = reading.header, etag
+                    return reading, sent
+                case Short():
+                    length = int(_AGAIN_FACTOR * reading.length)
+                case Moved():
+                    cursor.offset = reading.offset
+                case Lacking.SECTION if not has_looked_up:
+                    if isinstance(rows := await fetch_directory(self._requests, self._scope_count), Unknown):
+                        return rows
+                    if cursor.scope.id not in rows:
+                        return reading
+                    cursor.offset, has_looked_up = rows[cursor.scope.id].offset, True
+                case Lacking():
+                    return reading
+        return Lacking.SECTION

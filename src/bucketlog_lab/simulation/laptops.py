@@ -1,0 +1,26 @@
+"""Members that mostly read what they keep, so that they become narrow."""
+
+import asyncio
+
+from bucketlog_lab.simulation.client import Activity, Client
+
+KEEPS = (("key/",), ("count/", "key/"), ("bulk/1", "count/"), ("bulk/", "doc/", "key/"), ("key/1",))
+
+
+def _kept(client: Client) -> str:
+    return client.rng.choice(client.stage.keeps[client.node.machine.name[0]])
+
+
+async def read_kept(client: Client) -> None:
+    for _ in range(client.rng.randint(1, 4)):
+        prefix = _kept(client)
+        await (client.scan(prefix) if client.rng.random() < 0.7 else client.get(f"{prefix}{client.rng.randrange(3)}"))
+        await asyncio.sleep(client.rng.uniform(0, 0.4))
+
+
+async def watch_kept(client: Client) -> None:
+    await client.watch(_kept(client), client.node.db.position.commit, client.rng.uniform(2, 8))
+
+
+ACTIVITIES: dict[str, Activity] = {"read kept": read_kept, "watch kept": watch_kept}
+WEIGHTS = {"read kept": 20.0, "watch kept": 2.0, "sync": 2.0, "get": 1.0, "scan": 1.0, "slow view": 1.0, "swap": 1.0}
