@@ -1,7 +1,7 @@
 """Creating a store, and joining one. Neither overwrites a record, in the bucket or on disk."""
 
 import asyncio
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -108,7 +108,12 @@ async def fetch_the_rest(
     """Make a checkout on demand a full one at its own commit. A recovery needs one when `head` is lost."""
     require_owner(folder)
     with closing(LocalCopy(folder, client.env)) as local:
-        if local.files.state().keep is not None:
+        if (state := local.files.state()).keep is not None:
+            with suppress(Corrupt):
+                if (shown := local.shown_position().commit) > state.position.commit:
+                    logger.warning(
+                        "This checkout was narrow, so it goes back from commit %d to %d.", shown, state.position.commit
+                    )
             await make_whole(client, local, progress, limit_bytes_per_s)
         if (state := local.files.state()).keep is not None:
             raise Unavailable("Another process moved this checkout on meanwhile", advice="Try again.")

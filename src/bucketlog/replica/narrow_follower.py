@@ -84,7 +84,6 @@ class SectionFollower:
         """It goes on reading the sections meanwhile. On a slow link, each filling would otherwise leave a new gap."""
         aside: list[Heard] = []
         holding = asyncio.create_task(self._hold_aside(gap.header.position, aside))
-        self._replica.applying += 1
         try:
             try:
                 await self._take(gap, await self._rounds_from_log(held, gap.header))
@@ -96,7 +95,6 @@ class SectionFollower:
                 for heard in aside:
                     await self._take(heard, heard.rounds or [])
         finally:
-            self._replica.applying -= 1
             await stop(holding)
         return True
 
@@ -180,12 +178,9 @@ class SectionFollower:
         async def read(key: str) -> None:
             payloads[key] = await self._replica.objects.read_of_log(key, decode)
 
-        self._replica.applying += 1
         try:
             if wanted:
                 await run_each([key for key, _ in wanted], read)
         except (Missing, DamagedObject):
             raise _NeedsHead from None
-        finally:
-            self._replica.applying -= 1
         return payloads

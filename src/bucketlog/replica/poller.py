@@ -350,7 +350,8 @@ class Poller:
             if (thin := self._local.thin_state()) and thin.boot_id == self._env.boot_id():
                 stamp = thin.confirmed_at
         facts = Facts(replica.narrowly_known, header.pace_ms if (header := replica.newest_header) else 0, self.is_awake)
-        facts.is_busy, facts.stamp, facts.idle_gap_s = replica.applying > 0, stamp, self.narrowing.longest_gap_s
+        facts.is_busy = True  # so that polls take turns, and only one fills a gap
+        facts.stamp, facts.idle_gap_s = stamp, self.narrowing.longest_gap_s
         facts.distance_s, facts.latency_s = client.distance_s, client.latency_s
         return facts
 

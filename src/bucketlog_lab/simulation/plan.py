@@ -64,6 +64,8 @@ _TUNINGS: dict[str, Sequence[Any]] = {
     "census_period_s": (5.0, 60.0),
 }
 
+LAPTOPS = "laptops"  # which `only` may name
+
 _SECTION_TUNINGS: dict[str, Sequence[Any]] = {
     "sections_from_bytes_per_s": (0.0, 0.0, 200.0),
     "sections_after_s": (0.0,),
@@ -228,12 +230,11 @@ class Plan:
         tuned = {name: Random(f"{name} {seed}").choice(values) for name, values in _SECTION_TUNINGS.items()}
         more = {} if self.theme in STRICT_THEMES and not only else dict.fromkeys(doing, 1.0)
         plan = self.fixing(activities=self.activities | more, has_channels=True, **tuned)
-        if only or self.theme in STRICT_THEMES:
+        if LAPTOPS not in only if only else self.theme in STRICT_THEMES:
             return plan
         return replace(
             plan,
-            activities={"burst": sum(plan.activities.values()) / 4}
-            | plan.activities,  # only a combiner begins sections
+            activities={"burst": sum(plan.activities.values()) / 4} | plan.activities,  # for a combiner
             processes=[*self.processes, rng.choice((1, 2)), rng.choice((1, 1, 3))],
             distances_s=[*self.distances_s, 0.0, 0.04],
             laptops=2,

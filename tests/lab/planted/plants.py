@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import contextmanager, nullcontext, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
+from itertools import pairwise
 from unittest import mock
 
 from msgspec.structs import astuple, replace
@@ -42,10 +43,12 @@ from bucketlog.leases.observations import Observations
 from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.reprieve import Reprieve
 from bucketlog.leases.side_loop import SideLoop
+from bucketlog.local import on_demand_stage
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_tables import SharedTables
+from bucketlog.local.thin import Reach
 from bucketlog.local.view import Tables
 from bucketlog.maintenance import collection
 from bucketlog.maintenance.ages.rule import Ages
@@ -61,7 +64,9 @@ from bucketlog.protocol.places import Handover, closed_head
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
+from bucketlog.protocol.sections import Gap, Short, ThinRound, Verified
 from bucketlog.protocol.write_state import Stage, WriteState
+from bucketlog.replica import narrow_reader
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.log import Log
@@ -84,7 +89,7 @@ from bucketlog.writer.round_builder import RoundBuilder
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import BucketClient
-from bucketlog_lab.simulation.plan import BOTH_DATES, RELOCATE, STRICT_THEMES
+from bucketlog_lab.simulation.plan import BOTH_DATES, LAPTOPS, RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate
 
 
@@ -999,6 +1004,43 @@ def the_recent_keys_miss_a_hash(bodies_of, frame, channels, most_bytes, changes=
     own = frame.inline_changes()
     fewer = type(own)(*(column[1:] for column in astuple(own)))
     return [*bodies_of(frame, channels, most_bytes)[:-1], bodies_of(frame, channels, most_bytes, fewer)[-1]]
+
+
+# Narrow checkouts
+
+WRONG = ["wrong read", "wrong scan", "wrong watch"]
+NARROW = SECTIONED | {"section_least_bytes": 0, "section_keep_s": 1.5, "narrow_after_s": 0.0, "fault_phase_s": 20}
+
+
+@plant(narrow_reader, "read_section", breaks=WRONG, needs=["put", "put many", LAPTOPS], **NARROW)
+def zeros_are_read_as_empty_entries(read_section, data, id, held, *rest):
+    """The bytes that a guess fell short of."""
+    if not (isinstance(reading := read_section(data, id, held, *rest), Short) and reading.header):
+        return reading
+    at = reading.header.head.position
+    marks = [held.chain[:8], *[at.chain[:8]] * (at.round - held.round)]
+    return Verified(reading.header, [ThinRound(0, mark, before, None) for before, mark in pairwise(marks)], 0)
+
+
+@plant(
+    narrow_reader, "read_section", breaks=WRONG, needs=["put", "put many", "pause", LAPTOPS], fault_gap_s=1, **NARROW
+)
+def a_sections_oldest_entry_need_not_name_the_held_chain(read_section, data, id, held, *rest):
+    if not isinstance(reading := read_section(data, id, held, *rest), Gap):
+        return reading
+    skipped = ThinRound(0, held.chain[:8], held.chain[:8], None)
+    count = reading.header.head.position.round - held.round - len(reading.rounds)
+    return Verified(reading.header, [skipped] * count + reading.rounds, 0)
+
+
+@plant(Reach, "covers", breaks=WRONG, needs=["put", "put many", LAPTOPS], **NARROW)
+def thin_rounds_answer_outside_their_channel(covers, reach, start, end):
+    return True
+
+
+@plant(on_demand_stage, "thin_changes_to", breaks=WRONG, needs=["put", "put many", "snapshot", LAPTOPS], **NARROW)
+def a_move_by_thin_rounds_drops_their_deletions(thin_changes_to, *args):
+    return (changes := thin_changes_to(*args)) and select(changes, [value is not None for value in changes.values])
 
 
 # The loss of `head`

@@ -42,6 +42,7 @@ def test_every_entry_of_every_section_is_right():
     assert [explain(result, "--verbose --channels") for result in results if result.violations] == []
     reached = sum((result.reached for result in results), Counter())
     assert all(reached[f"section: {path}"] for path in ("changes", "attachment", "left in the frame", "lacking"))
+    assert reached["narrow: read"]
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed_and_whatever_ran_before():

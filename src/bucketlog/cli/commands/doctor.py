@@ -1,5 +1,6 @@
 """`doctor`."""
 
+import json
 from contextlib import aclosing
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from bucketlog.bucket.diagnosis import Diagnosis, Severity, not_checked
 from bucketlog.bucket.doctor import diagnose
 from bucketlog.bucket.interface import CREATE
 from bucketlog.bucket.mirror_doctor import diagnose_mirror
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import NOT_RESTORED, Checkout
 from bucketlog.cli import text
@@ -20,6 +22,7 @@ from bucketlog.errors import CannotStart, Error, InvalidInput, NeedsUpgrade, Not
 from bucketlog.jobs.definitions import read_config
 from bucketlog.jobs.runner.readiness import require_function, require_startable
 from bucketlog.local.folder import find_folder, read_membership
+from bucketlog.maintenance.channels import suggested_channel
 from bucketlog.operating_system import SHARED_FILE_SYSTEMS, file_system_of
 from bucketlog.places.residence import describe_copy, require_format
 from bucketlog.places.whereabouts import original_of
@@ -108,6 +111,7 @@ async def _examine_checkout(session: Session) -> list[Diagnosis]:
         async with session.open() as db:
             status = await db.status()
             jobs = await _examine_jobs(checkout_of(db))
+            channels = [] if status.problem else await _examine_traffic(checkout_of(db))
     except Error as error:
         return [Diagnosis("checkout", Severity.ERROR, str(error))]
     if status.problem:
@@ -118,7 +122,22 @@ async def _examine_checkout(session: Session) -> list[Diagnosis]:
         Diagnosis("failover", Severity.WARNING, f"The old place, {url}, may be open.", f"Run `{command}`.")
         for url, command in status.unretired.items()
     ]
-    return [Diagnosis("checkout", Severity.OK, summary), *left_open, *(mirror or ()), *jobs]
+    return [Diagnosis("checkout", Severity.OK, summary), *left_open, *(mirror or ()), *channels, *jobs]
+
+
+async def _examine_traffic(checkout: Checkout) -> list[Diagnosis]:
+    head = await checkout.head()
+    if may_swap_twice(checkout.bucket) or head.mirror:  # no checkout would be narrow
+        return []
+    if not (pattern := await checkout.read(lambda view: suggested_channel(view, head, checkout.env.tuning), None)):
+        return []
+    summary = (
+        "The log is busy, and every laptop downloads all of it. With a channel, each would get only its own share."
+    )
+    advice = (
+        f"Put `[channels.teams]` and `prefixes = [{json.dumps(pattern)}]` in {CONFIG_NAME}, and run `bucketlog apply`."
+    )
+    return [Diagnosis("channels", Severity.OK, summary, advice)]
 
 
 async def _examine_jobs(checkout: Checkout) -> list[Diagnosis]:
