@@ -162,4 +162,5 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The page](the-page.md) | One list of what is wrong, and how a million jobs are counted for each refresh | |
 | [Conditions in the round](conditions-in-the-round.md) | How a patch takes conditions and edits lists, and what that may cost | |
 | [Reverting an author](reverting-an-author.md) | How many commits are undone at once, field by field | |
+| [Following sections](narrow-checkouts.md) | How a laptop follows only its channel, and why its copy never holds a thin round | |
 | [Writing sections](sections.md) | The bytes of a channel's section, when `head` has them, and who downloads them | |

@@ -1,6 +1,7 @@
-"""`bench large-fleet` in virtual time, where requests and waits do not depend on the host. It has no peak or batches.
+"""`bench large-fleet` in virtual time, where requests and waits do not depend on the host. It has no batches.
 
 python -m bucketlog_lab.virtual_fleet [SHARE [SEED]]
+python -m bucketlog_lab.virtual_fleet SHARE SEED teams|channel    # laptops keep their teams' prefixes, behind links
 """
 
 import asyncio
@@ -12,9 +13,11 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from random import Random
+from statistics import fmean
 from typing import Final, NamedTuple
 from unittest import mock
 
+from bucketlog.bucket.traffic import Traffic
 from msgspec.structs import replace
 
 from bucketlog import Error, RunningJob
@@ -22,17 +25,19 @@ from bucketlog.api.database import checkout_of
 from bucketlog.leases import election
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.bench import dataset
-from bucketlog_lab.bench.large_fleet import absent
+from bucketlog_lab.bench.large_fleet import absent, practice, teams
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STARTING_TOGETHER
-from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, FAR, LINKS, OFFICE, THROWAWAY
+from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, LINKS, THROWAWAY
 from bucketlog_lab.simulation import VirtualBucket, run, true_time
-from bucketlog_lab.simulation.bucket import Request
+from bucketlog_lab.simulation.bucket import Downlink, Request
 from bucketlog_lab.simulation.world import Node, World
 
 READS_PER_S: Final = 5500
 _RECORD_READS_PER_S: Final = 700  # that checkouts on demand make in `bench large-fleet`, and not here
 _COMMITS_PER_S: Final = 65  # with those of jobs
 _VALUE_BYTES: Final = 50  # so that the log grows by about 17 kB a second
+_PEAK_FACTOR, _PEAK_S = 5, 15
+_NARROWING_S: Final = 30.0
 _STAND_INS: Final = 4
 _SEEDED_RECORDS: Final = 100_000
 _SETTLING_S: Final = 8.0  # a real fleet does not start all at once
@@ -74,6 +79,18 @@ class _Bucket(VirtualBucket):
         return is_admitted
 
 
+class _Metered(Downlink):
+    """One machine's use of its site's link."""
+
+    def __init__(self, shared: Downlink) -> None:
+        super().__init__(shared.bytes_per_s)
+        self._shared = shared
+
+    async def carry(self, size: int, traffic: Traffic) -> None:
+        self.carried_bytes += size
+        await self._shared.carry(size, traffic)
+
+
 class Spell(NamedTuple):
     """What happened in a stretch of time, at full size."""
 
@@ -83,9 +100,13 @@ class Spell(NamedTuple):
 
 
 class VirtualFleet:
-    """Use it in a `with` block. Laptops keep all that the commits write, and runners are idle."""
+    """Use it in a `with` block. Runners are idle. Unless it `has_teams`, laptops keep all that the commits write."""
 
-    def __init__(self, share: float, seed: int = 0) -> None:
+    def __init__(self, share: float, seed: int = 0, *, has_teams: bool = False, has_channel: bool = False) -> None:
+        self._has_teams, self._has_channel = has_teams, has_channel
+        self._teams: dict[Node, list[int]] = {}
+        self.readers: list[Node] = []  # every other laptop of a fleet with teams, which reads only what it keeps
+        self.commits_per_s: float = _COMMITS_PER_S
         self.bucket = _Bucket(seed, share)
         self.world = World(seed, bucket=self.bucket)
         self.cold_starts_s: list[float] = []
@@ -93,6 +114,7 @@ class VirtualFleet:
         self._share, self._random = share, Random(seed)
         self._line = mock.patch.object(election, "_FEW_IN_LINE", election._FEW_IN_LINE * share)
         self._writers: dict[bool, list[Node]] = {True: [], False: []}  # by whether they are of the sample
+        self._links: dict[str, Downlink] = {}
         self._shown: dict[Node, list[tuple[int, float]]] = {}
         self._saved: list[tuple[float, int]] = []  # when each commit was called, and its number
 
@@ -111,6 +133,8 @@ class VirtualFleet:
         records = {f"seeded/{n:06d}": self._random.randbytes(40).hex() for n in range(_SEEDED_RECORDS)}
         await first.run(first.db.commit(put=records))
         await first.run(first.db.snapshot(full=True))
+        if self._has_channel:
+            await first.run(practice.set_expiry(first.db, self.world.folder, {}, has_channel=True))
         count = replace(absent.full_count(None), counted_at=self.bucket.time())
         await first.run(checkout_of(first.db).update(lambda view: count.replacing(view, "count the fleet")))
         for key in absent.markers(self._share, self.bucket.time()):
@@ -141,8 +165,15 @@ class VirtualFleet:
                 if shown and max(begins, shown[0][1]) <= called_at < ends:
                     at = bisect.bisect_left(shown, (commit, 0.0))
                     shown_at = shown[at][1] if at < len(shown) else true_time()
-                    waits_s.setdefault(node.name.partition("-")[0], []).append(shown_at - called_at)
+                    waits_s.setdefault(self.kind_of(node), []).append(shown_at - called_at)
         return Spell(per_s, refused_per_s / per_s.total(), {site: _p99(each) for site, each in waits_s.items()})
+
+    def kind_of(self, node: Node) -> str:
+        return node.name.partition("-")[0] + " readers" * (node in self.readers)
+
+    def downloads(self) -> dict[Node, int]:
+        """The bytes of bodies, by laptop."""
+        return {node: self.bucket.downlinks[node.machine.name].carried_bytes for node in self._teams}
 
     async def _add(self, site: str, at_full_size: int) -> None:
         size, starts = max(1, round(self._share * at_full_size)), []
@@ -154,20 +185,26 @@ class VirtualFleet:
                 machine.beside(host)
             self.bucket.distances_s[machine.name] = LINKS[site].round_trip_s if site in LINKS else 0.0
             node = machine.new_node()
+            if self._has_teams and site in LINKS:
+                self._teams[node] = teams.laptops_teams(self._random)
+                self.readers += [node] * (number % 2)
+                link = Downlink(LINKS[site].bytes_per_s * self._share)
+                self.bucket.downlinks[machine.name] = _Metered(self._links.setdefault(site, link))
             starts.append(node.spawn(self._start(node, site)))
         await asyncio.gather(*starts)
 
     async def _start(self, node: Node, site: str) -> None:
         """From an empty disk to its first saved commit, as `throwaways` does it."""
         began_at = true_time()
-        await node.join(**({} if site == CLOUD else {"on_demand": True, "keep": ["live/"] * (site in (OFFICE, FAR))}))
+        keep = teams.kept_prefixes(self._teams[node]) if node in self._teams else ["live/"] * (site in LINKS)
+        await node.join(**({} if site == CLOUD else {"on_demand": True, "keep": keep}))
         db = await node.open()
         if site == THROWAWAY:
             for suffix in "", ".absent", ".absent":
                 await db.get(f"seeded/{self._random.randrange(_SEEDED_RECORDS):06d}{suffix}")
             await self._commit(node)
             self.cold_starts_s.append(true_time() - began_at)
-        else:
+        elif node not in self.readers:
             self._writers[True].append(node)
         node.spawn(self._follow(node, self._shown.setdefault(node, [])))
         if site in (CLOUD, THROWAWAY):
@@ -180,12 +217,14 @@ class VirtualFleet:
 
     async def _keep_committing(self) -> None:
         while True:
-            await asyncio.sleep(self._random.expovariate(_COMMITS_PER_S))
+            await asyncio.sleep(self._random.expovariate(self.commits_per_s))
             node = self._random.choice(self._writers[self._random.random() < self._share])
             node.spawn(self._commit(node))
 
     async def _commit(self, node: Node) -> None:
-        keys, called_at = [f"live/{dataset.zipf_rank(self._random)}" for _ in range(3)], true_time()
+        area = teams.draw_area(self._random, self._teams.get(node, [])) if self._has_teams else None
+        prefix = "live/" if area is None else dataset.area_prefix(area)
+        keys, called_at = [f"{prefix}{dataset.zipf_rank(self._random)}" for _ in range(3)], true_time()
         with suppress(Error):
             saved = await node.db.commit(put={key: self._random.randbytes(_VALUE_BYTES).hex() for key in keys})
             self._saved.append((called_at, saved.commit))
@@ -218,5 +257,26 @@ async def _report(share: float, seed: int) -> None:
         print(f"the slowest start took {max(fleet.cold_starts_s):.1f} s", flush=True)
 
 
+async def _report_laptops(share: float, seed: int, has_channel: bool) -> None:
+    with VirtualFleet(share, seed, has_teams=True, has_channel=has_channel) as fleet:
+        await fleet.start()
+        await asyncio.sleep(_NARROWING_S)
+        spells = []
+        for name, seconds, factor in ("calm", 90, 1), ("peak", _PEAK_S, _PEAK_FACTOR), ("after", 20, 1):
+            began_at, before, fleet.commits_per_s = true_time(), fleet.downloads(), factor * _COMMITS_PER_S
+            await asyncio.sleep(seconds)
+            rates: dict[str, list[float]] = {}
+            for node, size in fleet.downloads().items():
+                rates.setdefault(fleet.kind_of(node), []).append((size - before[node]) / seconds / 1000)
+            spells.append((name, began_at, true_time(), rates))
+        await asyncio.sleep(10)
+        for name, begins, ends, rates in spells:
+            per_s, refused_share, p99_s = fleet.spell(begins, ends)
+            print(f"{name}: {per_s.total():.0f} reads a second, {refused_share:.1%} refused")
+            print("   visible p99:", *(f"{kind} {seconds:.2f} s," for kind, seconds in p99_s.items()))
+            print("   kB a second:", *(f"{kind} {fmean(each):.1f}," for kind, each in rates.items()), flush=True)
+
+
 if __name__ == "__main__":
-    run(_report(float(sys.argv[1]) if sys.argv[1:] else 0.02, int(sys.argv[2]) if sys.argv[2:] else 0))
+    size = float(sys.argv[1]) if sys.argv[1:] else 0.02, int(sys.argv[2]) if sys.argv[2:] else 0
+    run(_report_laptops(*size, sys.argv[3] == "channel") if sys.argv[3:] else _report(*size))

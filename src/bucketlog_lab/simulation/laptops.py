@@ -1,8 +1,13 @@
 """Members that mostly read what they keep, so that they become narrow."""
 
 import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from unittest import mock
 
+from bucketlog.writer import section_keeper
 from bucketlog_lab.simulation.client import Activity, Client
+from bucketlog_lab.simulation.loop import running_loop
 
 KEEPS = (("key/",), ("count/", "key/"), ("bulk/1", "count/"), ("bulk/", "doc/", "key/"), ("key/1",))
 
@@ -22,5 +27,33 @@ async def watch_kept(client: Client) -> None:
     await client.watch(_kept(client), client.node.db.position.commit, client.rng.uniform(2, 8))
 
 
-ACTIVITIES: dict[str, Activity] = {"read kept": read_kept, "watch kept": watch_kept}
-WEIGHTS = {"read kept": 20.0, "watch kept": 2.0, "sync": 2.0, "get": 1.0, "scan": 1.0, "slow view": 1.0, "swap": 1.0}
+async def go_offline(client: Client) -> None:
+    """For about as long as a section keeps its entries."""
+    bucket, seconds = client.stage.world.bucket, client.rng.uniform(1, 5)
+    client.stage.note_trouble(client.name, seconds)
+    running_loop().call_outside(seconds, bucket.heal, bucket.inject("missing", client=client.name))
+    await asyncio.sleep(seconds)
+    await read_kept(client)
+
+
+@contextmanager
+def lasting_sections() -> Iterator[None]:
+    """Few runs are busy enough for the product to keep them."""
+    with (
+        mock.patch.object(section_keeper, "is_busy", lambda *_: True),
+        mock.patch.object(section_keeper.SectionKeeper, "_may_begin", lambda *_: True),
+    ):
+        yield
+
+
+ACTIVITIES: dict[str, Activity] = {"read kept": read_kept, "watch kept": watch_kept, "go offline": go_offline}
+WEIGHTS = {
+    "read kept": 20.0,
+    "go offline": 3.0,
+    "watch kept": 2.0,
+    "sync": 2.0,
+    "get": 1.0,
+    "scan": 1.0,
+    "slow view": 1.0,
+    "swap": 1.0,
+}

@@ -148,6 +148,7 @@ class Plan:
     mirror_copies: int = 0  # none if the store has no mirror
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
     has_channels: bool = False
+    has_lasting_sections: bool = False
     laptops: int = 0  # the last members, which mostly read what they keep
     is_like_minio: bool = False
     expiring: tuple[str, ...] = ()  # prefixes
@@ -238,6 +239,7 @@ class Plan:
             processes=[*self.processes, rng.choice((1, 2)), rng.choice((1, 1, 3))],
             distances_s=[*self.distances_s, 0.0, 0.04],
             laptops=2,
+            has_lasting_sections=rng.random() < 0.75,
             is_like_minio=self.is_like_minio and rng.random() < 0.15,  # where none is narrow
         )
 

@@ -8,7 +8,7 @@ import signal
 import traceback
 from collections import Counter
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from hashlib import sha256
 from random import Random
@@ -93,6 +93,7 @@ def simulate(
         without_cycle_collection(),
         _limiting_cpu(),
         mock.patch("bucketlog.maintenance.channels.SLOTS", sections.SLOTS),
+        laptops.lasting_sections() if plan.has_lasting_sections else nullcontext(),
         World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),

@@ -1008,11 +1008,11 @@ def the_recent_keys_miss_a_hash(bodies_of, frame, channels, most_bytes, changes=
 
 # Narrow checkouts
 
-WRONG = ["wrong read", "wrong scan", "wrong watch"]
 NARROW = SECTIONED | {"section_least_bytes": 0, "section_keep_s": 1.5, "narrow_after_s": 0.0, "fault_phase_s": 20}
+NARROW |= {"has_lasting_sections": True, "operations": 100, "breaks": ["wrong read"]}
 
 
-@plant(narrow_reader, "read_section", breaks=WRONG, needs=["put", "put many", LAPTOPS], **NARROW)
+@plant(narrow_reader, "read_section", needs=["put", "put many", LAPTOPS], **NARROW)
 def zeros_are_read_as_empty_entries(read_section, data, id, held, *rest):
     """The bytes that a guess fell short of."""
     if not (isinstance(reading := read_section(data, id, held, *rest), Short) and reading.header):
@@ -1022,9 +1022,7 @@ def zeros_are_read_as_empty_entries(read_section, data, id, held, *rest):
     return Verified(reading.header, [ThinRound(0, mark, before, None) for before, mark in pairwise(marks)], 0)
 
 
-@plant(
-    narrow_reader, "read_section", breaks=WRONG, needs=["put", "put many", "pause", LAPTOPS], fault_gap_s=1, **NARROW
-)
+@plant(narrow_reader, "read_section", needs=["put", "put many", LAPTOPS], **NARROW)
 def a_sections_oldest_entry_need_not_name_the_held_chain(read_section, data, id, held, *rest):
     if not isinstance(reading := read_section(data, id, held, *rest), Gap):
         return reading
@@ -1033,12 +1031,12 @@ def a_sections_oldest_entry_need_not_name_the_held_chain(read_section, data, id,
     return Verified(reading.header, [skipped] * count + reading.rounds, 0)
 
 
-@plant(Reach, "covers", breaks=WRONG, needs=["put", "put many", LAPTOPS], **NARROW)
+@plant(Reach, "covers", needs=["put", "put many", LAPTOPS], **NARROW)
 def thin_rounds_answer_outside_their_channel(covers, reach, start, end):
     return True
 
 
-@plant(on_demand_stage, "thin_changes_to", breaks=WRONG, needs=["put", "put many", "snapshot", LAPTOPS], **NARROW)
+@plant(on_demand_stage, "thin_changes_to", needs=["put", "put many", "snapshot", LAPTOPS], **NARROW)
 def a_move_by_thin_rounds_drops_their_deletions(thin_changes_to, *args):
     return (changes := thin_changes_to(*args)) and select(changes, [value is not None for value in changes.values])
 

@@ -1,14 +1,17 @@
 """How the large fleet's users join, ask and expire."""
 
 import asyncio
+from importlib.util import find_spec
 from inspect import signature
 from pathlib import Path
 from typing import Any
 
 from bucketlog import aio
-from bucketlog_lab.bench.dataset import BUSY_AREA
+from bucketlog_lab.bench.dataset import BUSY_AREA, area_prefix
+from bucketlog_lab.bench.large_fleet.teams import SHARED
 
 EVERY_TEAM = f"{BUSY_AREA}/p"  # a sixteenth of the seeded records, and all that small commits write
+TEAMS_CHANNEL = f'[channels.teams]\nprefixes = ["{EVERY_TEAM}*/", "{area_prefix(SHARED)}"]\n'
 SEEDED_PREFIX = "tests/"
 
 
@@ -32,10 +35,11 @@ async def count_failures(db: aio.Database, prefix: str, since: int) -> tuple[int
     return scan.commit, await asyncio.to_thread(scan.count)
 
 
-async def set_expiry(db: aio.Database, checkout: Path, keep_s: dict[str, int]) -> None:
-    """By prefix. The store is left with no other rule."""
+async def set_expiry(db: aio.Database, checkout: Path, keep_s: dict[str, int], has_channel: bool = False) -> None:
+    """By prefix. The store is left with no other rule or channel."""
     config = checkout / "expiry.toml"
-    config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{seconds}s"\n' for prefix, seconds in keep_s.items()))
+    rules = "".join(f'[prefixes."{prefix}"]\nkeep = "{seconds}s"\n' for prefix, seconds in keep_s.items())
+    config.write_text(rules + TEAMS_CHANNEL * (has_channel and find_spec("bucketlog.replica.narrow") is not None))
     names = signature(db.apply).parameters  # of whichever release is measured
     consents: dict[str, Any] = {name: True for name in names if name.startswith("allow_")}
     await db.apply(config=config, prune=True, **consents)
