@@ -17,11 +17,11 @@ from statistics import fmean
 from typing import Final, NamedTuple
 from unittest import mock
 
-from bucketlog.bucket.traffic import Traffic
 from msgspec.structs import replace
 
 from bucketlog import Error, RunningJob
 from bucketlog.api.database import checkout_of
+from bucketlog.bucket.interface import Traffic
 from bucketlog.leases import election
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.bench import dataset
@@ -36,7 +36,7 @@ READS_PER_S: Final = 5500
 _RECORD_READS_PER_S: Final = 700  # that checkouts on demand make in `bench large-fleet`, and not here
 _COMMITS_PER_S: Final = 65  # with those of jobs
 _VALUE_BYTES: Final = 50  # so that the log grows by about 17 kB a second
-_PEAK_FACTOR, _PEAK_S = 5, 15
+_PEAK_FACTOR, _PEAK_S = 15, 2
 _NARROWING_S: Final = 30.0
 _STAND_INS: Final = 4
 _SEEDED_RECORDS: Final = 100_000
