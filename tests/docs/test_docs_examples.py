@@ -100,8 +100,10 @@ def test_a_page_that_starts_in_a_new_checkout(topic, url):
 
 def test_records_on_demand(url):
     bucketlog.init(url, "other")
+    runners = {"sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
     for language, text in blocks_of("docs/on-demand.md"):
-        {"sh": run_shell, "python": run_python}[language](text.replace(REAL_URL, url))
+        runners[language](text.replace(REAL_URL, url))
+    run_shell("bucketlog apply | grep teams")
 
 
 def test_the_python_reference(url):
