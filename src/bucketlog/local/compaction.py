@@ -200,7 +200,7 @@ class Compactor:
 
         while not (files.consistently(forget) and database.rewrite()):
             raise_if_stopped(files.closed)
-        if state.has_thin:
+        if (state := files.state()).has_thin:
             files.thin.tidy(state)
         else:  # any are those of a copy that was lost
             remove_tree(files.folder / THIN_FOLDER)
