@@ -351,11 +351,20 @@ def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_c
     assert set(outcomes(main)) == {outcome}
 
 
-@pytest.mark.parametrize("holding", ["job", "block"])
-@pytest.mark.parametrize("is_sent", [True, False])
-def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(outcomes, holding, is_sent):
+@pytest.mark.parametrize(
+    ("holding", "is_sent", "later_s", "outcome"),
+    [
+        ("job", True, 0, "saved"),
+        ("job", False, 0, "refused"),
+        ("block", True, 0, "saved"),
+        ("block", False, 4, "saved"),
+        ("block", False, 0, "refused"),  # the dates cannot show that it came after the end
+    ],
+)
+def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(
+    outcomes, holding, is_sent, later_s, outcome
+):
     """A takeover after a block's end is no loss, unless it is of a job, which then runs again."""
-    outcome = "saved" if is_sent or holding == "block" else "refused"
     main = f"""
     import contextvars, time
     from bucketlog.leases import holder, releases
@@ -365,6 +374,7 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(ou
         holder._commit_past_rewinds = commit
         # From another context the same changes are not the holder's, as in a takeover.
         context = None if {is_sent} else contextvars.Context()
+        await asyncio.sleep({later_s})
         decision = await asyncio.create_task(commit(checkout, request, *args), context=context)
         time.sleep(6)  # the TTL
         put()
