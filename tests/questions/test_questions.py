@@ -78,6 +78,13 @@ def test_a_condition_that_may_be_a_slip_is_refused(text):
         parse_condition(text)
 
 
+@pytest.mark.parametrize("text", ["owner is missing", "owner not missing", "owner and team missing"])
+def test_words_before_missing_are_not_taken_for_a_field_that_every_record_lacks(text):
+    with pytest.raises(InvalidInput, match="double quotes"):
+        parse_condition(text)
+    assert parse_condition('"first name" missing') == ("first name", "missing")
+
+
 @virtual
 async def test_a_malformed_question_is_refused_at_the_call(world):
     view = await (await filled(world)).view()

@@ -23,6 +23,10 @@ def parse_condition(text: str) -> Sequence[Any]:
             f"or 'owner missing', not {text!r}."
         )
     field, sign = _as_text(found[1]), found[2] or found[3]
+    if sign == "missing" and field == found[1] and len(field.split()) > 1:  # a slip would hold for every record
+        raise InvalidInput(
+            f"A condition is like 'owner missing', not {text!r}. Put a field's name in double quotes if it has spaces."
+        )
     value = _as_text(found[4]) if sign == "~" else json_or_text(found[4])
     Condition(*(parsed := (field, sign) if sign == "missing" else (field, "==" if sign == "=" else sign, value)))
     return parsed
