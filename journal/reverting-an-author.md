@@ -13,7 +13,7 @@ Where another write changed what a bad one had, it stands, and the key is listed
 |---|---|---|
 | Running it again | Its own commits read like a repair by hand, so a second run finds nothing to write. | A marker for each undone commit, as `revert COMMIT` leaves: 30,000 markers, and none can say "some fields". |
 | Which author | A whole name, user or host | Any part of the name, as `log --author` takes: `runner-7` would undo `runner-70`. |
-| A rewind in the span | It is one more write that stands. | Refusing: a rewind is the first thing that people try. |
+| A rewind in the span | The commits that it undid are passed over, unless it has itself been undone. | Refusing: a rewind is the first thing that people try. Taking it for one more write: that kept the damage which a rewind had brought back ([undo-01](bugs/undo-01-damage-that-a-rewind-brings-back.md)). |
 | Expiry | Its commits stand, and are told by their message. | Undoing them: any runner may do the upkeep, and the revert would bring expired records back. |
 | A key that keeps changing | The piece shrinks, and the key is skipped after five conflicts. | Trying for ever |
 

@@ -1098,6 +1098,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ahead-02](ahead-02-write-after-a-rival-round.md) | a recovery loses a write that follows a rival round | fixed |
 | [ahead-03](ahead-03-date-hides-a-rival.md) | a recovery passes over a rival whose objects have earlier dates | fixed |
 | [ahead-04](ahead-04-unknown-head-during-the-swap.md) | a recovery misses a write on a `head` that comes and goes during its swap | open |
+| [undo-01](undo-01-damage-that-a-rewind-brings-back.md) | `revert --author` leaves damage that a rewind has brought back | fixed |
+| [undo-02](undo-02-later-write-of-the-same-value.md) | `revert --by-field` overwrites a later write of the same value | fixed |
+| [filter-01](filter-01-words-before-missing.md) | `--if 'owner is missing'` holds for every record | fixed |
 | [ahead-05](ahead-05-plan-depends-on-replies.md) | `recover` refuses the plan that it has just shown | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | fixed |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |

@@ -168,6 +168,58 @@ async def test_a_rewind_stands(to_before):
         assert (done.restored, done.deleted, done.skipped) == (not to_before, 1, [])
 
 
+@pytest.mark.parametrize("by_field", [False, True])
+@pytest.mark.parametrize("first", ["a rewind", "two rewinds", "a repair by hand"])
+@virtual
+async def test_damage_that_a_rewind_has_brought_back_is_undone(first, by_field):
+    with World(tuning=ON_REQUEST) as world:
+        it = await Stage().start(world, {"a": 0, "b": 0})
+        early = await it.ann.put("c", 1)
+        await it.bad.commit(put={"a": "BAD", "new": "BAD"}, delete=["b"])
+        last = await it.ann.put("c", 2)
+        if first == "a repair by hand":
+            await it.ann.commit(put={"a": 0, "b": 0}, delete=["new"])
+        else:
+            await it.ann.rewind(early.commit)
+            await it.bad.put("c", "BAD")
+            if first == "two rewinds":
+                await it.ann.rewind(it.before.commit)
+        await it.ann.rewind(last.commit)
+        done = await it.undo(by_field=by_field)
+        assert await values(it.ann) == {"a": 0, "b": 0, "c": 2, "earlier": "sound"}
+        assert (done.undone_commits, done.skipped) == (1, [])
+
+
+@pytest.mark.parametrize("seed", range(12))
+@virtual
+async def test_among_any_rewinds_the_records_become_what_the_others_wrote(seed):
+    with World(tuning=ON_REQUEST) as world:
+        it, random = await Stage().start(world, {"a": 0, "b": 0}), Random(seed)
+        sound = {(await it.ann.sync()).commit: (now := await values(it.ann))}
+        for number in range(12):
+            if (kind := random.choice(["rewind", "bad", "bad", "ann"])) == "rewind":
+                now = sound[to := random.choice(list(sound))]
+                saved = await it.ann.rewind(to)
+            else:
+                await (writer := getattr(it, kind)).sync()
+                saved = await writer.put(key := random.choice("abc"), f"{kind} {number}")
+                now = now | {key: f"ann {number}"} if kind == "ann" else now
+            sound[saved.commit] = now
+        await it.undo()
+        assert await values(it.ann) == now
+
+
+@pytest.mark.parametrize("damage", ["v2", {"version": 2}])
+@virtual
+async def test_by_field_a_later_write_of_the_very_same_value_stands(damage):
+    with World(tuning=ON_REQUEST) as world:
+        it = await Stage().start(world, {"a": "v1" if damage == "v2" else {"version": 1}})
+        await it.bad.put("a", damage)
+        await it.ann.put("a", damage)
+        assert (await it.undo(by_field=True)).skipped == ["a"]
+        assert (await values(it.ann))["a"] == damage
+
+
 @pytest.mark.parametrize("trouble", ["rewind", "erasure", "outage"])
 @virtual
 async def test_it_stops_if_it_is_overtaken_between_its_commits(trouble, monkeypatch):

@@ -1,6 +1,7 @@
 """Undoes a set of commits at once: an author's, or one commit's field by field.
 
-It fixes the set first. Then it follows their keys through the log, and writes each only on the version that it read.
+It fixes the set first. Then it follows their keys through the commits that no rewind has undone, and writes each only
+on the version that it read.
 Its own commits read like anyone's who mended a record by hand, so running it again writes only what is left.
 """
 
@@ -23,8 +24,10 @@ from bucketlog.history.undone_values import UndoneValue
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, MAX_COMMIT_RECORDS, MAX_VALUE_BYTES
 from bucketlog.protocol.expiry import EXPIRING
 from bucketlog.protocol.frames import Decision, Frame, Note
+from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Changes, Entry, Writes
+from bucketlog.writer.verdicts import lineage_ended
 
 _MOST_KEYS_AT_ONCE: Final = 20_000
 _MOST_BYTES_AT_ONCE: Final = 8 << 20
@@ -43,6 +46,7 @@ class RevertMany:
         self._commits: set[int] = set()
         self._authors: set[str] = set()
         self._keys: set[bytes] = set()
+        self._rewound: list[range] = []  # the commits that rewinds have undone
         self._values: dict[bytes, UndoneValue] = {}
         self._round = self._base = 0  # the last round that they have taken in, and the commit before the set
         self._saved: list[Decision] = []
@@ -119,7 +123,12 @@ class RevertMany:
         )
 
     async def _undo(self, dry_run: bool) -> None:
-        head, keys, self._base = await self._archive.refresh(), sorted(self._keys), min(self._commits) - 1
+        head, keys = await self._archive.refresh(), sorted(self._keys)
+        self._rewound = _rewound(head)
+        self._commits = set(filter(self._is_in_effect, self._commits))
+        if not self._commits:
+            return
+        self._base = min(self._commits) - 1
         for key, entry in zip(keys, await self._entries_at(self._base, keys), strict=True):
             value, version = entry or (None, 0)
             self._values[key] = UndoneValue(value, value, version)
@@ -144,6 +153,9 @@ class RevertMany:
             else:
                 self._deleted += (deleted := sum(due.pop(key).wanted is None for key in piece))
                 self._restored, most = self._restored + len(piece) - deleted, min(2 * most, _MOST_KEYS_AT_ONCE)
+
+    def _is_in_effect(self, commit: int) -> bool:
+        return not any(commit in span for span in self._rewound)
 
     def _next_piece(self, due: dict[bytes, UndoneValue], most: int) -> list[bytes]:
         """It drops from `due` those that it finds need no write, or can have none."""
@@ -179,6 +191,8 @@ class RevertMany:
                     if frame.commit > self._base:
                         changed |= await self._take_in(frame, wanted)
             self._round, through = through, archive.head.position.round
+        if _rewound(archive.head) != self._rewound:
+            raise lineage_ended()
         return changed, no_erasure
 
     async def _take_in(self, frame: Frame, wanted: Wanted) -> set[bytes]:
@@ -188,13 +202,7 @@ class RevertMany:
         if not frame.is_reset:
             return self._note(await reading.changes_in(self._checkout, frame, is_read))
         changed = set[bytes]()
-        if reading.lineage_started_by(self._archive.head, frame.commit):  # a rewind stands, as another's write does
-            entries = await self._entries_at(frame.commit, list(self._values))
-            for (key, it), entry in zip(self._values.items(), entries, strict=True):
-                value, version = entry or (None, 0)
-                if (value, version) != (it.value, it.version):
-                    it.note(value, version, is_undone=False, by_field=self._by_field)
-                    changed.add(key)
+        if reading.lineage_started_by(self._archive.head, frame.commit):
             return changed
         async with aclosing(self._archive.imported_by(frame.commit, wanted.start, wanted.end)) as imported:
             async for changes in imported:
@@ -204,7 +212,7 @@ class RevertMany:
     def _note(self, changes: Changes) -> set[bytes]:
         changed = set()
         for key, value, commit in zip(changes.keys, changes.values, changes.versions, strict=True):
-            if commit > self._base and (it := self._values.get(key)):
+            if commit > self._base and (it := self._values.get(key)) and self._is_in_effect(commit):
                 it.note(value, commit, commit in self._commits, self._by_field)
                 changed.add(key)
         return changed
@@ -214,6 +222,15 @@ class RevertMany:
             return await Past(self._archive, commit).entries(keys)
         except TooLarge:
             raise _too_much() from None
+
+
+def _rewound(head: Head) -> list[range]:
+    """A rewind that has itself been undone undoes nothing."""
+    spans: list[range] = []
+    for each in reversed(head.index.lineages):
+        if each.cause == "rewind" and not (spans and each.commit >= spans[-1].start):
+            spans.append(range(each.went_back_to + 1, each.commit + 1))
+    return spans
 
 
 def _too_much() -> InvalidInput:

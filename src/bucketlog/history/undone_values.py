@@ -20,7 +20,8 @@ class UndoneValue(Struct, gc=False):
 
     def note(self, value: Value, version: int, is_undone: bool, by_field: bool) -> None:
         if not is_undone:
-            if by_field and value:  # a deletion stands, even of what was absent
+            # A deletion stands, even of what was absent. So does a write that changed nothing: it may mean any field.
+            if by_field and value and not _is_same(self.value, value):
                 self.wanted, is_built_on = _merged(self.wanted, self.value, value)
             else:
                 is_built_on = not (_is_same(self.wanted, self.value) or _is_same(self.wanted, value))
