@@ -11,7 +11,7 @@ from contextlib import aclosing
 from itertools import islice
 from typing import Final
 
-from bucketlog.checkout import Checkout, Fence, Untouched, note_whether_in_steps
+from bucketlog.checkout import Checkout, Fence, Untouched, lineage_ended, note_whether_in_steps
 from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, OutcomeUnknown, Unfinished
 from bucketlog.history import reading
 from bucketlog.history.archive import Archive, Wanted
@@ -27,7 +27,6 @@ from bucketlog.protocol.frames import Decision, Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Changes, Entry, Writes
-from bucketlog.writer.verdicts import lineage_ended
 
 _MOST_KEYS_AT_ONCE: Final = 20_000
 _MOST_BYTES_AT_ONCE: Final = 8 << 20
