@@ -108,3 +108,14 @@ The tester `dale`, a model, saw these in the confirmation of rounds.
 - If every read of the anchor gets a 503, each round waits it out anew. A put or a read on MinIO then takes 0.63 s against 0.07 before the shared checks, and a write with a timeout of 1 s never learns its outcome. The 503s were injected: this MinIO cuts short a ranged read of a rotted anchor, and answers 503 only to a whole read.
 - A task that waits for a check by another task of its own process, or for the mirror's sake, is not woken when that ends. It may wait the whole 0.3 s. Found by reading.
 - While reads under `lineages/` get 503s, `recover` advises `--without` for `lineages/recoveries/N`, and then for N+1, though neither exists. Seen once, and not traced.
+
+The tester `elm`, a model, saw or suspects these in `retire`, `revert --author` and the filters.
+
+- Each killed `retire` leaves a hidden `.partial` file of stranded values beside its export. `-o` replaces an earlier retirement's export, which cannot be made again, and `-o -` makes a file of that name.
+- `retire` closes any store of the same id at the old place that lacks the failover's lineage. So of two failovers from one backup, the mistaken one would close the real one if that had moved back there. Found by reading.
+- `retire` advises `--force` if a move from the old place has not yet opened its new one, though that move may still finish. Found by reading.
+- `recover --to --force --failover` notes no former home for a place that the store had left and that has gone on since, so nothing warns of that place. Found by reading.
+- `revert --author` says "0 commits", and exits with 0, for a misspelt name or an `--until` before its `--since`.
+- `--sort -x` needs `--sort=-x` if the field's name has one letter.
+- With an index, the warning that nothing matched can give a field's types from records outside the scan's range.
+- A condition decodes its record anew, so 32 `has` conditions on a list of 100,000 numbers took 1.6 s.

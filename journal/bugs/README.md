@@ -1101,6 +1101,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [undo-01](undo-01-damage-that-a-rewind-brings-back.md) | `revert --author` leaves damage that a rewind has brought back | fixed |
 | [undo-02](undo-02-later-write-of-the-same-value.md) | `revert --by-field` overwrites a later write of the same value | fixed |
 | [filter-01](filter-01-words-before-missing.md) | `--if 'owner is missing'` holds for every record | fixed |
+| [retire-01](retire-01-rewind-in-dropped-history.md) | the export lacks a rewind whose history the old place has dropped | fixed |
 | [ahead-05](ahead-05-plan-depends-on-replies.md) | `recover` refuses the plan that it has just shown | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | fixed |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |

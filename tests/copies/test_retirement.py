@@ -249,6 +249,27 @@ async def test_commits_whose_history_was_erased_there_are_exported_by_what_they_
         assert changes(await new.db.retire(HOME)) == [("a", 1), ("doomed", None), ("b", 2)]
 
 
+@pytest.mark.parametrize("by", ["an erasure", "a recovery"])
+@virtual
+async def test_a_rewind_is_exported_and_counted_though_its_history_was_dropped_there(by):
+    with World(tuning=ON_REQUEST) as world:
+        old = await world.start("old", follow=False)
+        first = await old.db.put("a", 1)
+        await old.db.put("a", 2)
+        await recover_to(await world.start("rescuer", follow=False), NEW, **FAILOVER)
+        await old.db.rewind(first.commit)
+        await old.db.put("b", 3)
+        if by == "a recovery":
+            world.bucket.delete("head")
+            await recover_to(old, None)
+        else:
+            await old.db.snapshot()
+            await old.db.gc(keep_history=0)
+        done = await (await start_at(world, "new", NEW, follow=False)).db.retire(HOME)
+        assert (exported(done)[0]["kind"], exported(done)[0]["went_back_to"]) == ("rewind", first.commit)
+        assert changes(done) == [("b", 3)] and 2 <= done.stranded_commits < 10
+
+
 @pytest.mark.parametrize("goes_on", [False, True])
 @virtual
 async def test_an_old_place_that_comes_back_behind_strands_only_what_it_takes_then(goes_on):

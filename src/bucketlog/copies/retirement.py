@@ -121,7 +121,8 @@ class _Retirer:
                     raise Conflict(f"Someone else has just retired {old.bucket.url}, and has exported its commits.")
                 later = await self._shut_out_writers(found, last)
                 stranded = await self._stranded(former, last, later, stream)
-            await self._env.offload(partial(sync, path.resolve().parent))
+            if path.is_file():  # and not a pipe
+                await self._env.offload(partial(sync, path.resolve().parent))
             commit = await self._record_closing(former, found)
         except Error as error:
             if not self._may_be_closed:

@@ -18,6 +18,7 @@ from bucketlog.local.merge import select
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head
+from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, SYSTEM, Changes, show_key
 from bucketlog.resets.scratch_checkout import Records
@@ -51,7 +52,9 @@ class Stranded:
                     if has_round(frame.round, frame.chain):
                         self._after_round, self._after_commit = frame.round, frame.commit
         if dropped := self._dropped:
-            self.commits, self.newest_at = dropped.commit - self._after_commit, dropped.time
+            recoveries = (each for each in self._resets_through(dropped.commit) if each.cause == "recover")
+            skipped = sum(each.commit - 1 - max(each.went_back_to, self._after_commit) for each in recoveries)
+            self.commits, self.newest_at = dropped.commit - self._after_commit - skipped, dropped.time
         async with aclosing(self._frames()) as frames:
             async for frame in frames:
                 if count := frame.verdicts().count(Verdict.COMMITTED):
@@ -69,6 +72,10 @@ class Stranded:
         """Set if the old place no longer keeps the first of them."""
         dropped = DroppedHistory.of(self._last)
         return dropped if dropped and dropped.commit > self._after_commit else None
+
+    def _resets_through(self, commit: int) -> list[Lineage]:
+        """The old place's own rewinds and recoveries, which its index lists after their history is gone."""
+        return [each for each in self._last.index.lineages if self._after_commit < each.commit <= commit]
 
     async def _frames(self) -> AsyncGenerator[Frame, None]:
         after = max(self._after_round, self._last.index.history_round)
@@ -88,6 +95,7 @@ class Stranded:
 
     async def _lines(self) -> AsyncGenerator[Iterator[bytes], None]:
         if dropped := self._dropped:
+            yield (_reset_line(each, {"time": dropped.time}) for each in self._resets_through(dropped.commit))
             async for changes in self._net_changes(dropped.commit):
                 yield _lines_of(changes, {"time": dropped.time, "kind": "dropped"})
         async with aclosing(self._frames()) as frames:
@@ -101,8 +109,7 @@ class Stranded:
                     payloads = await read_attachments(self._client, self._checkout.store_id, [frame])
                     yield _round_lines(frame.changes(payloads), about)
                 elif started := reading.lineage_started_by(self._last, frame.commit):
-                    reset = {"kind": started.cause, "went_back_to": started.went_back_to}
-                    yield iter([json.encode({"commit": frame.commit} | about[frame.commit] | reset) + b"\n"])
+                    yield iter([_reset_line(started, about[frame.commit])])
                 else:
                     archive = Archive(self._old.checkout, self._last, keeps=False)
                     async for changes in archive.imported_by(frame.commit, b"", SYSTEM):
@@ -142,6 +149,11 @@ def _round_lines(changes: Changes, about: dict[int, dict[str, object]]) -> Itera
     for number, fields in about.items():
         lines = [_line(*row, fields) for row in by_commit.get(number, ())]
         yield from lines or [json.encode({"commit": number} | fields) + b"\n"]
+
+
+def _reset_line(started: Lineage, fields: dict[str, object]) -> bytes:
+    reset = {"kind": started.cause, "went_back_to": started.went_back_to}
+    return json.encode({"commit": started.commit} | fields | reset) + b"\n"
 
 
 def _lines_of(changes: Changes, fields: dict[str, object]) -> Iterator[bytes]:
