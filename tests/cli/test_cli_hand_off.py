@@ -27,6 +27,13 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="commands are ha
 # A busy test machine must not pass for a stopped host, except in the tests of one.
 PATIENT = "import bucketlog.handoff.line as line; line.SILENCE_S = 60\n"
 CALLER = [sys.executable, "-c", PATIENT + TELLING_COMMAND[-1]]
+# It hangs up on a silent host as usual, but not on one that is only slow to reach the step at which it stops.
+UNTIL_PAUSED = """
+from bucketlog.handoff.caller import Call
+from bucketlog_lab.machine import is_paused
+hang_up = Call._hang_up
+Call._hang_up = lambda call: is_paused({pid}) and hang_up(call)
+"""
 HOST = """
 import os, pkgutil, signal, sys
 import bucketlog.cli
@@ -142,7 +149,8 @@ def test_output_that_cannot_be_written_ends_it_as_usual(cli, teammate):
 @pytest.mark.parametrize("step", STEPS)
 def test_a_write_lands_once_if_the_host_is_struck(cli, teammate, step, fault):
     host = start_host(cli, STEPS[step], fault)
-    assert run(cli, "-q", "add", "n", "5", "-m", "once", command=TELLING_COMMAND) == ((0, b"5\n", b""), False)
+    command = [*TELLING_COMMAND[:-1], UNTIL_PAUSED.format(pid=host.pid) * (fault == "SIGSTOP") + TELLING_COMMAND[-1]]
+    assert run(cli, "-q", "add", "n", "5", "-m", "once", command=command) == ((0, b"5\n", b""), False)
     until(lambda: is_paused(host.pid) or host.poll() is not None)
     assert run(cli, "-q", "add", "n", "-m", "next") == ((0, b"6\n", b""), False)
     if fault == "SIGSTOP":
