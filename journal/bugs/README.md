@@ -1143,3 +1143,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fir-01](fir-01-late-upload-of-a-live-writer.md) | a writer that stood still through an erasure leaves its late upload | fixed |
 | [fir-02](fir-02-needless-refusals-under-overload.md) | writes that would have been saved are refused as an overload | fixed |
 | [fir-03](fir-03-starved-combiner-counts-no-crowd.md) | a starved combiner takes its crowd for a calm log | fixed |
+| [patience-01](patience-01-shared-fetch-shares-a-timeout.md) | a read that shared a fetch shared its timeout, which could fail a job | fixed |

@@ -19,6 +19,7 @@ from upkeep_helpers import head_of
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
+from bucketlog.local.holding import Miss
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink
@@ -147,3 +148,24 @@ async def test_many_keys_of_a_large_commit_do_not_each_decode_a_page(monkeypatch
         monkeypatch.setattr(RemoteAttachment, "_page", lambda *page: decoded.append(page) or decode(*page))
         assert all(record.exists for record in await runner.db.get_many(values))
         assert 0 < len(decoded) < len(values) / 10
+
+
+@virtual
+async def test_a_read_that_shares_an_older_reads_fetch_does_not_share_its_timeout():
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        node = await on_demand(world, timeout=10)
+        world.bucket.inject("internal", "GET", when=is_fetch)
+        older = node.spawn(checkout_of(node.db)._log.fetcher.fetch(await miss_of(node, b"k/3002")))
+        await asyncio.sleep(8)
+        newer = node.spawn(node.db.get("k/3002"))
+        with pytest.raises(Unavailable):
+            await older
+        world.bucket.heal()
+        assert (await newer).value == (await full.db.get("k/3002")).value is not None
+
+
+async def miss_of(node, key):
+    with pytest.raises(Miss) as missed:
+        checkout_of(node.db).local.view().get(key)
+    return missed.value

@@ -9,7 +9,7 @@ from typing import Final
 
 from bucketlog.bucket.client import Action, BucketClient, garbled
 from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.errors import Corrupt, Error
+from bucketlog.errors import Corrupt, Error, Unavailable
 from bucketlog.local.holding import Miss, Need, Remote, outgrown
 from bucketlog.local.pieces import WHOLE, Span
 from bucketlog.local.table import BLOCK_BYTES
@@ -55,9 +55,10 @@ class RangeReader:
             await self.fetch([miss.source], need := need._replace(size=4 * need.size))
 
     async def _fetch_span(self, source: Remote, span: Span) -> None:
-        """If another read is fetching it, this one shares any error. It gets nothing if that one is cancelled."""
+        """If another read is fetching it, this one shares what that finds, but not the end of its patience."""
         if under_way := self._under_way.get((source, span)):
-            if failure := await asyncio.shield(under_way):
+            left_s = self._client.env.patience(self._client.patience_s)
+            if (failure := await asyncio.shield(under_way)) and not (type(failure) is Unavailable and left_s()):
                 raise copy(failure)
             return
         self._under_way[source, span] = asyncio.get_running_loop().create_future()
