@@ -119,3 +119,13 @@ The tester `elm`, a model, saw or suspects these in `retire`, `revert --author` 
 - `--sort -x` needs `--sort=-x` if the field's name has one letter.
 - With an index, the warning that nothing matched can give a field's types from records outside the scan's range.
 - A condition decodes its record anew, so 32 `has` conditions on a list of 100,000 numbers took 1.6 s.
+The tester `gum`, a model, saw these in sections, waking and copies.
+
+- Three writers, at 10 to 20 commits of about 1 kB a second, made a `head` of 4.6 to 8.4 MB, which each swap uploads. A quarter to a half of their keys were under plain prefixes of a channel with a pattern, so each went to all 64 slots. `apply` does not warn of that.
+- `recover` took 31 and 33 s with a damaged `head` of 4.6 and 5.7 MB, on a loaded machine. It looks for a frame at every byte of the sections too, which is the likely cause. Not profiled.
+- One flipped bit in the sections stops writes and needs `recover`, though the rest of `head` has its own checksums and is whole.
+- If a process that is open in the same checkout moves it on during `recover`, that refuses, and advises `--discard`, though the checkout has every commit. Seen three times, each with a mirror. A second run succeeds.
+- A laptop downloads the log before a base before it knows whether the later layers reach back far enough. If a base was thinned out, that download is wasted.
+- If a proxy's page answers both of a backup's samples of its target, that run takes the server for one that names no encryption, and encrypts nothing again. Found by reading.
+- A proxy's page passes for a spare in `contradiction_of`. At a place that the store had left, a later check still refused the recovery, but with the wrong advice.
+- A channel may have an empty name, or control characters in its name and prefixes.

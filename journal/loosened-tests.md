@@ -178,3 +178,17 @@ Another model, which wrote neither, checked two late changes.
 |---|---|
 | The simulation records a runner's stop at a crash too ([line-02](bugs/line-02-crash-hides-a-stop-from-the-checker.md)) | Not quite, and rightly so, by reading. A runner that was told to stop and then crashes is now excused between the two, as one that returns always was. The span is recorded once, names only that process, and ends at the crash, from which it was already excused. A second start still needs a lapsed or returned lease. |
 | The last of thirty days is a minute early, in the test of fourteen days of history | Yes, to within a minute. It had asked for a commit 8 s older than is promised, and now asks for one 52 s younger. Its assertions are the same. A copy of its loop and reads fails if the history is cut by 2 minutes, an hour or a day, and passes if it is cut by 30 s. |
+
+## Manifests in pieces, waking and sections
+
+The tester `gum`, a model that wrote none of them, checked the tests that these changes touched.
+
+| Change | As strict as before? |
+|---|---|
+| `test_a_crowds_merges_are_outlined_later` allows objects with only stamps | **No.** It looked only at the segments still listed, and any damaged outline passed. Now every such object must hold exactly its stamps. Its second half had become stricter. |
+| The growth of sections in a peak | **No.** After 50 s `head` had only to be twice its calm size, so sections could have shrunk early. Now each must still have all its room. Former places do rightly go after 10 s. |
+| A wide follower's bytes in a peak, with upkeep off | No, and it stays. It now meters only polls, as its name says. Upkeep does download the growth, which [sections](sections.md) lists as a cost, and no test bounds that. |
+| The plant "a gap under a layer" has another workload | Yes. The bug and the rule that it must break are the same, and the former workload still catches it, at seed 10. |
+| The plants `collection_overlooks_layers`, `a_trailer_is_believed_without_the_rounds_before_it` and `a_combiner_that_resigns_drops_unsealed_rounds_too` | Yes, by reading. They follow new names and arguments. |
+| The witness compares a handover with the last `head`, less its sections | Yes, by reading. It compares bytes, in place of decoded fields. |
+| The witness requires `Manifest.objects`, and the format's reader reads pieces and sections | Stricter, by reading. Collection uses that same property, so the witness could not see a table that it left out. That was so of `Manifest.tables` too. |

@@ -288,7 +288,13 @@ def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
         read_section(log.head.encode()[offsets[id] :], id, log.head.position) == Moved(log.rows[id].offset)
         for id in moved
     )
-    after = [busy_round(log, 4).sections_end for _ in range(900)]
+
+    def rooms():
+        return [each.room for each in log.keeper._layouts[log.head.position.chain].sections]
+
+    in_the_peak, after = rooms(), [busy_round(log, 4).sections_end for _ in range(501)]
+    assert all(now >= then for now, then in zip(rooms(), in_the_peak, strict=True))
+    after += [busy_round(log, 4).sections_end for _ in range(399)]
     assert after[500] > 2 * calm[-1] > after[-1]
 
 

@@ -13,10 +13,12 @@ from writer.test_combining import front, s3_world, start_writers, the_combiner, 
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
+from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import decode_outline
+from bucketlog.resets.salvage import rounds_in
 from bucketlog.tuning import Tuning
 from bucketlog.writer import listener, timing
 from bucketlog.writer.vocabulary import InboxMode
@@ -110,6 +112,12 @@ async def test_a_crowd_that_exits_leaves_head_small(monkeypatch):
         assert await total(world) == 360
 
 
+def has_only_stamps(world, key):
+    store_id = front(world).position.store_id
+    frames = rounds_in(store_id, world.bucket.read(key.removesuffix(".outline")))
+    return len(unwrap(Kind.OUTLINE, store_id, world.bucket.read(key))) == 1 + 8 * len(frames)
+
+
 def is_outlined(world, segment):
     with suppress(Corrupt):
         data = world.bucket.read(names.outline_of(segment.key)) or b""
@@ -126,7 +134,7 @@ async def test_a_crowds_merges_are_outlined_later(monkeypatch):
         index = HeadBytes(world.bucket.read(names.HEAD)).whole().index
         uploaded = {key for key in world.bucket.objects if "/segments/" in key} - set(spares_in(world.bucket))
         assert len(index.segments) < len(uploaded) / 2
-        assert not any(is_outlined(world, segment) for segment in index.segments)
+        assert all(has_only_stamps(world, key) for key in world.bucket.objects if key.endswith(".outline"))
         await asyncio.gather(*writing)
         for n in range(40):
             await nodes[0].run(nodes[0].db.put("later", n))
