@@ -29,6 +29,18 @@ Widening is then the ordinary catch-up, with the same short cut.
 - **A watch outside the kept prefixes adds a section,** if a channel has it.
 - **A view that is read outside its channel** is given a second, whole view of its own commit. Changing its tables and layers in place would have raced with other threads.
 
+## A peak
+
+The first version made peaks worse. In `python -m bucketlog_lab.virtual_fleet 0.006 0 channel`, two seconds at 15 times the traffic had 28% of reads refused, against none with no channel. A trace showed three causes.
+
+| Cause | Change |
+|---|---|
+| A section moved each time that it grew by half, so a far laptop chased it through three places, and then found its guess short. | The old place says how much is lacking. In a surge a section moves to four times its need. |
+| When sections grow, every wide follower's poll is cut short, and takes three requests. | A machine beside the bucket asks for it all, since its bytes are free. |
+| A mean and a deviation remembered the peak: polls were 24 kB for half a minute afterwards. | The guess is the fourth largest of the last 32 needs, or the last one. |
+
+With two seeds, and the other changes in place, the larger step took far readers' p99 from 8.9 and 5.1 s to 7.0 and 3.7. It makes `head` 3.1 to 3.4 MB for the next minute, and not 2.3 to 2.5.
+
 ## What failed
 
 Polls overlapped, as small ones do. After a gap on a slow link, three of them then downloaded the same log. Narrow polls now take turns.

@@ -157,6 +157,20 @@ async def test_it_takes_its_machines_news_while_a_neighbour_follows_the_whole_lo
 
 
 @virtual
+async def test_a_peak_costs_few_more_requests_and_is_not_remembered_in_the_size_of_later_polls():
+    async with busy_store() as store:
+        node, random = await store.laptop(), checkout_of(store.full.db).env.random
+        requests = store.bucket.count(client=node.name)
+        for _ in range(4):
+            await store.commit(put={f"teams/{n % 40}/p{n}": random.randbytes(100).hex() for n in range(80)})
+        await asyncio.sleep(2)
+        assert store.bucket.count(client=node.name) - requests <= 12
+        link = store.link(node)
+        await asyncio.sleep(3)
+        assert link.carried_bytes < 6 * 2500
+
+
+@virtual
 async def test_an_idle_laptop_polls_often_enough_to_meet_no_gap():
     async with busy_store(idle_after_s=5) as store:
         node = await store.laptop()

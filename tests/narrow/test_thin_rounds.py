@@ -153,7 +153,7 @@ async def test_it_crosses_a_gap_and_is_still_narrow(away_s, fills_from_log):
 
 
 async def require_whole_feed(store, events, after, prefix):
-    due = []
+    due, events = [], [event for event in events if event.commit < events[-1].commit]
     await store.call(collect(store.full.db.watch(prefix, after, through=events[-1].commit), due))
     assert events == due
 

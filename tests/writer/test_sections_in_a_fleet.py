@@ -132,10 +132,11 @@ async def test_only_a_builder_downloads_the_sections():
 
 @pytest.mark.parametrize("has_mirror", [False, True])
 @virtual
-async def test_a_wide_followers_polls_do_not_download_the_growth_of_sections_in_a_peak(has_mirror):
+async def test_a_far_wide_followers_polls_do_not_download_the_growth_of_sections_in_a_peak(has_mirror):
     with World(tuning=Tuning(section_least_bytes=0, upkeep_check_s=1e6), bucket=VirtualBucket(profile="s3")) as world:
         mirror = (await founder(world))[1] if has_mirror else None
         writers = await crew(world)
+        world.bucket.distances_s["wide"] = 0.04
         wide = await watcher(world, "wide", checks=not has_mirror)
         await write(writers, 15)
         before, link = head_of(world), meter(world, "wide")

@@ -159,6 +159,7 @@ class Short(NamedTuple):
 
 class Moved(NamedTuple):
     offset: int
+    length: int = 0  # as in `Short`, if that is known
 
 
 class Lacking(enum.Enum):
@@ -176,7 +177,7 @@ def read_section(data: bytes, id: bytes, held: Position, held_bytes: int | None 
     (header, start), rounds = found, list[ThinRound]()
     at = header.head.position
     if header.moved_to:
-        return Moved(header.moved_to)
+        return Moved(header.moved_to, 0 if held_bytes is None else start + header.channel_bytes - held_bytes)
     if (at.store_id, at.lineage) != (held.store_id, held.lineage) or at.round < held.round:
         return Lacking.HEAD
     count, end, mark = min(header.rounds, at.round - held.round), start, at.chain[:MARK_BYTES]

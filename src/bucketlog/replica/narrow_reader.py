@@ -1,6 +1,5 @@
 """Sends a narrow checkout's requests for its sections, and says what they show. It changes nothing on disk."""
 
-import math
 from typing import Final, NamedTuple
 
 from msgspec import Struct
@@ -29,11 +28,8 @@ from bucketlog.replica.reader import OUT_OF_RANGE, HeadRequests, Sent
 from bucketlog.tasks import run_all
 
 _MOST_TRIES: Final = 5  # a section may move, and then outgrow a guess or two
-_DEVIATIONS, _SLACK_BYTES = 1.5, 300
-_WEIGHT: Final = (
-    0.1  # of the last poll in the guess. Growth counts for more, or a peak's first polls would all be short
-)
-_GROWTH_WEIGHT: Final = 0.3
+_REMEMBERED_POLLS, _SPIKES = 32, 3  # the guess would have done for all but so many of them,
+_SLACK_BYTES: Final = 400  # with this to spare
 _AGAIN_FACTOR: Final = 1.5
 
 
@@ -51,17 +47,14 @@ class _Cursor(Struct):
     scope: Scope
     offset: int
     last: tuple[SectionHeader, str] | None = None  # verified, with its ETag
-    mean_bytes: float = SECTION_HEADER_ROOM
-    variance: float = 0.0
+    needs: list[int] = []  # of the last polls, in bytes
+    least_bytes: int = 0  # that the next request is known to need
 
     @property
     def guess(self) -> int:
-        return int(self.mean_bytes + _DEVIATIONS * math.sqrt(self.variance)) + _SLACK_BYTES
-
-    def note_need(self, size: int) -> None:
-        excess = size - self.mean_bytes
-        self.mean_bytes += excess * (_GROWTH_WEIGHT if size > self.guess else _WEIGHT)
-        self.variance += (min(excess, self.mean_bytes) ** 2 - self.variance) * _WEIGHT
+        """A peak counts only while it lasts. A mean and a deviation would remember it for a minute."""
+        usual = sorted(needs := self.needs or [SECTION_HEADER_ROOM])[-1 - _SPIKES * len(needs) // _REMEMBERED_POLLS]
+        return max(usual, needs[-1], int(_AGAIN_FACTOR * self.least_bytes)) + _SLACK_BYTES
 
 
 async def fetch_directory(requests: HeadRequests, scope_count: int) -> dict[bytes, Row] | Unknown:
@@ -104,25 +97,25 @@ class SectionReader:
 
     async def _read(self, cursor: _Cursor, held: Position) -> tuple[Verified | Gap, Sent] | Lacking | Unknown:
         last = cursor.last if cursor.last and cursor.last[0].head.position == held else None
-        length, has_looked_up = cursor.guess, False
+        held_bytes, has_looked_up = cursor.last and cursor.last[0].channel_bytes, False
         for _ in range(_MOST_TRIES):
-            sent, reply = await self._requests.get(last and last[1], cursor.offset, length)
+            sent, reply = await self._requests.get(last and last[1], cursor.offset, cursor.guess)
             if isinstance(reply, NotModified) and last:
                 return Verified(last[0], [], 0), sent
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
                 return reply
             body, etag = (reply.body, reply.etag) if isinstance(reply, Fetched) else (b"", "")
             self.received_bytes += len(body)
-            match reading := read_section(body, cursor.scope.id, held, last and last[0].channel_bytes):
+            match reading := read_section(body, cursor.scope.id, held, held_bytes):
                 case Verified() | Gap():
                     if isinstance(reading, Verified):
-                        cursor.note_need(reading.used_bytes)
-                    cursor.last = reading.header, etag
+                        cursor.needs = [*cursor.needs, reading.used_bytes][-_REMEMBERED_POLLS:]
+                    cursor.last, cursor.least_bytes = (reading.header, etag), 0
                     return reading, sent
                 case Short():
-                    length = int(_AGAIN_FACTOR * reading.length)
+                    cursor.least_bytes = reading.length
                 case Moved():
-                    cursor.offset = reading.offset
+                    cursor.offset, cursor.least_bytes = reading
                 case Lacking.SECTION if not has_looked_up:
                     if isinstance(rows := await fetch_directory(self._requests, self._scope_count), Unknown):
                         return rows

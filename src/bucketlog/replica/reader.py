@@ -102,8 +102,12 @@ class HeadRequests:
         return self.is_behind(known) and self._client.env.now() > self._throttled_at + _THROTTLED_S
 
     def bound(self, held: CopyStatus | None) -> int | None:
-        """The most for a poll to ask for. When sections grow, the rounds move up, and an old offset lies among them."""
-        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if held and held.sections_end else None
+        """The most for a poll to ask for. When sections grow, the rounds move up, and an old offset lies among them.
+
+        Beside the bucket their bytes cost less than two more requests would.
+        """
+        is_bounded = held and held.sections_end and self._client.distance_s > self._client.env.tuning.near_s
+        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if is_bounded else None
 
     async def tail(
         self, read: HeadRead, held: CopyStatus | None, etag: str | None, known: Known

@@ -158,12 +158,13 @@ class Mirror:
     async def _get_rounds(
         self, read: HeadRead, etag: str | None, offset: int, held: CopyStatus, timeout_s: float
     ) -> Reply:
-        reply = await self._own.get(etag, offset, timeout_s, self._replica.requests.bound(held))
-        if not is_cut(reply, offset):
+        reply = await self._own.get(etag, offset, timeout_s, bound := self._replica.requests.bound(held))
+        if not (bound and is_cut(reply, offset)):
             return reply
         front = await self._own.get(etag, 0, timeout_s, HEADER_ROOM)
-        moved_to = read.aim_by(front.body) if isinstance(front, Fetched) else None
-        return await self._own.get(etag, moved_to, timeout_s) if moved_to else front
+        if not (isinstance(front, Fetched) and (moved_to := read.aim_by(front.body))):
+            return front
+        return await self._own.get(etag, moved_to, timeout_s, bound + 2 * (front.object_size - moved_to))
 
     async def _take_version(self, found: Finding, label: Label, etag: str, asked: _Asked) -> None:
         trust, is_new = self._trust, is_recent(label, asked.time)
