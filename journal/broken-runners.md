@@ -11,13 +11,16 @@ so it is always next in line. With `retries = 2`, all 81 attempts of 27 jobs wen
 |---|---|---|
 | Where are failures counted? | In the store, by machine, name and queue, as a patch in the completion's own commit. | In the runner, which a throw-away one forgets. By a precondition, which would make completions conflict. By a plain put, which counts 20 failures that end together as one. |
 | How are others' successes known? | A success is noted only while another machine has a failure, and by at most four machines. A sound fleet writes nothing. | A record for every success, which every laptop would download. |
-| What shows that another machine is sound? | A success since, or that it is running such a job or free to, with no failure of its own. | Only a success. With jobs of three minutes, the whole queue has failed before the first one comes. Or any machine that is up: those that are busy with other work would bench the rest on a bad commit. |
+| What shows that another machine is sound? | A success since, or that it is running such a job or free to, with no failure since. | Only a success. With jobs of three minutes, the whole queue has failed before the first one comes. Or any machine that is up: those that are busy with other work would bench the rest on a bad commit. |
 | What bounds a wrong guess? | The sound must be at least as many as the failing, so at most half stand aside. It is worked out afresh from the records, so it ends once the others fail too. | A stored verdict, which somebody must lift. |
 | How long? | A minute, doubling with each failed try, up to ten. | The span of the last three failures, which was built first. Three real failures of slow jobs then cost a sound machine up to ten minutes. |
 
 A bad commit can still bench the first machine to meet it, until the others have failed once. A sound machine with three real failures in a row loses a minute.
 
 **A wrong guess.** The first version let a runner claim while its review waited for a fetch. A fresh runner on demand then failed one more job at each start.
+
+**Another.** At first any failure in the last hour kept a machine from counting as sound. After one failed job on each of two sound machines, a broken one failed 58 of 60 jobs of three minutes.
+Now a failure from before the streak says nothing, as an earlier success does not, and it fails 4.
 
 ## Retries
 

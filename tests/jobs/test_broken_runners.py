@@ -93,6 +93,19 @@ async def test_beside_sound_ones_it_fails_at_most_five_and_is_shown(world, secon
     await until(lambda: "lint0" in [id for _, id, _ in fleet.starts], 10)
 
 
+@virtual
+async def test_an_earlier_failure_on_each_sound_one_does_not_shield_it(world):
+    db, fleet = await director(world), Fleet(world, 180)
+    await fleet.start_all("a", "b")
+    await submit(db, 2, "earlier", args="bad")
+    await ended(db)
+    assert fleet.on("a") and fleet.on("b")
+    await fleet.start_all("broken")
+    await submit(db, 60)
+    await asyncio.sleep(30)
+    assert 3 <= len(fleet.on("broken")) <= 5
+
+
 @pytest.mark.parametrize(("seconds", "count"), [(0, 27), (2, 27), (60, 8)])
 @virtual
 async def test_it_fails_no_job_that_has_a_retry(world, seconds, count):

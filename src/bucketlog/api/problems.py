@@ -78,7 +78,8 @@ def _of_runners(asides: list[Aside], suspects: Iterable[tuple[Work, str]]) -> It
             yield Problem("paused runner", it.machine, f"{it.machine} takes no jobs. {it.reason}", advice)
         else:
             failing[it.job].discard(it.machine)
-            advice = f"See `bucketlog runner pause {quote(it.machine)}`, and `bucketlog job retry --runner`."
+            machine = quote(it.machine)
+            advice = f"See `bucketlog runner pause {machine}`, and `bucketlog job retry --runner {machine}`."
             yield Problem(
                 "failing runner", it.machine, f"{it.machine} leaves {it.job!r} jobs to others. {it.reason}", advice
             )

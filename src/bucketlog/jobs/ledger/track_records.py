@@ -94,7 +94,7 @@ def next_try_at(streak: list[int]) -> int:
 
 
 def began_at(streak: list[int]) -> int:
-    """An earlier success says nothing of the jobs that it is failing now."""
+    """Another's earlier success or failure says nothing of the jobs that it is failing now."""
     return streak[-STREAK:][0]
 
 
