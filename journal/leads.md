@@ -129,3 +129,16 @@ The tester `gum`, a model, saw these in sections, waking and copies.
 - If a proxy's page answers both of a backup's samples of its target, that run takes the server for one that names no encryption, and encrypts nothing again. Found by reading.
 - A proxy's page passes for a spare in `contradiction_of`. At a place that the store had left, a later check still refused the recovery, but with the wrong advice.
 - A channel may have an empty name, or control characters in its name and prefixes.
+
+The tester `hazel`, a model, saw these in runners, hooks and the page.
+
+- While every sound machine is busy with jobs of another name, nothing stands aside: a broken one failed 60 of 60 jobs that had no retries. That is the price of not benching on a bad commit.
+- Failures under a long bad commit double the wait as tries do. Once it was mended, two of four sound machines stood aside for 114 s, and were listed as failing. It could be ten minutes.
+- A machine that stands aside does so even when no other is up, so `work --until-idle` there exits with 0 and leaves the jobs pending. Their `reason` then names no such machine.
+- A retry waited 94 s behind the idle slots of 20 dead machines, in virtual time.
+- `--idle-timeout` counts time in which reads work and every write fails.
+- A group whose jobs hold over 128 MiB cannot be superseded, and the error advises `import`.
+- `apply` accepts an `on_failure` that its file does not define, with no warning. The hook then stays pending.
+- A loss that `job retry` meets before any runner has stored it gets its hook, but by reading `job watch` gives no line for it, and the simulation would not miss that hook.
+- On the page, a misspelt field in a filter or a sort is warned of only on the command's standard error.
+- A page on demand that is first opened while the bucket hangs says "Still reading" for some seconds, with no banner.

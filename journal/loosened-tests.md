@@ -192,3 +192,15 @@ The tester `gum`, a model that wrote none of them, checked the tests that these 
 | The plants `collection_overlooks_layers`, `a_trailer_is_believed_without_the_rounds_before_it` and `a_combiner_that_resigns_drops_unsealed_rounds_too` | Yes, by reading. They follow new names and arguments. |
 | The witness compares a handover with the last `head`, less its sections | Yes, by reading. It compares bytes, in place of decoded fields. |
 | The witness requires `Manifest.objects`, and the format's reader reads pieces and sections | Stricter, by reading. Collection uses that same property, so the witness could not see a table that it left out. That was so of `Manifest.tables` too. |
+
+The tester `hazel`, a model that wrote none of them, checked the changes that came with broken runners, hooks, the page, `retire` and conditions. It read each changed test. None was loosened.
+
+| Change | As strict as before? |
+|---|---|
+| A bad duration is `'5 minutes'`, `status` says "Expiry is late", `taking_back` has moved, and the dictionary has a new first line | Yes. Each asserts the same of the new spelling. |
+| `jobs.wait_many` gets `timeout=0` among the wrong parameters | Yes, and no other method is touched. But its wrong timeouts never got past a bad `id_prefix`, which now fits. |
+| Forced recoveries say `rehearsal` or `failover`, in the tests and six cases | Yes. Only the flag is new. |
+| The pin of the last verdicts | Yes. The count is pinned by a new entry. |
+| Random questions and the simulation's patches draw the new terms too | The old ones are drawn less often, and some patches are now refused. `sums_and_patches_start_from_the_round_before` is still caught by 12 of 12 seeds. |
+| The witness strips a job's name from its commit's message | Yes. The rest is compared as before. The simulation does not check the name. |
+| The simulation sets a hook, which writes lost builds off | It had hidden a plant, and now only seeds with failing jobs set it. Of seeds 0 to 29, 14 catch `a_lost_job_goes_on_after_others_have_acted_on_its_loss`, 9 `a_cancel_leaves_the_fence_open` and 16 `a_loss_is_not_announced`. |
