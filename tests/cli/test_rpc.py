@@ -557,3 +557,14 @@ async def test_conditions_edits_of_lists_and_sorts():
         assert "commit" in await client.call("patch", **claim) and await client.call("patch", **claim) == "Conflict"
         assert [record["key"] for record in await client.call("scan", sort=["-n"])] == ["b", "a"]
         assert [record["key"] for record in await client.call("scan", where=[["labels", "has", "bug"]])] == ["a"]
+
+
+@with_a_client
+async def test_a_scan_gives_each_record_as_a_get_does_or_refuses_them_all(client, node, other):
+    odd = ['"', "\\", "\n", "%d", "\x7f\u2028é", "\ufeff"]
+    await node.db.commit(put={f"{text}/{n}": {text: [n / 7, 2**70, None]} for text in odd for n in range(9)})
+    found = await client.call("scan", reverse=True)
+    assert len(found) == 54 and found == await client.call("get_many", keys=[it["key"] for it in found])
+    await node.db.commit(put={f"large/{n}": "x" * (MOST_BYTES // 4 - 10) for n in range(4)})
+    assert len(await client.call("scan", prefix="large/", limit=3)) == 3
+    assert await client.call("scan", prefix="large/") == "InvalidInput"

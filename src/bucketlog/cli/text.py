@@ -59,6 +59,23 @@ def need_no_escapes(keys: list[bytes]) -> bool:
     return not joined.translate(None, _PLAIN_BYTES) and BOM_UTF8 not in joined and len(safe_json(joined)) == len(joined)
 
 
+def json_records(
+    commit: int,
+    lineage: str,
+    batch: tuple[list[bytes], list[bytes], list[int]],
+    end: bytes = b"\n",
+    only_keys: bool = False,
+) -> bytes:
+    """With `end` after each. Values are stored as JSON, so they are copied and never decoded."""
+    keys, values, versions = batch
+    if not need_no_escapes(keys):
+        keys = [to_json(key.decode())[1:-1] for key in keys]
+    record = b'{"key":"%b",' + (b"" if only_keys else b'"value":%b,') + b'"version":%d,'
+    record += b'"commit":%d,"lineage":"%b"}%b' % (commit, lineage.encode(), end)
+    rows = zip(keys, versions, strict=True) if only_keys else zip(keys, values, versions, strict=True)
+    return b"".join(map(record.__mod__, rows))
+
+
 def show_key(key: str) -> str:
     """The key as it is, or as a JSON string if it has control characters or could be taken for one.
 

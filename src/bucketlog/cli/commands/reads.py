@@ -6,7 +6,6 @@ from collections.abc import Callable
 from functools import partial
 
 from bucketlog.api.results import Group
-from bucketlog.api.scans import Scan
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.options import AT, FIELDS, KEY, OFFLINE, PREFIX, WHERE, Option, field_names, takes, whole_number
@@ -125,7 +124,9 @@ async def scan(session: Session) -> None:
                 console.note(f"at {session.place(found.commit)}")
             return
         render: Callable[[Columns], bytes] = (
-            partial(_json_lines, found, args.keys) if console.is_json else partial(_plain_lines, args.keys)
+            partial(text.json_records, found.commit, found.lineage, only_keys=args.keys)
+            if console.is_json
+            else partial(_plain_lines, args.keys)
         )
         count = 0
         async for batch in found._raw_batches_aside():
@@ -162,14 +163,3 @@ def _plain_lines(only_keys: bool, batch: Columns) -> bytes:
     if not text.need_no_escapes(keys):
         keys = [text.show_key(key.decode()).encode() for key in keys]
     return b"\n".join([*(keys if only_keys else map(b"\t".join, zip(keys, values, strict=True))), b""])
-
-
-def _json_lines(found: Scan, only_keys: bool, batch: Columns) -> bytes:
-    """Values are stored as JSON, so they are copied and never decoded."""
-    keys, values, versions = batch
-    if not text.need_no_escapes(keys):
-        keys = [text.to_json(key.decode())[1:-1] for key in keys]
-    line = b'{"key":"%b",' + (b"" if only_keys else b'"value":%b,') + b'"version":%d,'
-    line += b'"commit":%d,"lineage":"%b"}\n' % (found.commit, found.lineage.encode())
-    rows = zip(keys, versions, strict=True) if only_keys else zip(keys, values, versions, strict=True)
-    return b"".join(map(line.__mod__, rows))

@@ -11,8 +11,9 @@ from typing import Any, Final, Literal
 import msgspec
 from msgspec import UNSET, Raw, Struct, UnsetType
 
+from bucketlog.api.scans import Scan
 from bucketlog.cli.console import error_document
-from bucketlog.cli.text import to_json
+from bucketlog.cli.text import json_records, safe_json, to_json
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.protocol.documents import is_number, parse_json
@@ -146,8 +147,7 @@ async def bounded_list(items: AsyncIterable[object] | list[Any]) -> list[Raw]:
     async def add(item: object) -> None:
         nonlocal size
         encoded.append(Raw(data := to_json(item)))
-        if (size := size + len(data) + 1) > MOST_BYTES:
-            raise InvalidInput(f"The answer is over {MOST_BYTES >> 20} MiB. Ask for less at a time, as with `limit`.")
+        _require_room(size := size + len(data) + 1)
         if len(encoded) % _ITEMS_BETWEEN_PAUSES == 0:
             await asyncio.sleep(0)
 
@@ -158,3 +158,19 @@ async def bounded_list(items: AsyncIterable[object] | list[Any]) -> list[Raw]:
         async for item in items:
             await add(item)
     return encoded
+
+
+async def bounded_records(scan: Scan) -> list[Raw]:
+    """As `bounded_list`, but each item has a whole batch of records, with commas between."""
+    encoded, size = list[Raw](), 0
+    async for batch in scan._raw_batches_aside():
+        data = safe_json(json_records(scan.commit, scan.lineage, batch, b","))
+        _require_room(size := size + len(data))
+        encoded.append(Raw(data[:-1]))
+        await asyncio.sleep(0)
+    return encoded
+
+
+def _require_room(size: int) -> None:
+    if size > MOST_BYTES:
+        raise InvalidInput(f"The answer is over {MOST_BYTES >> 20} MiB. Ask for less at a time, as with `limit`.")

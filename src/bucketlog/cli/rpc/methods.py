@@ -16,7 +16,7 @@ from bucketlog.api.results import Position
 from bucketlog.api.runners import AsyncRunners
 from bucketlog.cli.options import commit_or_moment, dated, moment, span
 from bucketlog.cli.rpc.leases import ClientLeases
-from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list
+from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list, bounded_records
 from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.jobs.model import MAX_WAIT_S, require_number
 
@@ -190,7 +190,7 @@ async def _scan(
         groups = await scan._group_by_aside(_names(group_by), _names(sum))
         result = await bounded_list(groups) if group_by else groups[0]
     else:
-        result = await bounded_list(scan)
+        result = await bounded_records(scan)
     if result != [] and not scan.warnings:
         return result
     return Noted(result, {"commit": scan.commit, "lineage": scan.lineage, "warnings": scan.warnings})
