@@ -2,6 +2,8 @@
 
 import csv
 import io
+import json
+import threading
 from decimal import Decimal
 from itertools import cycle
 from random import Random
@@ -14,8 +16,9 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 from bucketlog import Corrupt, InvalidInput
-from bucketlog.questions import arrow
-from bucketlog.transfer import table_exports
+from bucketlog.questions import arrow, tabular
+from bucketlog.questions.search import Listed
+from bucketlog.transfer import exported_csv, table_exports
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -184,3 +187,50 @@ async def test_a_folder_of_parquet_files_can_be_read_though_the_first_has_no_tex
     for prefix in first, "some":
         await db.export(tmp_path / f"{prefix}.parquet", prefix, fields=["error"])
     assert pyarrow.parquet.read_table(tmp_path)["error"].to_pylist()[-1] == "late"
+
+
+SPELLINGS = {
+    "short": ["0", "-7", "9007199254740991"],
+    "long": ["9007199254740993", "-9223372036854775808", "9223372036854775808", "1" + "0" * 30, "-0"],
+    "floats": ["0.1", "-0.0", "15.0", "0.00001", "0.30000000000000004", "1000000000000000.0", "123456.789"],
+    "exponents": ["1e16", "1e-7", "1.5e300", "5e-324", "1e-07", "1.5e1", "1E+2", "1e-400"],
+    "rounded": ["0.10000000000000000001", "1.50", "0.3000000000000000444", "9007199254740993.0", "0.0000001"],
+    "texts": [json.dumps(it, ensure_ascii=False) for it in [*ODD_TEXTS[:-1], "", "é", 'a"b', "2026-01-01", "1e5,"]],
+    "plain texts": ['"a"', '"é1"', '"7"', '"a,b"'],
+    "others": ["true", "false", "null"],
+    "nested": ["[]", "[0.5,1]", '{"a":1e16}', "[1e-7]", '{"a":[1.10]}', '"\\u00e9"'],
+}
+
+
+def tables_of(batches):
+    """As CSV, and as Arrow's types and cells, in which a zero keeps its sign."""
+    table_exports.write_csv(Listed(batches), file := io.BytesIO(), threading.Event())
+    try:
+        table = arrow.arrow_reader(Listed(batches)).read_all()
+    except InvalidInput as refusal:
+        return file.getvalue(), str(refusal)
+    return file.getvalue(), table.schema, repr(table.to_pylist())
+
+
+def test_floats_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(monkeypatch):
+    random, with_floats, quick = Random(1), tabular._with_floats, []
+    monkeypatch.setattr(tabular, "_with_floats", lambda array: quick.append(with_floats(array)) or quick[-1])
+    for _ in range(500):
+        pools = {
+            name: [it for kind in random.sample([*SPELLINGS], random.choice([1, 1, 2])) for it in SPELLINGS[kind]]
+            for name in random.sample("abc", random.randint(1, 3))
+        }
+
+        def value(pools=pools):
+            if random.random() < 0.03:
+                return random.choice(random.choice([*pools.values()]))
+            fields = [f'"{name}":{random.choice(pool)}' for name, pool in pools.items() if random.random() < 0.9]
+            return "{" + ",".join(fields) + "}"
+
+        batches = [([b"k"] * size, [value().encode() for _ in range(size)], []) for size in (1, 3, 0, 2)]
+        found = tables_of(batches)
+        with monkeypatch.context() as careful:
+            careful.setattr(tabular, "_with_floats", lambda array: None)
+            careful.setattr(table_exports, "cells_of", lambda column: list(map(exported_csv.cell_of, column)))
+            assert tables_of(batches) == found, batches
+    assert 0.2 < sum(map(bool, quick)) / len(quick) < 0.8

@@ -1,16 +1,23 @@
 """Records as rows: a column for the key, and one for each field. CSV, Arrow and Parquet all have this shape."""
 
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from functools import partial
-from itertools import chain
 from typing import Any, Final, Literal, NamedTuple
 
-from msgspec import UNSET
+from msgspec import UNSET, json
 
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
-from bucketlog.protocol.fields import ABSENT, decode_decimally, field_of_each, read_columns, type_names
+from bucketlog.protocol.fields import (
+    ABSENT,
+    TYPE_NAMES,
+    decode_decimally,
+    encode_decimally,
+    field_of_each,
+    read_columns,
+)
 from bucketlog.protocol.numbers import fits_a_float
 from bucketlog.questions.search import Source
 
@@ -27,6 +34,7 @@ ColumnType = Literal["null", "text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
 
 _MOST_COLUMNS: Final = 2000
+_EXPONENT: Final = re.compile(rb"e-?[0-9]+[,\]}]")
 _SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
     "text": {"text"},
@@ -67,35 +75,45 @@ class Shape(NamedTuple):
 
     def columns(self, values: list[bytes]) -> list[list[Any]]:
         """Those after the key's, with `UNSET` where a record lacks the field."""
-        found = _by_field(self.chosen, values)
+        found = _by_field(self.chosen, values, may_have_floats="decimal" not in self.types)
         return [found.get(field) or [UNSET] * len(values) for field in self.fields]
 
 
-def _by_field(chosen: Sequence[str] | None, values: list[bytes]) -> dict[_Field, list[Any]]:
+def _by_field(chosen: Sequence[str] | None, values: list[bytes], may_have_floats: bool) -> dict[_Field, list[Any]]:
     if chosen is not None:
         return dict(zip(chosen, read_columns(chosen, values), strict=True))
-    documents = decode_decimally(b"[%b]" % b",".join(values))
-    objects = [each for each in documents if type(each) is dict]
-    _require_few(len(names := dict.fromkeys(chain.from_iterable(objects))))
+    array = b"[%b]" % b",".join(values)
+    documents = (may_have_floats and _with_floats(array)) or decode_decimally(array)
+    objects, names = [each for each in documents if type(each) is dict], dict[str, Any]()
+    for each in objects:
+        names |= each
+    _require_few(len(names))
     found: dict[_Field, list[Any]] = {name: field_of_each(documents, name) for name in names}
     if len(objects) < len(documents):
         found[None] = [UNSET if type(each) is dict else each for each in documents]
     return found
 
 
+def _with_floats(array: bytes) -> list[Any] | None:
+    """Floats cost far less than decimals. None unless each is written just as its decimal would be."""
+    documents: list[Any] = json.decode(array)
+    return documents if encode_decimally(documents) == array and not _EXPONENT.search(array) else None
+
+
 def _kinds_by_field(chosen: Sequence[str] | None, batch: Columns) -> dict[_Field, set[str]]:
-    return {field: _kinds(column) for field, column in _by_field(chosen, batch[1]).items()}
+    return {field: _kinds(column) for field, column in _by_field(chosen, batch[1], may_have_floats=True).items()}
 
 
 def _kinds(column: list[Any]) -> set[str]:
-    if "a number" not in (kinds := type_names(column)):
-        return kinds
-    if integers := [each for each in column if type(each) is int]:
+    types = set(map(type, column))
+    kinds = {_FRACTION if each is float else TYPE_NAMES[each] for each in types - {int, Decimal}}
+    if int in types:
+        integers = column if len(types) == 1 else [each for each in column if type(each) is int]
         bits = max(max(integers), ~min(integers)).bit_length()
         kinds.add(_SHORT if bits <= 53 else _LONG if bits <= 63 else _HUGE)
-    if len(integers) < len(column) and (fractions := [each for each in column if type(each) is Decimal]):
-        kinds.add(_FRACTION if all(map(fits_a_float, fractions)) else _HUGE)
-    return kinds - {"a number"}
+    if Decimal in types:
+        kinds.add(_FRACTION if all(fits_a_float(each) for each in column if type(each) is Decimal) else _HUGE)
+    return kinds
 
 
 def _digits_by_name(shape: Shape, batch: Columns) -> dict[str, Digits]:

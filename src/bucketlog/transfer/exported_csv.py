@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from itertools import chain
 from typing import Any, Final
 
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Raw, Struct, UnsetType
 
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_key, parse_json, require_value_limits
@@ -21,6 +21,7 @@ from bucketlog.transfer.json_lines import Pairs
 from bucketlog.transfer.source import BadLine, Chunk, text_of, unmark_returns
 from bucketlog.transfer.text_marks import is_list_or_object, mark_text, unmark_text
 
+_NOTHING: Final = Raw(b"")
 _QUOTED: Final = r'"(?:[^"]++|"")*+"'
 _BARE: Final = r"-?[0-9][-+.0-9eE]*+|true|false|null"
 _HEADER: Final = re.compile(rf"_*key((?:,{_QUOTED})*+(?:,_*value)?(?:,{_QUOTED})*+)(?:\r*\n)++")
@@ -39,6 +40,14 @@ def cell_of(value: Any) -> str:
         return ""
     text = encode_decimally(value).decode()
     return _quoted(text) if text[0] in "[{" else text
+
+
+def cells_of(column: list[Any]) -> list[str]:
+    """`cell_of` each, with no call for a number or for text that needs only its quotes."""
+    if (types := set(map(type, column))) and types.isdisjoint((str, list, dict)):
+        column = [_NOTHING if each is UNSET else each for each in column] if UnsetType in types else column
+        return encode_decimally(column)[1:-1].decode().split(",")
+    return [f'"{it}"' if type(it) is str and it[:1].isalnum() and '"' not in it else cell_of(it) for it in column]
 
 
 def _json_of(cell: str) -> bytes:

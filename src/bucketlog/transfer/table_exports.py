@@ -11,7 +11,7 @@ from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
 from bucketlog.questions.search import Source
 from bucketlog.questions.tabular import Shape
-from bucketlog.transfer.exported_csv import cell_of
+from bucketlog.transfer.exported_csv import cell_of, cells_of
 from bucketlog.transfer.streams import write_until_stopped
 
 _ROW_GROUP_BYTES: Final = 32 << 20
@@ -32,7 +32,7 @@ def write_csv(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
 
 def _csv_lines(shape: Shape, batch: Columns) -> tuple[int, bytes]:
     columns = [list(map(bytes.decode, batch[0])), *shape.columns(batch[1])]
-    rows = zip(*(map(cell_of, column) for column in columns), strict=True)
+    rows = zip(*map(cells_of, columns), strict=True)
     return len(batch[0]), "\n".join([*map(",".join, rows), ""]).encode()
 
 
