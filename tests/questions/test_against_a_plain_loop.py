@@ -11,7 +11,7 @@ from upkeep_helpers import ON_REQUEST, bulk_import
 
 import bucketlog
 from bucketlog.environment import Environment
-from bucketlog.questions import parallel, passes
+from bucketlog.questions import counts, parallel, passes
 from bucketlog.questions.indexes.lookup import Lookup
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -29,6 +29,7 @@ indexes.lists = {prefix = "a/3", fields = ["any", "é"]}
 def check(reader, rows, random):
     question = random_question(random)
     assert spelling(rows_of(reader.scan(**question))) == spelling(answer(rows, **question)), question
+    assert reader.scan(**question).count() == len(answer(rows, **question)), question
     question["fields"], by = None, random.sample(plain_loop.FIELDS, random.randrange(3))
     groups = reader.scan(**question).group_by(*by, sum=(summed := random.choice(["n", "any", "."])))
     found = [(spelling(exact(list(it.group.values()))), (it.count, exact_sum(it.sum[summed]))) for it in groups]
@@ -88,6 +89,31 @@ async def test_with_and_without_indexes(seed, monkeypatch):
     monkeypatch.setattr(Lookup, "_read", lambda *args: by_index.append(1) or read(*args))
     shapes = await ask_as_it_changes(seed, TUNING, steps=25, questions=8)
     assert any(all(shape) for shape in shapes) and 50 < len(by_index) < 350
+
+
+@pytest.mark.parametrize("seed", range(3))
+@virtual
+async def test_counts_of_ranges_by_their_parts(seed, monkeypatch):
+    random, states, by_parts, count_in = Random(seed), {}, [], counts._count_in
+    monkeypatch.setattr(counts, "_RECORDS_FOR_A_CHANGE", 1)
+    monkeypatch.setattr(counts, "_count_in", lambda *args: by_parts.append(1) or count_in(*args))
+    with World(tuning=TUNING) as world:
+        db, laptop = (await world.start("writer")).db, world.machine("laptop").new_node()
+        await bulk_import(db, {random_key(random): random_value(random) for _ in range(300)})
+        await laptop.run(laptop.join(on_demand=True, keep=["a/3"]))
+        await laptop.run(laptop.open(max_staleness=0))
+        for _ in range(20):
+            await change(db, random, list(states) or [1])
+            async with db.lease("a system record", ttl=6):
+                scan = await db.scan()
+            rows = states[scan.commit] = rows_of(scan)
+            for _ in range(4):
+                start, end = sorted([random_key(random), random_key(random)])
+                keys = random.choice([{}, {"prefix": start[:3]}, {"start": start}, {"start": start, "end": end}])
+                at, expected = random.choice(list(states)), len(answer(rows, **keys))
+                assert await db.scan(**keys).count() == (await laptop.db.scan(**keys)).count() == expected, keys
+                assert await db.scan(at=at, **keys).count() == len(answer(states[at], **keys)), keys
+    assert len(by_parts) > 200
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -16,6 +16,7 @@ from bucketlog.local.holding import Miss, lost_piece
 from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.conditions import Condition, require_conditions
 from bucketlog.protocol.fields import ABSENT, encode_decimally, read_columns, require_fields
+from bucketlog.questions.counts import count_by_parts
 from bucketlog.questions.filters import Filter
 from bucketlog.questions.indexes.definitions import indexes_in
 from bucketlog.questions.passes import Step, pass_over
@@ -23,6 +24,7 @@ from bucketlog.questions.slices import KeyRange
 from bucketlog.questions.sorting import Order, Sorter
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _SCANNED: Final = "the records scanned"
 _MOST_RECORDS_WITHOUT_A_FIELD: Final = 500
@@ -63,6 +65,10 @@ class Source:
     def batches(self) -> Iterator[Columns]:
         return self.map(_unchanged if self.fields is None else partial(_only_fields, self.fields))
 
+    def counts(self) -> Iterator[int]:
+        """Numbers that add up to how many records there are."""
+        return self.map(_length)
+
     def warn(self, warning: str) -> None:
         if warning not in self.warnings:
             self.warnings.append(warning)
@@ -99,8 +105,19 @@ class Search(Source):
         self._damaged = damaged
 
     def map(self, step: Step[T]) -> Iterator[T]:
+        return self._reporting_damage(self._map_to_limit(step))
+
+    def counts(self) -> Iterator[int]:
+        question, (start, end) = self._question, self._question.keys
+        is_of_a_range = start < end and question.limit is None and not (question.conditions or question.order)
+        # A copy on demand may list a part with fewer keys than its count.
+        may_use_parts = is_of_a_range and self._view.is_whole
+        if not (may_use_parts and (yield from self._reporting_damage(count_by_parts(self._view, question.keys)))):
+            yield from super().counts()
+
+    def _reporting_damage(self, steps: Generator[T, None, R]) -> Generator[T, None, R]:
         try:
-            yield from self._map_to_limit(step)
+            return (yield from steps)
         except Corrupt as error:
             raise self._damaged(error) from error
         except Miss as miss:
@@ -108,7 +125,7 @@ class Search(Source):
                 raise
             raise self._damaged(lost_piece(miss.source.key)) from miss  # an index reads the tables by itself
 
-    def _map_to_limit(self, step: Step[T]) -> Iterator[T]:
+    def _map_to_limit(self, step: Step[T]) -> Generator[T, None, None]:
         keys, left = self._question.keys, self._question.limit
         if keys[0] >= keys[1] or left == 0:
             return
@@ -193,6 +210,10 @@ def _only_fields(fields: Sequence[str], batch: Columns) -> Columns:
             if found is not UNSET:
                 each[field] = found
     return keys, list(map(encode_decimally, objects)), versions
+
+
+def _length(batch: Columns) -> int:
+    return len(batch[0])
 
 
 def _unchanged(batch: Columns) -> Columns:

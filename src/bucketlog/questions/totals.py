@@ -39,9 +39,12 @@ class Tally:
         self._by, self._summed = require_fields(by, "group_by"), require_fields(summed, "sum")
         self._groups: _Groups = {} if self._by else {(): (0,) * (1 + len(self._summed))}
         self._met: _Types = defaultdict(set)
-        self.steps = map(
-            partial(_add, self._groups, self._met), source.map(partial(_totals_of, self._by, self._summed))
-        )
+        totals: Iterator[tuple[_Groups, _Types]]
+        if self._by or self._summed:
+            totals = source.map(partial(_totals_of, self._by, self._summed))
+        else:
+            totals = (({(): (count,)}, {}) for count in source.counts())
+        self.steps = map(partial(_add, self._groups, self._met), totals)
 
     def groups(self) -> Iterator[tuple[dict[str, Any], int, dict[str, Any]]]:
         """The values, count and sums of each, sorted by the values."""
@@ -64,7 +67,7 @@ class Tally:
 
 def _totals_of(by: Sequence[str], summed: Sequence[str], batch: Columns) -> tuple[_Groups, _Types]:
     keys, values, _ = batch
-    columns = read_columns(fields, values) if (fields := [*by, *summed]) else []
+    columns = read_columns(fields := [*by, *summed], values)
     met = dict(zip(fields, map(type_names, columns), strict=True))
     grouping = columns[: len(by)]
     amounts = [_as_numbers(column, met[field]) for field, column in zip(summed, columns[len(by) :], strict=True)]
