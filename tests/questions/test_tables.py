@@ -214,6 +214,7 @@ def tables_of(batches):
 
 def test_floats_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(monkeypatch):
     random, with_floats, quick = Random(1), tabular._with_floats, []
+    monkeypatch.setattr(tabular, "_SAMPLE_RECORDS", 1)
     monkeypatch.setattr(tabular, "_with_floats", lambda array: quick.append(with_floats(array)) or quick[-1])
     for _ in range(500):
         pools = {

@@ -34,6 +34,7 @@ ColumnType = Literal["null", "text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
 
 _MOST_COLUMNS: Final = 2000
+_SAMPLE_RECORDS: Final = 32  # spares most wasted tries, as with prices that are written like 1.50
 _EXPONENT: Final = re.compile(rb"e-?[0-9]+[,\]}]")
 _SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
@@ -82,8 +83,8 @@ class Shape(NamedTuple):
 def _by_field(chosen: Sequence[str] | None, values: list[bytes], may_have_floats: bool) -> dict[_Field, list[Any]]:
     if chosen is not None:
         return dict(zip(chosen, read_columns(chosen, values), strict=True))
-    array = b"[%b]" % b",".join(values)
-    documents = (may_have_floats and _with_floats(array)) or decode_decimally(array)
+    array, sample = (b"[%b]" % b",".join(some) for some in (values, values[:_SAMPLE_RECORDS]))
+    documents = (may_have_floats and _with_floats(sample) and _with_floats(array)) or decode_decimally(array)
     objects, names = [each for each in documents if type(each) is dict], dict[str, Any]()
     for each in objects:
         names |= each
