@@ -74,6 +74,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
 | [Filters, totals and tables](questions.md) | How a pass is shared among processes, and what a table loses | |
+| [Everyday operations](everyday-operations.md) | Stored JSON through `serve`, floats in tables, counts from parts; why not pyarrow's reader | |
 | [Indexes](indexes.md) | Why an index is a sidecar of each table | |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
 | [Secrets](secrets.md) | What is masked, where, and how a job is erased | |
