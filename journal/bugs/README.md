@@ -1102,6 +1102,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [undo-02](undo-02-later-write-of-the-same-value.md) | `revert --by-field` overwrites a later write of the same value | fixed |
 | [filter-01](filter-01-words-before-missing.md) | `--if 'owner is missing'` holds for every record | fixed |
 | [retire-01](retire-01-rewind-in-dropped-history.md) | the export lacks a rewind whose history the old place has dropped | fixed |
+| [forgot-01](forgot-01-discarded-departure.md) | a store that has discarded a recovery forgets the place which that one closed | fixed |
 | [ahead-05](ahead-05-plan-depends-on-replies.md) | `recover` refuses the plan that it has just shown | fixed |
 | [sallow-01](sallow-01-settling-overruns-the-timeout.md) | a write that first settles a killed process's write can overrun its timeout | fixed |
 | [hang-50](hang-50-write-after-a-killed-burst.md) | the write after a killed burst downloads the log once for each id | fixed |

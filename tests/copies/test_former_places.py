@@ -9,7 +9,7 @@ from copies.test_left_out import die_before_opening, idle
 from msgspec import json
 from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records
 
-from bucketlog import Conflict, Error, NotLive
+from bucketlog import Conflict, Diverged, Error, NotLive
 from bucketlog.places.departures import OLDER_MOVES
 from bucketlog.protocol import names
 from bucketlog.protocol.proposals import Request
@@ -403,3 +403,19 @@ async def test_a_former_place_that_only_the_salvaged_commits_name_is_not_passed_
     with pytest.raises(NotLive, match=f"had left {NEW}"):
         await recover_to(stale, target)
     assert open_places(world) == [NEW]
+
+
+@virtual
+async def test_a_former_place_is_remembered_though_the_round_that_recorded_it_is_discarded(world):
+    ahead, behind = await idle(world, "ahead", "behind")
+    await behind.db.put("shared", 1)
+    earlier = dict(world.bucket.objects)
+    await ahead.db.put("only here", 1)
+    world.bucket.objects.clear()
+    await recover_to(behind, NEW)
+    with pytest.raises(Diverged):
+        await ahead.db.sync()
+    world.bucket.place(NEW).delete(names.HEAD)
+    ahead.bucket = world.bucket.place(NEW).client(ahead.name)
+    await recover_to(ahead, None, discard=True)
+    await require_refusal_after_a_rollback(world, earlier, NEW)

@@ -75,7 +75,7 @@ def note_departure(folder: Path, env: Environment, left: str, went_to: str) -> N
 
 
 def recording_noted(state: State, folder: Path, found: dict[str, str]) -> Request | None:
-    """For the moves of older releases that this checkout has seen or `found`, so that later joiners know them too."""
+    """For the unrecorded moves that this checkout has seen or `found`, so that later joiners know them too."""
     recorded, steps = recorded_places(state), found | _recall(folder)
     noted = [Departure(left, went_to, 0, b"") for left, went_to in steps.items() if left not in recorded]
     return Request(recording(noted), message=NOTED_PLACES) if noted else None

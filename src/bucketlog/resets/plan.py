@@ -1,12 +1,13 @@
 """What a recovery will commit, worked out from its survey. Nothing here reads or writes the bucket."""
 
+from pathlib import Path
 from random import Random
 
 from msgspec.structs import replace
 
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.local.view import LocalView
-from bucketlog.places.departures import forgetting, recording
+from bucketlog.places.departures import forgetting, recording, recording_noted
 from bucketlog.places.failovers import FormerHome, dropping, former_homes, noting_open
 from bucketlog.protocol.frames import Draft, Frame, Note
 from bucketlog.protocol.head import CombinerInfo, Head
@@ -29,7 +30,14 @@ class Plan:
     """The new lineage's numbers, its own writes, and its first `head`."""
 
     def __init__(
-        self, survey: RecoverySurvey, view: LocalView, date: float, latest_date: float, is_copy: bool, random: Random
+        self,
+        survey: RecoverySurvey,
+        view: LocalView,
+        folder: Path,
+        date: float,
+        latest_date: float,
+        is_copy: bool,
+        random: Random,
     ) -> None:
         """`is_copy` if the store's earlier places may go on being another's."""
         self._survey, self._view = survey, view
@@ -48,6 +56,8 @@ class Plan:
         self.commit, self.id = self.start.commit + 1, new_id(self.start.round, 1, random)
         self._writes = [recovery_writes(view), self._leaving_mirrors(), self._noting_places(is_copy)]
         self._writes.append(self._noting_former_homes())
+        if not survey.waivers.force and (noted := recording_noted(view, folder, {})):
+            self._writes.append(noted.writes)  # the rounds that recorded them may be lost or discarded
 
     def _leaving_mirrors(self) -> Writes:
         if not (self._survey.is_elsewhere and (mirroring := Mirroring.of(self._view)).urls):

@@ -149,7 +149,7 @@ class _Recovery:
         view, is_own = checkout.local.view(), is_same_address(client.bucket, self._origin.bucket)
         held = survey.held = view.position
         is_copy = not is_own or bool(survey.original_of(remembered_home(checkout)))
-        plan = Plan(survey, view, client.time(), client.clock.proven_bounds()[1], is_copy, env.random)
+        plan = Plan(survey, view, checkout.folder, client.time(), client.clock.proven_bounds()[1], is_copy, env.random)
         records = Replacement(await parts_of(checkout, view), plan.start)
         await state_origin(client, plan.start.lineage, held)
         # Nothing is borrowed, and the names are above any floor: a collector from before may still be deleting.
