@@ -142,3 +142,14 @@ The tester `hazel`, a model, saw these in runners, hooks and the page.
 - A loss that `job retry` meets before any runner has stored it gets its hook, but by reading `job watch` gives no line for it, and the simulation would not miss that hook.
 - On the page, a misspelt field in a filter or a sort is warned of only on the command's standard error.
 - A page on demand that is first opened while the bucket hangs says "Still reading" for some seconds, with no banner.
+
+The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are from virtual time.
+
+- In a large fleet whose seated sweepers die with a holder, refused reads delay the takeover more than before. With half refused, it came a median of 25 s after the TTL, and once over 60 s, against 4 s and 6 s. With 30% it was 6 s against 3. There were twelve seeds, and three bystanders. By reading, the polls' own back-off makes `Reprieve` take its test of the bucket for an outage.
+- With a TTL of 10 s and half of all reads refused, one takeover in ten had not come 60 s after the TTL, though the sweepers lived. The old code's took 3 s at most.
+- `recover` needed `--discard` after 57 of 231 losses of `head` beside writers that stall, against 33 of 155 before writers asked ahead. That is buoy-07.
+- If `store.json` is damaged and the bucket has lost `head`, `recover` says to run `join`, and `join` says to run `recover`. `export --offline` refuses too.
+- Release 0.1.0 takes a checkout that 0.5.0 joined for one that never finished a restore, and advises `join`, which then refuses. Later releases say to upgrade.
+- A step of a call that goes in steps can be refused as an overload, and so can the commit of an import or rewind that has been uploaded. Found by reading.
+- A grant that comes too late raises `_LateGrant`, whose private name shows in tracebacks.
+- A reader behind a proxy that hides Amazon's name waits for spares at `head`, but not at the mirror, whose copy may now lack one. Found by reading.

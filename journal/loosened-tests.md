@@ -204,3 +204,26 @@ The tester `hazel`, a model that wrote none of them, checked the changes that ca
 | Random questions and the simulation's patches draw the new terms too | The old ones are drawn less often, and some patches are now refused. `sums_and_patches_start_from_the_round_before` is still caught by 12 of 12 seeds. |
 | The witness strips a job's name from its commit's message | Yes. The rest is compared as before. The simulation does not check the name. |
 | The simulation sets a hook, which writes lost builds off | It had hidden a plant, and now only seeds with failing jobs set it. Of seeds 0 to 29, 14 catch `a_lost_job_goes_on_after_others_have_acted_on_its_loss`, 9 `a_cancel_leaves_the_fence_open` and 16 `a_loss_is_not_announced`. |
+
+## The write path of 0.5.0
+
+A model that wrote none of them read the changes to existing tests that came with asking ahead, the fleet's polls, overload and unanswered releases. Two asked less, and the product failed both once they were strict.
+No other model has checked these repairs.
+
+| Test | What it had stopped asking | Now |
+|---|---|---|
+| Six that hold a request or a heartbeat across a collection or a move | Anything of the real product: a fixture took out the wait after a raise of the anchor | The fixture is gone. In five, the held process's clocks stand still instead, and the sixth needed neither. **One failed:** [fir-01](bugs/fir-01-late-upload-of-a-live-writer.md), fixed. |
+| `test_a_starved_combiner_gives_way` | That the combiner can still count its crowd: the count was fixed at twelve | It counts again, in three seeds. **Two failed:** [fir-03](bugs/fir-03-starved-combiner-counts-no-crowd.md), fixed. |
+
+These follow from a rule, and stay.
+
+| Test | Change | Why that stays |
+|---|---|---|
+| A writer in a crowd that falls back from the mirror | The count is fixed at ten | The gap that it tests is set by that count. It also passes without, in its own seed. |
+| The paces, the default budget, and three small budgets | New figures and settings | The budget's rule changed. The other assertions are the same. |
+| `test_swaps_that_fail`, and three transcripts | Shorter pauses, and earlier looks | A new test keeps the old bound for a long outage. |
+| A round is copied to the mirror only with its spare, and the simulation's witness of that | Only where the server may swap twice | That is the new rule. Menders are still tested on Amazon, and so is a poster's wait. |
+| Sixteen far writers | The 200 seeds of ci-13 are gone, and its six ask for more | All 200 were run once more. The longest commit took 7.6 s, of the 12 that are promised. |
+| A write that has blocked a release past the deadline | A takeover at the block's very end is refused | Doubt now counts against the holder. A new case, 4 s later, keeps the old outcome. |
+| An idle fleet's bill | It begins to count 35 s later | Upkeep may keep one awake for 80 s, and the limit is tighter. |
+| `store.json`'s pinned bytes | Its id is hexadecimal | Every release wrote such ids. |
