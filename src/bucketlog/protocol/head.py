@@ -92,6 +92,8 @@ class HeadHeader(Struct, frozen=True, array_like=True, gc=False):
         fields, seed = astuple(self)[1 : None if self.sections_end else -1], format
         if format == 2:
             fields, seed = (astuple(self.combining)[:6], *fields[1:5]), 0
+        elif format == 3:
+            fields = astuple(self.combining)[:9], *fields[1:]
         payload, at = pack(fields), self.position
         return payload + xxh3_64_digest(at.store_id + at.chain + payload, seed) + bytes([len(payload)])
 
