@@ -11,6 +11,7 @@ from narrow.narrow_stores import OTHERS, OWN, SETTLING_S, TEAMS, busy_store, cop
 from bucketlog import Diverged, NotFetched, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
+from bucketlog.local.folder import kept_copies
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.sections import read_directory
 from bucketlog_lab.simulation import virtual
@@ -307,3 +308,51 @@ async def test_damaged_thin_rounds_are_repaired():
         assert (await again.run(again.db.get(f"{OWN}d"))).value == "as written"
         await asyncio.sleep(2 * SETTLING_S)
         assert is_on(again)
+
+
+@pytest.mark.parametrize("replaced_by", ["fetch only", "a log that cannot prove it"])
+@virtual
+async def test_thin_rounds_that_the_bucket_may_have_lost_are_kept_when_its_copy_is_replaced(replaced_by):
+    async with busy_store() as store:
+        node = await store.laptop()
+        await store.commit(put={f"{OWN}only here": 1})
+        await node.run(node.db.sync())
+        node.crash()
+        shown, helper = node.db.position.commit, node.machine.new_node()
+        assert checkout_of(node.db).position.commit < shown
+        if replaced_by == "fetch only":
+            await helper.run(helper.join(fetch_only=True))
+        else:
+            await asyncio.sleep(3)
+            await store.stop_writing()
+            await store.call(store.full.db.snapshot(full=True))
+            await store.call(store.full.db.gc(keep_history=0))
+            for key in [key for key in store.bucket.objects if "trail" in key]:
+                del store.bucket.objects[key]
+            await helper.run(helper.join(on_demand=True, keep=[OWN, "flags/"]))
+        [helper.machine.path] = kept_copies(node.machine.path / ".bucketlog")
+        kept = await store.second_process(node, follow=False, max_staleness=None)
+        exported = await kept.run(kept.db.export(file := BytesIO(), prefix=OWN))
+        assert exported.commit == shown and b"only here" in file.getvalue()
+
+
+@virtual
+async def test_status_without_the_bucket_does_not_give_old_leases_and_queues_for_those_of_its_commit():
+    async with busy_store() as store:
+        db, released = store.full.db, asyncio.Event()
+
+        async def hold():
+            async with db.lease("deploy"):
+                await released.wait()
+
+        await store.call(db.queues.pause("slow"))
+        holding = store.full.spawn(hold())
+        node = await store.laptop()
+        released.set()
+        await holding
+        await store.call(db.queues.resume("slow"))
+        await node.run(node.db.sync())
+        status = await node.run(node.db.status(offline=True))
+        assert status.on_demand.is_narrow and status.oldest_lease is None
+        assert [problem.kind for problem in status.problems] == ["unchecked"]
+        assert (await node.run(node.db.status())).problems == []

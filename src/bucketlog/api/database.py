@@ -310,9 +310,11 @@ class AsyncDatabase(AsyncAdministration):
                 state, bucket = "current", BucketStatus.of(head, polling, checkout.env.tuning)
             except (Unavailable, Diverged, NotLive) as error:
                 state, problem = "diverged" if isinstance(error, Diverged) else "unreachable", str(error)
-        held, ages = await checkout.read_as_is(
-            lambda view: ((checkout.local.shown_view() or view).status, Ages.of(checkout, view))
+        held, ages, copy_round = await checkout.read_as_is(
+            lambda view: ((checkout.local.shown_view() or view).status, Ages.of(checkout, view), view.position.round)
         )
+        if lacks_jobs := bucket is None and copy_round < held.position.round:  # thin rounds say nothing of them
+            ages = Ages(None, 0.0, None, 0.0, {})
         status = Status(
             commit=held.position.commit,
             lineage=held.position.lineage.hex(),
@@ -334,7 +336,7 @@ class AsyncDatabase(AsyncAdministration):
             unretired=await checkout.read_as_is(partial(unretired, own_endpoint=checkout.bucket.endpoint)),
             **ages._asdict(),
         )
-        return await with_problems(checkout, status, head if bucket else None)
+        return await with_problems(checkout, status, head if bucket else None, lacks_jobs)
 
     @property
     def is_combining(self) -> bool:

@@ -31,10 +31,14 @@ _SAMPLED_JOBS: Final = 50
 _NAMED: Final = 3
 
 
-async def with_problems(checkout: Checkout, status: Status, head: Head | None) -> Status:
+async def with_problems(checkout: Checkout, status: Status, head: Head | None, lacks_jobs: bool) -> Status:
     """Without `head` the bucket has not answered, so it is asked for nothing more."""
 
     async def of_jobs(may_fetch: bool) -> list[Problem]:
+        if lacks_jobs:
+            return [
+                Problem("unchecked", "", "This checkout is narrow, so only the bucket can tell of jobs and leases.")
+            ]
         view = await checkout.read_as_is(lambda view: view)
         return await checkout.env.offload(_JobProblems(view, confirmed_time(checkout, view), may_fetch).all)
 

@@ -111,9 +111,9 @@ async def fetch_the_rest(
         if (state := local.files.state()).keep is not None:
             with suppress(Corrupt):
                 if (shown := local.shown_position().commit) > state.position.commit:
-                    logger.warning(
-                        "This checkout was narrow, so it goes back from commit %d to %d.", shown, state.position.commit
-                    )
+                    kept = await client.env.offload(local.keep)  # the bucket may have lost those commits
+                    went = f"This checkout was narrow, so it goes back from commit {shown} to {state.position.commit}."
+                    logger.warning("%s The records that it showed are kept in %s.", went, kept)
             await make_whole(client, local, progress, limit_bytes_per_s)
         if (state := local.files.state()).keep is not None:
             raise Unavailable("Another process moved this checkout on meanwhile", advice="Try again.")

@@ -453,9 +453,15 @@ class LocalCopy:
         self.files.consistently(lambda state: _check_digests(self.files.tables(state), state))
 
     def keep(self) -> Path:
-        """Slow. Make a second checkout, which shares this one's tables and is named by its position."""
+        """Slow. Make a second checkout, which shares this one's tables, shows what it shows, and is named by that."""
         draft = self.files.new_table_set()  # which is swept after a crash
-        position = self.clone(draft.path / "copy" / FOLDER_NAME, is_exact=False)
+        position = self.clone(folder := draft.path / "copy" / FOLDER_NAME, is_exact=False)
+        with suppress(Corrupt), closing(LocalCopy(folder, self.env)) as twin:
+            if (thin := self.thin_state()) and (stretch := self.thin_after(position.round, position.chain)):
+                header = replace(thin.header, position=(position := stretch.position), history_round=0)
+                twin.append_thin(stretch, header, Confirmation(position, "", 0.0), [])
+                twin.files.thin.make_durable()
+                twin.files.database.make_durable()
         return keep_checkout(self.folder, draft.path / "copy", f"{position.commit}-{position.chain[:4].hex()}")
 
     def clone(self, folder: Path, *, is_exact: bool) -> Position:

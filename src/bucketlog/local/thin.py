@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt
-from bucketlog.local.disk import damaged, disk_errors
+from bucketlog.local.disk import damaged, disk_errors, sync
 from bucketlog.local.merge import concatenate, select
 from bucketlog.local.state import THIN_FOLDER, Confirmation, CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
@@ -190,6 +190,10 @@ class ThinTail:
     def check(self, copy: CopyState) -> None:
         if (contents := self.contents()) and self._state_in(contents, copy):
             self.after(contents, copy.position.store_id, 0, b"")
+
+    def make_durable(self) -> None:
+        with disk_errors(self._file.path):
+            sync(self._file.path)
 
     def drop(self) -> None:
         with disk_errors(self._file.path):
