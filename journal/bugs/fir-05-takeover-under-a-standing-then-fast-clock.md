@@ -1,6 +1,6 @@
 # fir-05: a takeover under a standing clock passes for a release, if that clock then gains time
 
-State: open
+State: fixed
 
 Found by: a tester, a model. It is what [review-03](review-03-takeover-under-a-standing-clock.md) left.
 
@@ -8,6 +8,8 @@ Showed: Of 275 simulated takeovers that came before a block's end, 19 let the ol
 
 Cause: The block's end is dated by the bucket's date, less the time since on the holder's clock. A clock that gains puts it too early.
 
-Why it is open: Allowing for 4% would make a loss of every unanswered release whose holder is then cut off for over about ten minutes, as a laptop may be. A clock that is 0.01% fast needs over five hours to gain the 2 s.
+Fix: Only 96% of the time since counts, as for other ages.
 
-Test: `tests/known_issues/test_open_wrong_dates.py`.
+Cost: An unanswered release that did not land becomes a loss if its holder is then cut off for over about ten minutes. That is safe, and 0.4.0 took every one for a loss.
+
+Test: `test_a_takeover_under_a_standing_clock_is_a_loss_though_that_clock_then_runs_fast`, in `tests/leases/test_unanswered_releases.py`.

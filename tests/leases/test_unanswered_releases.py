@@ -151,3 +151,33 @@ async def test_it_is_a_loss_if_it_was_taken_over_while_the_holders_clock_stood(o
         world.bucket.heal()
         with pytest.raises(LeaseLost):
             await a.run(a.db.put("site", "old"))
+
+
+@virtual
+async def test_a_takeover_under_a_standing_clock_is_a_loss_though_that_clock_then_runs_fast():
+    with World() as world:
+        world.machine("a", clock_rate=1.02)
+        a, b = await world.start("a", timeout=2), (await world.start("b")).db
+        is_in, may_leave = asyncio.Event(), asyncio.Event()
+
+        async def hold():
+            with suppress(LeaseLost):
+                async with a.db.lease("x"):
+                    is_in.set()
+                    await may_leave.wait()
+
+        holding = a.spawn(hold())
+        await is_in.wait()
+        a.machine.freeze()
+        frozen_at = true_time()
+        async with b.lease("x", wait=None):
+            await b.put("site", "new")
+        world.bucket.inject("outage", client="a")
+        may_leave.set()
+        a.machine.clock.wall_error_s = frozen_at - true_time()
+        a.machine.thaw()
+        await holding
+        await asyncio.sleep(400)
+        world.bucket.heal()
+        with pytest.raises(LeaseLost):
+            await a.run(a.db.put("site", "old"))

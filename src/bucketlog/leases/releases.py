@@ -11,6 +11,7 @@ from typing import Final
 
 from msgspec import Struct
 
+from bucketlog.bucket.timekeeping import SURE_SHARE
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, HistoryGone, Unavailable
@@ -62,7 +63,8 @@ class Release(Struct, frozen=True):
     def _came_before(self, date: float, checkout: Checkout) -> bool:
         """It goes by the bucket's newest date, since a machine whose clocks have stood still doubts that one."""
         env, present = checkout.env, checkout.client.bucket.time() or checkout.client.time()
-        return self.stamp.boot_id != env.boot_id() or present - (env.now() - self.ended_at) + _DATES_ERROR_S < date
+        ended_by = present - (env.now() - self.ended_at) * SURE_SHARE
+        return self.stamp.boot_id != env.boot_id() or ended_by + _DATES_ERROR_S < date
 
 
 async def find_ending(
