@@ -356,3 +356,52 @@ async def test_status_without_the_bucket_does_not_give_old_leases_and_queues_for
         assert status.on_demand.is_narrow and status.oldest_lease is None
         assert [problem.kind for problem in status.problems] == ["unchecked"]
         assert (await node.run(node.db.status())).problems == []
+
+
+@virtual
+async def test_it_does_not_go_back_when_a_join_makes_it_full_beside_a_narrow_process():
+    async with busy_store() as store:
+        node = await store.laptop()
+        helper, downloaded = node.machine.new_node(), asyncio.Event()
+        real_get = helper.bucket.get
+
+        async def get(key, **options):
+            if "/parts/" in key:
+                await downloaded.wait()
+            return await real_get(key, **options)
+
+        helper.bucket.get = get
+        joining = helper.spawn(helper.join())
+        await asyncio.sleep(2 * SETTLING_S)
+        saved = await store.commit(put={f"{OWN}meanwhile": 1})
+        await node.run(node.db.sync())
+        assert is_on(node) and not joining.done()
+        node.crash()
+        downloaded.set()
+        await joining
+        other = await store.second_process(node, follow=False, max_staleness=None)
+        assert (await other.run(other.db.get(f"{OWN}meanwhile"))).version == saved.commit
+        assert checkout_of(other.db).is_whole
+        await store.require_right(other, "teams/")
+
+
+@pytest.mark.parametrize("is_narrow", [False, True])
+@virtual
+async def test_a_process_that_saw_lost_commits_does_not_go_on_in_the_copy_that_replaces_its_own(is_narrow):
+    async with busy_store() as store:
+        node = await store.laptop(keep=[OWN if is_narrow else "teams/"], is_narrow=is_narrow)
+        await store.stop_writing()
+        backup = dict(store.bucket.objects)
+        await store.commit(put={f"{OWN}lost": 1})
+        await node.run(node.db.sync())
+        node.pause()
+        for each in store.writers:
+            each.crash()
+        store.bucket.objects = backup
+        helper = node.machine.new_node()
+        await helper.run(helper.join(on_demand=True, keep=[OWN], set_aside=True))
+        node.resume()
+        with pytest.raises(Diverged, match="Open it again"):
+            await node.run(node.db.get(f"{OWN}lost"))
+        other = await store.second_process(node, follow=False, max_staleness=None)
+        assert not (await other.run(other.db.get(f"{OWN}lost"))).exists

@@ -426,7 +426,7 @@ class Checkout:
                 self._replica.note_damage()
         if self._replica.is_damaged:
             return None
-        owed, view = self._local.owed.highest(), self._local.view()
+        thin_round, owed, view = self._replica.narrowly_known.round, self._local.owed.highest(), self._local.view()
         if view.status.is_diverged or view.position.round < max(owed.round, self._replica.known.round):
             return None  # it may hold what no commit does, or it lacks a write that some process of this checkout saved
         if not may_be_thin:
@@ -436,6 +436,8 @@ class Checkout:
                 view = shown
             elif view.position.round < self._local.shown_position().round:
                 return None
+        if view.position.round < thin_round:
+            return None
         if max_staleness_s is None:
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None

@@ -117,6 +117,8 @@ async def fetch_the_rest(
             await make_whole(client, local, progress, limit_bytes_per_s)
         if (state := local.files.state()).keep is not None:
             raise Unavailable("Another process moved this checkout on meanwhile", advice="Try again.")
+        if state.has_thin:
+            local.files.thin.drop()
         if note := read_membership(folder):
             write_membership(folder, replace(note, keep=None), client.env.random.randbytes(4).hex())
         return state.position

@@ -155,7 +155,7 @@ class LocalCopy:
         return thin.position if (thin := self.thin_state()) else self.files.state().position
 
     def shown_view(self) -> LocalView | None:
-        """The view at that position. None if the thin rounds do not lie on the copy, so that only `head` can tell."""
+        """The view at that position. None if the thin rounds lie on no copy on demand, so that only `head` can tell."""
         view = self.view()
         if not self.has_thin:
             return view
@@ -166,6 +166,8 @@ class LocalCopy:
         if not (contents and (state := self.files.thin.ahead_of(copy, contents))):
             self._thin_view = None
             return view
+        if view.is_whole:
+            return None
         earlier = self._thin_view
         if earlier and earlier.under is view and earlier.state is state:
             return earlier
@@ -458,10 +460,11 @@ class LocalCopy:
         position = self.clone(folder := draft.path / "copy" / FOLDER_NAME, is_exact=False)
         with suppress(Corrupt), closing(LocalCopy(folder, self.env)) as twin:
             if (thin := self.thin_state()) and (stretch := self.thin_after(position.round, position.chain)):
-                header = replace(thin.header, position=(position := stretch.position), history_round=0)
-                twin.append_thin(stretch, header, Confirmation(position, "", 0.0), [])
-                twin.files.thin.make_durable()
-                twin.files.database.make_durable()
+                header = replace(thin.header, position=stretch.position, history_round=0)
+                if twin.append_thin(stretch, header, Confirmation(stretch.position, "", 0.0), []):
+                    twin.files.thin.make_durable()
+                    twin.files.database.make_durable()
+                    position = stretch.position
         return keep_checkout(self.folder, draft.path / "copy", f"{position.commit}-{position.chain[:4].hex()}")
 
     def clone(self, folder: Path, *, is_exact: bool) -> Position:

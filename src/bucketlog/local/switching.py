@@ -48,16 +48,14 @@ def switch_to(
             state = replace(held.with_tables_of(built), tail_changes=sizes[0], tail_bytes=sizes[1])
         purged = [held.purged_round] if held else [frame.round - 1 for frame in rounds.frames[:1]]
         began = held.began if held else (boot_id, confirmation.sent_at) if confirmation else None
-        has_thin = held is not None and held.has_thin and built.keep is not None
+        has_thin = held is not None and held.has_thin  # even a full copy answers no read until it has passed them
         state = replace(state, began=began, has_thin=has_thin).confirmed(confirmation, boot_id)
         # Its own files may be newer than the history, but the machine's cache need not be.
         state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
         if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
             database.make_durable()
-            if held and held.has_thin and not has_thin:
-                local.files.thin.drop()
-            elif repair and has_thin:
+            if repair and has_thin:
                 local.files.thin.drop_if_damaged(state)
             if repair:
                 take_damage_note(local.folder)

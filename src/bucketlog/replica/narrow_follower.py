@@ -68,7 +68,9 @@ class SectionFollower:
         replica, copy = self._replica, self._replica.copy_to_extend()
         if copy is None or copy.position.round < max(replica.known.round, self._local.owed.highest().round):
             raise _NeedsHead
-        heard = await self.reader.read(held := self._local.shown_position())
+        if (held := self._local.shown_position()).round < replica.narrowly_known.round:  # the copy has been replaced
+            raise _NeedsHead
+        heard = await self.reader.read(held)
         if isinstance(heard, Unknown):
             self._client.note_failure("read head", heard)
             return False

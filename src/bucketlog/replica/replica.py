@@ -96,7 +96,7 @@ class Replica:
 
     @property
     def newest_header(self) -> HeadHeader | None:
-        """For hints."""
+        """The newest that this process has seen, in `head` or in a section."""
         return (self.narrowly_known if self.narrowly_known.round > self.known.round else self.known).header
 
     def note_thin(self, header: HeadHeader, sent: Sent) -> None:
@@ -276,17 +276,17 @@ class Replica:
 
     def _has_outlived_its_copy(self) -> bool:
         """Whether it remembers rounds that the folder knows nothing of, as after `join --set-aside`."""
-        owed, seen = self._local.owed, self.known.header.position if self.known.header else None
-        if owed.is_unnoted or seen is None or (held := self._local.status()) is None:
+        owed, seen = self._local.owed, self.newest_header.position if self.newest_header else None
+        if owed.is_unnoted or seen is None or (held := self._thin_header() or self._local.status()) is None:
             return False
         if seen.round == held.position.round and seen.chain != held.position.chain:
             return True
         return max(held.position.round, owed.on_disk().round) < max(seen.round, owed.highest().round)
 
     def _begin_read(self, remains: CopyStatus | None = None) -> tuple[HeadRead, CopyStatus | None]:
-        held, seen = self._status() or remains, self.known.header
+        held, seen = self._status() or remains, self.newest_header
         if held and (thin := self._thin_header()):  # which also knows better where the rounds lie
-            seen = thin if thin.position.round > self.known.round else seen
+            seen = seen if seen and seen.position.round >= thin.position.round else thin
             held = replace(held, origins=thin.origins, sections_end=thin.sections_end, etag="")
         positions = held.position if held else None, seen.position if seen else None
         saved_round = self._local.owed.highest().round
