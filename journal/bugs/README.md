@@ -1150,3 +1150,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ivy-01](ivy-01-thin-rounds-not-kept.md) | a narrow checkout's newest records are deleted, though the bucket may have lost them | fixed |
 | [ivy-02](ivy-02-narrow-status-mixes-commits.md) | a narrow checkout's `status` gives old leases and queues as current | fixed |
 | [fir-05](fir-05-takeover-under-a-standing-then-fast-clock.md) | a takeover under a standing clock passes for a release, if that clock then gains time | fixed |
+| [ivy-03](ivy-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
+| [ivy-04](ivy-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
