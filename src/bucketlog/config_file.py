@@ -9,11 +9,11 @@ from bucketlog.errors import InvalidInput
 CONFIG_NAME: Final = "bucketlog.toml"
 MAX_CONFIG_BYTES: Final = 16 << 20
 
-Section = Literal["jobs", "indexes", "prefixes", "channels"]
+Section = Literal["store", "jobs", "indexes", "prefixes", "channels"]
 
 
 def read_tables(path: Path, section: Section, parse_float: Callable[[str], float] = float) -> dict[str, Any]:
-    """What each [section.NAME] holds, by name."""
+    """What each [section.NAME] holds, by name, or the settings of [store]."""
     import tomllib
 
     text = read_text(path, MAX_CONFIG_BYTES)
@@ -24,7 +24,7 @@ def read_tables(path: Path, section: Section, parse_float: Callable[[str], float
     for name, tables in document.items():
         if name not in get_args(Section) or not isinstance(tables, dict):
             raise InvalidInput(
-                f"{path} may hold only tables like [jobs.NAME], [indexes.NAME], [channels.NAME] and "
+                f"{path} may hold only tables like [store], [jobs.NAME], [indexes.NAME], [channels.NAME] and "
                 f'[prefixes."PREFIX"]. Check {name!r}.'
             )
     return dict(document.get(section, {}))

@@ -592,10 +592,12 @@ class AsyncDatabase(AsyncAdministration):
         from bucketlog.jobs.steering import apply
         from bucketlog.maintenance.channels import read_channels
         from bucketlog.maintenance.expiry.rules import read_rules
+        from bucketlog.places.configured import warn_of_another_url
 
         places = self._checkout.folder.parent, self._opened_at, config
         definitions, path = find_definitions(*places, functions), find_config(*places, is_needed=not functions)
         rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
+        warn_of_another_url(path, self._checkout.url)
         return await apply(self._checkout, definitions, rules, channels, prune, dry_run, allow_expiry, allow_removal)
 
     async def work(

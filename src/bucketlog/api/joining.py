@@ -1,9 +1,11 @@
 """Joining a store. This imports little, so a new process's first requests are under way while it loads the rest."""
 
+import shlex
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import AsyncExitStack, ExitStack
 from functools import wraps
 from importlib import import_module
+from pathlib import Path
 from threading import Thread
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec
 
@@ -12,10 +14,12 @@ from bucketlog.api.guards import guarded
 from bucketlog.api.lingering import current_settings, linger
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.interface import Bucket
+from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
-from bucketlog.local.folder import shadow_outer_checkout
+from bucketlog.local.folder import read_membership, shadow_outer_checkout
 from bucketlog.local.holding import Keep
+from bucketlog.places.configured import URL_VARIABLE, StoreTable, configured_url, read_store_table, require_one_place
 from bucketlog.places.finding import Search
 from bucketlog.protocol.documents import encode_text
 from bucketlog.tasks import Progress, call_on
@@ -33,11 +37,11 @@ class _Joining(NamedTuple):
 
 
 def _plan(
-    url: str,
+    url: str | None = None,
     path: Location | None = None,
     *,
-    on_demand: bool = False,
-    keep: Iterable[str] = (),
+    on_demand: bool | None = None,
+    keep: Iterable[str] | None = None,
     fetch_only: bool = False,
     set_aside: bool = False,
     progress: Progress | None = None,
@@ -48,12 +52,21 @@ def _plan(
 ) -> _Joining:
     """Make `path` a current checkout of the store. Run again, it resumes.
 
+    Without a `url` it uses BUCKETLOG_URL, or else [store] in the folder's bucketlog.toml, which then also gives the
+    defaults of `on_demand` and `keep`. Only a `url` can take a checkout to another place.
     With `on_demand` it holds only the prefixes in `keep`, and fetches other records when they are needed. Joining
     again changes those prefixes, or without `on_demand` fetches the rest. `fetch_only` does that, and no catching up.
     `set_aside` moves records that the log lacks to `.bucketlog.aside-N`, instead of refusing. `progress` is called
     with the bytes restored so far, and in all. `limit_download` is in bytes a second.
     """
-    shadow_outer_checkout(folder := folder_at(path))
+    folder, table, source = folder_at(path), StoreTable(), None
+    if url is None:
+        url, source, table = _configured(folder)
+    shadow_outer_checkout(folder)
+    if on_demand is None:
+        on_demand = table.on_demand and not fetch_only
+    if keep is None:
+        keep = table.keep if on_demand else ()
     if limit_download is not None:
         require_positive(limit_download, "limit_download")
     kept = _kept_prefixes(on_demand, keep)
@@ -69,6 +82,9 @@ def _plan(
 
         async with AsyncExitStack() as cleanup:
             cleanup.push_async_callback(search.client.aclose)
+            if source and (own := read_membership(folder)) and own.url != search.url:
+                cleanup.push_async_callback(search.aclose)
+                await require_one_place(search, own.url, source, _spelled(kept))
             if fetch_only:
                 await search.aclose()
                 return Position.of(await fetch_the_rest(search.client, folder, progress, limit_download))
@@ -82,6 +98,26 @@ def _plan(
             return position
 
     return _Joining(search, run, may_linger)
+
+
+def _configured(folder: Path) -> tuple[str, str, StoreTable]:
+    """The URL, its source, and the file's settings."""
+    config = folder.with_name(CONFIG_NAME)
+    try:
+        named = configured_url(table := read_store_table(config), config)
+    except InvalidInput:
+        shadow_outer_checkout(folder)
+        raise
+    if named is None:  # no store was meant, so commands here may go on using a checkout above
+        raise InvalidInput(
+            f'Give the store\'s URL, or set {URL_VARIABLE}, or put `[store]` and `url = "s3://bucket/prefix"` '
+            f"in {config}."
+        )
+    return *named, table
+
+
+def _spelled(kept: Keep | None) -> str:
+    return "" if kept is None else " --on-demand" + "".join(f" --keep {shlex.quote(it.decode())}" for it in kept)
 
 
 def _kept_prefixes(on_demand: bool, keep: Iterable[str]) -> Keep | None:

@@ -25,6 +25,7 @@ class Search:
 
     def __init__(self, client: BucketClient) -> None:
         self.client = client
+        self.url = client.bucket.url  # where it begins
         self._traits = client.bucket.traits
         self._has_begun = False
         self._first_look: asyncio.Task[FoundStore | Unknown] | None = None

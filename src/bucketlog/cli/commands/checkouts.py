@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from bucketlog.api.database import checkout_of
@@ -12,16 +13,17 @@ from bucketlog.cli import text
 from bucketlog.cli.options import OFFLINE, Option, byte_rate, takes, whole_number
 from bucketlog.cli.session import Session, optional
 from bucketlog.cli.status_rows import age_rows, problem_rows
+from bucketlog.config_file import CONFIG_NAME
 from bucketlog.errors import Diverged, InvalidInput, Unavailable
-from bucketlog.local.folder import FOLDER_NAME, asides_of
+from bucketlog.local.folder import FOLDER_NAME, asides_of, open_folder
+from bucketlog.places.configured import warn_of_another_url
 from bucketlog.snapshots.reports import spell_span
 
 _STATUS_TIMEOUT_S = 5.0  # someone who asks is often asking because the bucket is down
-_URL = Option("URL", "s3://bucket/prefix")
 
 
 @takes(
-    _URL,
+    Option("URL", "s3://bucket/prefix"),
     Option("--sse KIND", "the encryption that every writer asks the bucket for: AES256 or aws:kms"),
     Option("--sse-kms-key-id ID", "with aws:kms, the key's ARN"),
 )
@@ -39,8 +41,9 @@ async def init(session: Session) -> None:
 
 
 @takes(
-    _URL,
-    Option("--on-demand", "fetch records when they are needed, instead of all of them now"),
+    Option("[URL]", "s3://bucket/prefix; without it, [store] in bucketlog.toml says what to join [BUCKETLOG_URL]"),
+    Option("--on-demand", "fetch records when they are needed, instead of all of them now", excludes="extent"),
+    Option("--full", "hold every record, whatever bucketlog.toml says", excludes="extent"),
     Option("--keep PREFIX", "with --on-demand, hold every record with this prefix; may be repeated", action="append"),
     Option("--fetch-only", "make a checkout on demand a full one at its own commit, as for a recovery"),
     Option("--set-aside", "move local records that the log lacks to .bucketlog.aside-N, instead of refusing"),
@@ -56,8 +59,8 @@ async def join(session: Session) -> None:
                 args.url,
                 workspace,
                 timeout=session.timeout_s,
-                on_demand=args.on_demand,
-                keep=args.keep or (),
+                on_demand=False if args.full else args.on_demand or None,
+                keep=args.keep,
                 fetch_only=args.fetch_only,
                 set_aside=args.set_aside,
                 limit_download=args.limit_download,
@@ -66,7 +69,8 @@ async def join(session: Session) -> None:
     finally:
         for aside in asides_of(workspace / FOLDER_NAME) - earlier:
             console.note(f"The earlier local copy is kept in {aside}.", {"set_aside": str(aside)})
-    console.done(position, f"Joined {args.url} at commit {position.commit}, in {workspace}.")
+    url = args.url or open_folder(workspace)[1].url
+    console.done(position, f"Joined {url} at commit {position.commit}, in {workspace}.")
 
 
 @takes(
@@ -89,6 +93,8 @@ async def status(session: Session) -> int:
     async with session.open() as db:
         found = await db.status(offline=session.args.offline)
         session.console.result(found, *text.table(_status_rows(found)))
+        with suppress(InvalidInput):  # `status` must work beside any file
+            warn_of_another_url(checkout_of(db).folder.with_name(CONFIG_NAME), found.url)
     if found.problem is None:
         return 0
     kind = Diverged if found.state == "diverged" else Unavailable

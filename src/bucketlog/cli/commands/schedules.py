@@ -16,6 +16,7 @@ from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange, 
 from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
 from bucketlog.maintenance.channels import read_channels
 from bucketlog.maintenance.expiry.rules import read_rules
+from bucketlog.places.configured import warn_of_another_url
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
 _LACKING = {"keep": "have this rule", "channel": "have this channel"}
@@ -35,6 +36,7 @@ async def apply_all(session: Session) -> None:
         places = checkout_of(db).folder.parent, db._opened_at, args.config
         jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
         rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
+        warn_of_another_url(path, checkout_of(db).url)
         checkout, expiry, removal = checkout_of(db), args.yes, args.allow_removal
 
         async def run(dry_run: bool) -> list[SettingChange]:
