@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -9,7 +10,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from manual import blocks_of, text_of
+from manual import ROOT, blocks_of, text_of
 
 import bucketlog
 from bucketlog_lab.store import Fault
@@ -150,11 +151,16 @@ def test_the_recipe_for_a_deploy_lock_ends_a_deploy_that_hangs(db, url):
     assert db.leases() == []
 
 
-@pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
-def test_the_client_for_node(db):
-    client, program = (text for language, text in blocks_of("docs/serve.md") if language == "js")
-    Path("bucketlog.mjs").write_text(client)
-    Path("main.mjs").write_text(program)
+@pytest.mark.skipif(not shutil.which("npm"), reason="needs Node.js")
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_the_client_for_node(db, is_copied):
+    install, program = (text for language, text in blocks_of("docs/serve.md") if language in ("sh", "js"))
+    if is_copied:
+        shutil.copy(Path(__file__).with_name("copied_client.mjs"), "bucketlog.mjs")
+    else:
+        Path("package.json").write_text("{}")
+        run_shell(f"npm_config_offline=true {install.replace('PATH/TO/CLONE', shlex.quote(str(ROOT)))}")
+    Path("main.mjs").write_text(program.replace('"bucketlog"', '"./bucketlog.mjs"') if is_copied else program)
     for _ in "absent", "present":
         assert run("node", "main.mjs").splitlines() == re.findall(r"console\.log\(.*; // (.*)", program)
         db.put("owner", "x\u2028" * 500_000)
