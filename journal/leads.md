@@ -121,7 +121,7 @@ The tester `elm`, a model, saw or suspects these in `retire`, `revert --author` 
 - A condition decodes its record anew, so 32 `has` conditions on a list of 100,000 numbers took 1.6 s.
 The tester `gum`, a model, saw these in sections, waking and copies.
 
-- Three writers, at 10 to 20 commits of about 1 kB a second, made a `head` of 4.6 to 8.4 MB, which each swap uploads. A quarter to a half of their keys were under plain prefixes of a channel with a pattern, so each went to all 64 slots. `apply` does not warn of that.
+- Keys under the plain prefixes of a channel with a pattern go to all 64 slots. A combiner now drops sections that nobody can follow, but just under a quarter of the log still makes a `head` of about 140 s of log, and `apply` does not warn of that.
 - `recover` took 31 and 33 s with a damaged `head` of 4.6 and 5.7 MB, on a loaded machine. It looks for a frame at every byte of the sections too, which is the likely cause. Not profiled.
 - One flipped bit in the sections stops writes and needs `recover`, though the rest of `head` has its own checksums and is whole.
 - If a process that is open in the same checkout moves it on during `recover`, that refuses, and advises `--discard`, though the checkout has every commit. Seen three times, each with a mirror. A second run succeeds.

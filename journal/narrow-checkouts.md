@@ -41,6 +41,11 @@ The first version made peaks worse. In `python -m bucketlog_lab.virtual_fleet 0.
 
 With two seeds, and the other changes in place, the larger step took far readers' p99 from 8.9 and 5.1 s to 7.0 and 3.7. It makes `head` 3.1 to 3.4 MB for the next minute, and not 2.3 to 2.5.
 
+## Sections that nobody can follow
+
+A tester put a third of the log under a shared prefix. It went to all 64 slots, and made a `head` of up to 8.4 MB that served nobody. A combiner now drops sections of over 1 MiB once even the quietest has been
+over a quarter of the log for 12 s, and tries again after ten minutes. Acting at once would let one burst widen every laptop.
+
 ## What failed
 
 Polls overlapped, as small ones do. After a gap on a slow link, three of them then downloaded the same log. Narrow polls now take turns.

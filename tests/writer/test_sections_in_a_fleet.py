@@ -112,6 +112,20 @@ async def test_sections_come_with_lasting_traffic_and_can_be_read_by_the_page(ca
         assert not head_of(world).sections_end
 
 
+@pytest.mark.parametrize(("seconds", "are_kept"), [(3, True), (20, False)])
+@virtual
+async def test_sections_are_dropped_while_a_shared_prefix_makes_them_useless_but_not_for_a_burst(seconds, are_kept):
+    with World(tuning=AT_ONCE) as world:
+        writers = await crew(world)
+        node, writing = writers[0], asyncio.create_task(write(writers, seconds + 12, size=5))
+        await asyncio.sleep(2)
+        for _ in range(4 * seconds):
+            node.spawn(node.db.put("flags/k", checkout_of(node.db).env.random.randbytes(1500).hex()))
+            await asyncio.sleep(0.25)
+        await writing
+        assert bool(head_of(world).sections_end) == are_kept
+
+
 @virtual
 async def test_only_a_builder_downloads_the_sections():
     with World(tuning=Tuning(sections_from_bytes_per_s=0, sections_after_s=0, upkeep_check_s=1e6)) as world:

@@ -153,6 +153,13 @@ class Layout(NamedTuple):
         is_kept = end <= self.sections_end <= ample + ample // 4
         return Layout(sections, ticks, busy_at, self.sections_end if is_kept else ample)
 
+    def is_wasted(self, head: Head, tuning: Tuning) -> bool:
+        """Whether they are large, and even the quietest is too much of the log for anyone to begin to follow it."""
+        if self.sections_end < tuning.sections_most_bytes // 8:
+            return False
+        least_bytes, seconds = min(it.need for it in self.sections[:-1]), head.position.time - self.ticks[0][1]
+        return least_bytes > tuning.narrow_share * _log_bytes_per_s(head, tuning) * max(1.0, seconds)
+
     def encode(self, header: HeadHeader) -> bytes:
         """For `Head.sections`."""
         data, packed = bytearray(self.sections_end), pack(header)
@@ -180,11 +187,13 @@ def kept_s(pace_ms: int, tuning: Tuning) -> float:
 
 def is_busy(head: Head, tuning: Tuning) -> bool:
     """Whether the log comes so fast that some follower may soon do better with a section. A lone writer's never is."""
-    if not head.combining.combiner:
-        return False
+    return bool(head.combining.combiner) and _log_bytes_per_s(head, tuning) >= tuning.sections_from_bytes_per_s
+
+
+def _log_bytes_per_s(head: Head, tuning: Tuning) -> float:
     since = head.position.time - tuning.inline_recent_s
     start = next((frame.start for frame in head.frames if frame.time >= since), head.position.log_bytes)
-    return head.position.log_bytes - start >= tuning.sections_from_bytes_per_s * tuning.inline_recent_s
+    return (head.position.log_bytes - start) / (tuning.inline_recent_s or 1)
 
 
 def _is_surge(recent_keys: _Section, rounds: int) -> bool:

@@ -13,13 +13,16 @@ from bucketlog.protocol.section_layout import Layout, is_busy
 from bucketlog.tuning import Tuning
 
 _NONE = Layout()
+_WASTED_KEEPS = 2  # so that one burst under a shared prefix does not widen the whole fleet
+_REST_S = 600.0
 
 
 class SectionKeeper:
     def __init__(self, tuning: Tuning) -> None:
         self._tuning = tuning
         self._layouts: dict[bytes, Layout] = {}  # by chain: those before and after the last round that it built
-        self._busy_since = math.inf
+        self._busy_since = self._wasted_since = math.inf
+        self._rests_until = -math.inf
 
     def can_follow(self, head: Head) -> bool:
         return not head.lacks_sections or head.position.chain in self._layouts
@@ -37,13 +40,16 @@ class SectionKeeper:
         channels = Channels.of(state)
         before = self._layouts.get(head.position.chain) or self._inherited(head, channels)
         after = before.then(frame, changes, channels, index, head.pace_ms, is_busy(head, self._tuning), self._tuning)
+        self._wasted_since = min(self._wasted_since, frame.time) if after.is_wasted(head, self._tuning) else math.inf
+        if frame.time > self._wasted_since + _WASTED_KEEPS * self._tuning.section_keep_s:
+            after, self._wasted_since, self._rests_until = _NONE, math.inf, frame.time + _REST_S
         after = after if after.sections_end <= most_bytes else _NONE
         self._layouts = {head.position.chain: before, frame.chain: after}
         return after
 
     def _may_begin(self, head: Head, frame: Frame) -> bool:
         """Not in a mere peak: their first round costs each follower their size. It looks once a second."""
-        if int(frame.time) == int(head.position.time):
+        if int(frame.time) == int(head.position.time) or 0 < self._rests_until - frame.time <= _REST_S:
             return False
         is_unbroken = frame.time - head.position.time < self._tuning.section_keep_s and is_busy(head, self._tuning)
         self._busy_since = min(self._busy_since, frame.time) if is_unbroken else math.inf
