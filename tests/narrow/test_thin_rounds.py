@@ -405,3 +405,28 @@ async def test_a_process_that_saw_lost_commits_does_not_go_on_in_the_copy_that_r
             await node.run(node.db.get(f"{OWN}lost"))
         other = await store.second_process(node, follow=False, max_staleness=None)
         assert not (await other.run(other.db.get(f"{OWN}lost"))).exists
+
+
+@pytest.mark.parametrize("regrown_s", [0, 3])
+@pytest.mark.parametrize("damaged", ["state", "thin"])
+@virtual
+async def test_a_repair_does_not_hide_that_the_bucket_has_lost_its_thin_rounds(damaged, regrown_s):
+    async with busy_store() as store:
+        node = await store.laptop()
+        await store.stop_writing()
+        backup, twins = dict(store.bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        await store.commit(put={f"{OWN}lost": 1})
+        await node.run(node.db.sync())
+        for each in node, *store.writers:
+            each.crash()
+        store.bucket.objects = backup
+        store.writers = [await store.world.start(each.name) for each in twins]
+        if regrown_s:
+            store.start_writing()
+        await asyncio.sleep(regrown_s)
+        data = bytearray((path := node.machine.path / ".bucketlog" / damaged / "log").read_bytes())
+        data[len(data) // 2] ^= 1
+        path.write_bytes(data)
+        again = await store.second_process(node, follow=False, max_staleness=0)
+        with pytest.raises(Diverged):
+            await again.run(again.db.get(f"{OWN}lost"))

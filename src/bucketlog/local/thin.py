@@ -20,7 +20,7 @@ from bucketlog.local.merge import concatenate, select
 from bucketlog.local.state import THIN_FOLDER, Confirmation, CopyState
 from bucketlog.local.state_file import EVERY_ROUND, Change, Contents, StateFile
 from bucketlog.protocol.channels import Scope
-from bucketlog.protocol.encoding import Kind, pack, unpack, unwrap, wrap
+from bucketlog.protocol.encoding import Kind, intact_envelopes, pack, unpack, unwrap, wrap
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.outlines import Outline
 from bucketlog.protocol.position import Position
@@ -119,6 +119,16 @@ class ThinTail:
             return None
         was_cut_off = state.after_round > copy.position.round and state.boot_id != self._env.boot_id()
         return None if was_cut_off else state  # a power cut may take any copy back
+
+    def furthest_beyond(self, at: Position) -> ThinState | None:
+        """For a repair. Each state has a checksum of its own, so even a damaged file shows how far they had come."""
+        states = []
+        with suppress(OSError):
+            for envelope in intact_envelopes(Kind.LOCAL_STATE, self._file.path.read_bytes()):
+                with suppress(Corrupt):  # rows are of the same kind
+                    states.append(unpack(envelope.payload, ThinState))
+        ahead = (it for it in states if it.position.store_id == at.store_id and it.position.round > at.round)
+        return max(ahead, key=lambda it: it.position.round, default=None)
 
     def after(self, contents: Contents, store_id: bytes, round: int, chain: bytes) -> Stretch | None:
         """From that round, or a little before it. None unless they pass there, and go on."""

@@ -277,28 +277,30 @@ class Replica:
     def _has_outlived_its_copy(self) -> bool:
         """Whether it remembers rounds that the folder knows nothing of, as after `join --set-aside`."""
         owed, seen = self._local.owed, self.newest_header.position if self.newest_header else None
-        if owed.is_unnoted or seen is None or (held := self._thin_header() or self._local.status()) is None:
+        if owed.is_unnoted or seen is None or (status := self._local.status()) is None:
             return False
+        held = self._thin_header(status) or status
         if seen.round == held.position.round and seen.chain != held.position.chain:
             return True
         return max(held.position.round, owed.on_disk().round) < max(seen.round, owed.highest().round)
 
     def _begin_read(self, remains: CopyStatus | None = None) -> tuple[HeadRead, CopyStatus | None]:
         held, seen = self._status() or remains, self.newest_header
-        if held and (thin := self._thin_header()):  # which also knows better where the rounds lie
+        if held and (thin := self._thin_header(held)):  # which also knows better where the rounds lie
             seen = seen if seen and seen.position.round >= thin.position.round else thin
             held = replace(held, origins=thin.origins, sections_end=thin.sections_end, etag="")
         positions = held.position if held else None, seen.position if seen else None
         saved_round = self._local.owed.highest().round
         return HeadRead(self.store_id, *positions, is_damaged=self.is_damaged, saved_round=saved_round), held
 
-    def _thin_header(self) -> HeadHeader | None:
+    def _thin_header(self, held: CopyStatus) -> HeadHeader | None:
         """Of the round that the checkout has shown, if its copy is behind that."""
         try:
-            return thin.header if self._local.has_thin and (thin := self._local.thin_state()) else None
+            thin = self._local.thin_state() if self._local.has_thin or self.is_damaged else None
         except Corrupt:
             self.note_damage()
-            return None
+            thin = self._local.files.thin.furthest_beyond(held.position)
+        return thin.header if thin else None
 
     def _etag_of(self, held: CopyStatus | None) -> str | None:
         """A 304 says nothing about the head, so it will do only if the copy is at the one that is in memory."""
@@ -369,7 +371,7 @@ class Replica:
         try:
             if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
                 await self._require_owed(found, owed)
-            if (thin := self._thin_header()) and thin.position.round <= found.header.position.round:
+            if held and (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
                 await self._require_shown(found, thin.position)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
