@@ -153,3 +153,9 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - A step of a call that goes in steps can be refused as an overload, and so can the commit of an import or rewind that has been uploaded. Found by reading.
 - A grant that comes too late raises `_LateGrant`, whose private name shows in tracebacks.
 - A reader behind a proxy that hides Amazon's name waits for spares at `head`, but not at the mirror, whose copy may now lack one. Found by reading.
+- If `.bucketlog/thin/log` is deleted by hand, a new process's offline read silently goes back to the copy beneath: from commit 117 to 88 in a trial.
+- By reading, a narrow checkout's `status --offline` takes `second_pass_at` and `unretired` from the copy beneath its thin rounds, and `top` in an outage takes its leases and jobs from there.
+- A narrow checkout that has diverged is advised to `recover` from its copy, which cannot bring back the thin rounds.
+- By reading, a narrow checkout diverges if a recovery kept its last commit and lost only later empty thin rounds. A wide one follows such a recovery.
+- After a pause of 12 s, a narrow `follow` and `watch` were wide again, though every read was within their channels. Untraced.
+- If a join makes a checkout full while thin rounds are ahead of it, offline reads need the bucket once more. By reading, `join --fetch-only` before that deletes those rounds and keeps no copy.

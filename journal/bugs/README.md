@@ -1152,3 +1152,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fir-05](fir-05-takeover-under-a-standing-then-fast-clock.md) | a takeover under a standing clock passes for a release, if that clock then gains time | fixed |
 | [ivy-03](ivy-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
 | [ivy-04](ivy-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
+| [ivy-05](ivy-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
