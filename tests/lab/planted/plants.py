@@ -472,17 +472,17 @@ async def a_failed_poll_is_taken_for_a_304(get, client, key, **options):
     needs=["put", "get", "crash between disk writes", "empty disk"],
     fault_gap_s=1,
 )
-async def a_failed_restore_is_read_as_an_empty_store(read, checkout, reader, max_staleness_s):
+async def a_failed_restore_is_read_as_an_empty_store(read, checkout, reader, max_staleness_s, **named):
     try:
-        return await read(checkout, reader, max_staleness_s)
+        return await read(checkout, reader, max_staleness_s, **named)
     except NotRestored:
         return reader(empty_view(checkout))
 
 
 @plant(Checkout, "sync", breaks=["stale read"], needs=["put", "get", "cut off"], timeouts_s=[2], fault_gap_s=1)
-async def a_failed_catch_up_answers_from_the_local_copy(sync, checkout):
+async def a_failed_catch_up_answers_from_the_local_copy(sync, checkout, **named):
     try:
-        return await sync(checkout)
+        return await sync(checkout, **named)
     except Unavailable:
         return checkout.position
 
@@ -510,10 +510,10 @@ def news_is_dated_when_it_is_read(news, bulletin):
 
 
 @plant(Log, "sync", breaks=["stale read"], needs=["put", "get"])
-async def news_from_before_a_read_makes_it_current(sync, log):
+async def news_from_before_a_read_makes_it_current(sync, log, *rest):
     await (replica := log.replica).take_news()
     if replica.is_damaged or not (replica.bulletin and replica.known.header and replica.bulletin.news()):
-        await sync(log)
+        await sync(log, *rest)
 
 
 @plant(BucketClient, "get", breaks=["stale read"], needs=["put", "sync", "put many"])
@@ -532,9 +532,9 @@ SLOW_POLLS |= {"operations": 300, "fault_gap_s": 1, "fault_phase_s": 35}
 
 
 @plant(Checkout, "fresh_view", breaks=["stale read"], **SLOW_POLLS)
-def the_poll_under_way_serves_a_read_however_old_it_is(fresh_view, checkout, max_staleness_s):
+def the_poll_under_way_serves_a_read_however_old_it_is(fresh_view, checkout, max_staleness_s, *rest, **named):
     has_waited = max_staleness_s and max_staleness_s != round(max_staleness_s, 1)
-    return fresh_view(checkout, None if has_waited else max_staleness_s)
+    return fresh_view(checkout, None if has_waited else max_staleness_s, *rest, **named)
 
 
 @plant(HeadRequests, "get", breaks=["stale read"], **SLOW_POLLS)
