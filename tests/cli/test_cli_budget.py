@@ -5,7 +5,7 @@ import pytest
 
 def test_the_budget_shows_in_log_and_status(cli):
     shown = " ".join(cli("status").out.split())
-    assert "polls every 0.3 s; $3.46 a month for each awake machine" in shown and "100 a second (the default)" in shown
+    assert "polls every 0.3 s; $3.46 a month for each awake machine" in shown and "300 a second (the default)" in shown
     cli("budget", "1500")
     assert "Set the poll budget to 1,500 a second" in cli("log", "--system").out
     assert cli.json("status")["bucket"]["poll_budget"] == 1500

@@ -146,15 +146,14 @@ class Confirmer:
         """For a swap that has just succeeded."""
         await self._confirm(frame := head.frames[-1], parent_lineage(head, frame), etag, sent, is_own=True)
 
-    async def before_swap(self, head: Head) -> None:
-        """Whoever made its last round may have died before securing it."""
+    async def before_swap(self, head: Head, checks: AsyncExitStack) -> None:
+        """Whoever made its last round may have died before securing it. The swap need not wait for the `checks`."""
         self._old_spare = spare_of(head, head.frames[-1]) if head.frames and self._is_old(head.frames[-1]) else ""
         if not head.frames:
             return
         if self.must_wait_for(frame := head.frames[-1]):
             with suppress(_HasSuccessor):
-                async with AsyncExitStack() as checks:
-                    await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
+                await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
         if head.is_opening and frame.chain != self._anchored:  # no spares here would show up an earlier `head`
             # No writer could post to one from before an upgrade, and a move has already waited for an earlier stay's.
             store_id, waits = self._replica.store_id, head.recovered_end is not None

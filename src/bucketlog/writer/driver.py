@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Sequence
-from contextlib import nullcontext, suppress
+from contextlib import AsyncExitStack, nullcontext, suppress
 from typing import cast
 
 from msgspec.structs import replace
@@ -226,7 +226,8 @@ class Writer:
                     with self._replica.wanting_sections() if may_swap else nullcontext():
                         await self._read(whole)
                 case Swap():
-                    await self._swap(action)
+                    async with AsyncExitStack() as checks:
+                        await self._swap(action, checks)
                 case Wait(until):
                     self._lookout.note_wait(self.machine.state is State.POSTING and bool(facts.writes))
                     if len(facts.writes) > _FEW_WRITES:
@@ -427,13 +428,13 @@ class Writer:
         is_plain = all(write.request and not (write.fences or write.is_large) for write in writes)
         return outbox if is_plain and self._env.now() - self._stored_post_at < _PROVEN_RIGHTS_S else None
 
-    async def _swap(self, swap: Swap) -> None:
+    async def _swap(self, swap: Swap, checks: AsyncExitStack) -> None:
         if (head := (known := self._replica.known).head) is None:
             return
         if not self.rounds.builder.sections.can_follow(head):
             with self._replica.wanting_sections():
                 return await self._read(whole=True)
-        await self.rounds.prepare(head, swap.may_be_last)
+        await self.rounds.prepare(head, swap.may_be_last, checks)
         if self._replica.known.round > head.position.round:  # a far writer that never lost would never post
             return self.machine.swap_ended(RequestResult.OUTDATED, self._env.now())
         if self._replica.known.head is not head or self._pending.would_stamp_an_old_lineage():

@@ -29,7 +29,8 @@ class Lookout:
     def note_look(self) -> None:
         known, self._asked_after = self._replica.known, None
         is_worth_it = self._client.distance_s >= FAR_S or not self._shares_checks
-        if is_worth_it and is_calm(known.combining.crowd) and self._schedule.slowdown == 1 and not known.is_tight:
+        is_counted_calm = known.combining.crowd and is_calm(known.combining.crowd)  # a new combiner may have a burst
+        if is_worth_it and is_counted_calm and self._schedule.slowdown == 1 and not known.is_tight:
             self._asked_after = known.round
             self._log.confirmer.ask_ahead()
 
@@ -50,4 +51,7 @@ class Lookout:
             return None
         first_s, gap_s = _THRIFTY_LOOKS_S if known.is_tight else _CROWDS_LOOKS_S
         look = partial(self._log.poller.want_fresh, gap_s)
-        return Looks(look, known.confirmed_at + first_s, gap_s * slowdown, known.confirmed_at + KEEP_ALIVE_S + first_s)
+        more_s = (
+            0.0 if info.deputy and not known.is_tight else first_s
+        )  # or it would miss the deputy's round
+        return Looks(look, known.confirmed_at + first_s, gap_s * slowdown, known.confirmed_at + KEEP_ALIVE_S + more_s)

@@ -1,5 +1,6 @@
 """The PUT of `head`: makes one round of this process's writes and others' proposals."""
 
+from contextlib import AsyncExitStack
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -59,11 +60,11 @@ class Rounds:
         self._unreplaced_etag = ""  # of the head that the last failed swap named
         self.large_round_s = 0.0  # how long the last large write's round took to build and send
 
-    async def prepare(self, head: Head, may_be_last: bool) -> None:
+    async def prepare(self, head: Head, may_be_last: bool, checks: AsyncExitStack) -> None:
         """All that may have to be waited for. A process that is about to end first sees to the sealing."""
         await self._replica.residence.examine(head.index)
         require_format(self._client.bucket, head)  # a round would upgrade the store
-        await self._log.confirmer.before_swap(head)
+        await self._log.confirmer.before_swap(head, checks)
         tuning, sealer = self._env.tuning, self.builder.sealer
         is_crowded = head.combining.crowd >= tuning.upkeep_crowd
         sealer.start_if_due(head, tuning.seal_bytes * (_CROWDED_SEAL_FACTOR if is_crowded else 1))
