@@ -107,3 +107,14 @@ Whoever mends the mirror still confirms the round first, since the writers of an
 A poll of the mirror is given up after about a second, and nothing noted that it had been large. So the next poll, of `head`, asked from an offset that was a second old, and spent 13 s on 366 kB that were of no use.
 And since the mirror's replies had all been small, up to three such polls overlapped. In a second seed the last row is 24.8 s, as is no mirror. The link is what is left. A machine on a full link now also skips its turns to check the mirror, each of which can download all of `head` twice.
 And a trial of the mirror gives up a reply after 2.5 s, when it could no longer be trusted.
+
+## What the whole suite showed afterwards
+
+Four tests with fixed seeds failed, so each was run on more seeds, before and after this day's changes. All are in virtual time.
+
+| | At 35b43233 | Then | The cause, and the change | Now |
+|---|---|---|---|---|
+| The deputy's first round lacks a writer, or is late | 0 of 48 | 8 | That writer was still waiting for a successor. Where there is a deputy, it now waits 0.1 s less. | 1 |
+| Requests for each of 200 writers that start together, median of 24 | 25.9 | 31.1 | They asked ahead of a new combiner, which had counted nobody. They now wait for its count. | 28.5 |
+| A far command with 1.8 s misses a dead combiner's place | 2 of 48 | 3 | It stored that combiner's spare, and then waited a trip for the check of erasures. The check now runs beside its swap. | 0 |
+| A far writer beside near commands waits over 3 s | 7 of 48 | 10 | Their rings overwrote its own, and it rang only once a second. With no combiner, it now rings again whenever a round has passed it by. | 2 |

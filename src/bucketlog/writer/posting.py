@@ -161,11 +161,13 @@ class Posting:
         posts = self._unanswered_posts if self._unanswered[0] == round else 0
         withdrawal_at = max(self._paced_until - _HEAD_START_S, self._sent_at + ROUND_S / 4)
         post_at = max(withdrawal_at, self._sent_at + ROUND_S / 4 * 3 ** min(4, max(0, posts - 1)))
+        # Racers hear only the last ring, and a far writer spends whole trips between its chances to ring.
+        is_passed_by = facts.distance_s >= timing.FAR_S and not (info.combiner or info.guest or info.crowd or posts)
 
         def send_at(write: WaitingWrite) -> float:
             if not write.sends:
                 return withdrawal_at if write.is_withdrawn else post_at
-            if write.may_be_at_mirror and not info.hears_mirror:
+            if (write.may_be_at_mirror and not info.hears_mirror) or (is_passed_by and write.size < _SMALL_BYTES):
                 return max(post_at, write.sent_at)
             is_lost = write.left_in_round is not None and round >= write.left_in_round + _CARRIED_ROUNDS
             resend_s = _CARRIED_S if is_lost else usual_s * min(write.sends, 4)
