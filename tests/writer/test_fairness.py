@@ -160,16 +160,22 @@ async def test_many_prefixes_deleted_at_once(deleters, keys):
         assert bystanders.longest_wait_s() < 2
 
 
+def test_the_nearest_writer_has_many_large_commits_waiting():
+    """About one seed in ten passes 2 s, by up to a quarter."""
+    waits = sorted(longest_wait_beside_many_large_commits(seed) for seed in range(8))
+    assert waits[3] < 1.75 and waits[5] < 2 and waits[-1] < 2.6
+
+
 @virtual
-async def test_the_nearest_writer_has_many_large_commits_waiting():
-    with s3_world(Tuning(large_keys=20)) as world:
+async def longest_wait_beside_many_large_commits(seed):
+    with World(seed, Tuning(large_keys=20), VirtualBucket(seed, profile="s3")) as world:
         large = await world.start("large")
         world.bucket.distances_s |= dict.fromkeys(["m0", "m1", "m2"], 0.1)
         bystanders = await Bystanders.start(world, 3)
         for n in range(20):
             await large.db.put("small", n)
         await large.run(gather(large.db.commit(put={f"{c}/{n}": n for n in range(21)}) for c in range(80)))
-        assert bystanders.longest_wait_s() < 2
+        return bystanders.longest_wait_s()
 
 
 @virtual
