@@ -51,7 +51,5 @@ class Lookout:
             return None
         first_s, gap_s = _THRIFTY_LOOKS_S if known.is_tight else _CROWDS_LOOKS_S
         look = partial(self._log.poller.want_fresh, gap_s)
-        more_s = (
-            0.0 if info.deputy and not known.is_tight else first_s
-        )  # or it would miss the deputy's round
+        more_s = 0.0 if info.deputy and not known.is_tight else first_s  # or it would miss the deputy's round
         return Looks(look, known.confirmed_at + first_s, gap_s * slowdown, known.confirmed_at + KEEP_ALIVE_S + more_s)
