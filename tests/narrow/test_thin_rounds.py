@@ -154,7 +154,7 @@ async def test_it_crosses_a_gap_and_is_still_narrow(away_s, fills_from_log):
 
 
 async def require_whole_feed(store, events, after, prefix):
-    due, events = [], [event for event in events if event.commit < events[-1].commit]
+    due, events = [], list(events)  # the watch goes on adding to them
     await store.call(collect(store.full.db.watch(prefix, after, through=events[-1].commit), due))
     assert events == due
 

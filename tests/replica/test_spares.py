@@ -7,7 +7,17 @@ from random import Random
 from unittest.mock import AsyncMock
 
 import pytest
-from upkeep_helpers import ON_REQUEST, Scribbler, fill, head_of, joined_records, records, recover, spares_in
+from upkeep_helpers import (
+    ON_REQUEST,
+    Scribbler,
+    fill,
+    head_of,
+    joined_records,
+    records,
+    recover,
+    spares_in,
+    standing_still,
+)
 
 from bucketlog import Diverged, Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import Hint, Unknown
@@ -264,6 +274,35 @@ async def test_a_spare_that_comes_after_an_erasure_is_taken_back(world):
         decode_frames(unwrap_first(Kind.SEGMENT, world.bucket.read(key)).payload) for key in spares_in(world.bucket)
     ]
     assert min(frames[0].round for frames in spares) > head_of(world).index.history_round
+
+
+@on_s3
+@pytest.mark.parametrize("is_deletion_slow", [False, True])
+@virtual
+async def test_a_command_that_stores_anothers_spare_after_an_erasure_takes_it_back_before_it_ends(
+    world, is_deletion_slow
+):
+    a, b, late = [await world.start(name, follow=False, timeout=60) for name in ("a", "b", "late")]
+    cut_off = world.bucket.inject("internal", "PUT", "lineages/", client="a")
+    a.spawn(a.db.put("secret", 1))
+    await cut_off.reached()
+    a.crash()
+    upload = world.bucket.inject("hold", "PUT", "lineages/", client="late", count=1)
+    writing = late.spawn(late.db.put("other", 1))
+    await upload.reached()
+    [spare] = [sent.key for sent in world.bucket.requests if sent.client == "late" and sent.fault]
+    with standing_still(late):
+        await b.run(b.db.delete("secret"))
+        await b.run(b.db.snapshot())
+        await b.run(b.db.gc(keep_history=0))
+        assert spare not in world.bucket.objects
+    if is_deletion_slow:
+        world.bucket.inject("internal", "DELETE", client="late", count=4)
+    upload.release()
+    await writing
+    late.crash()
+    assert spare not in world.bucket.objects
+    assert list(await joined_records(world)) == ["other"]
 
 
 @virtual
