@@ -227,3 +227,24 @@ These follow from a rule, and stay.
 | A write that has blocked a release past the deadline | A takeover at the block's very end is refused | Doubt now counts against the holder. A new case, 4 s later, keeps the old outcome. |
 | An idle fleet's bill | It begins to count 35 s later | Upkeep may keep one awake for 80 s, and the limit is tighter. |
 | `store.json`'s pinned bytes | Its id is hexadecimal | Every release wrote such ids. |
+
+## The last changes of 0.5.0
+
+The tester `juniper`, a model that wrote none of them, checked these. They include the repairs that the two sections above list as unchecked, or as made strict again.
+
+| Change | As strict as before? |
+|---|---|
+| The fairness of many large commits has eight seeds, for one | **Not quite.** One seed was wrong: 5 of 49 miss its 2 s at 35b43233, and 2 of 36 now. But the eight allowed a quarter to miss. It now allows 2 of 16, and none past 2.6 s. A combiner that takes no posts beside its own large commits fails it, and left the one seed's wait unchanged. |
+| A narrow checkout's watch is compared without its last commit | **No.** A commit that was skipped just before that one passed too. The test's list had only been growing during the comparison. It is now copied, and compared whole. |
+| A caller hangs up only once its host has stopped | Yes. Its limit of silence and its assertions are the same. A caller that forgets its write's id adds twice, and fails the two steps that follow the swap. |
+| The default budget is 300 | Yes. That is the manual's figure. |
+| Five tests hold a process's clocks still | Yes. They have the product's real wait, and the same assertions. The one of findings fails if late uploads are not taken back. The other four are by reading. |
+| The starved combiner counts its crowd | Stricter. All three seeds fail if it never resigns. |
+| Outlines with only stamps, and the rooms of sections after a peak | Yes, by reading. |
+| A `head` that cannot be compared | Stricter, by reading. It must first refuse the garbled segment, and then still ask for `--discard`. |
+| A wide follower's bytes in a peak are metered only far from the bucket | No, and it stays. A near one now downloads the growth [on purpose](narrow-checkouts.md#a-peak), and no test bounds that. |
+| The simulation's seeds with channels have laptops, and a mirror in 15%, not 50% | Not for sections in a mirror, which those mixed seeds now meet less often. The plants of narrow checkouts must break one rule, where any of three would do. By reading. |
+| The Node client's tests, the manual's channel, and scans, tables and counts | Yes, by reading. They only add to what was asked. |
+
+It also read the change that checks a late spare for an erasure beside the swap. Verdicts are still read only after that check.
+No test had a writer store another's spare after an erasure. One in `test_spares.py` now does, and fails if the check is left out or not awaited.
