@@ -119,4 +119,4 @@ Four tests with fixed seeds failed, so each was run on more seeds, before and af
 | A far command with 1.8 s misses a dead combiner's place | 2 of 48 | 3 | It stored that combiner's spare, and then waited a trip for the check of erasures. The check now runs beside its swap. | 0 |
 | A far writer beside near commands waits over 3 s | 7 of 48 | 10 | Their rings overwrote its own, and it rang only once a second. With no combiner, it now rings again whenever a round has passed it by. | 2 |
 
-That last change moved a fifth test's one seed from 1.70 s to 2.15, past its limit of 2. Of 40 seeds, 5 had missed that limit at 35b43233, and 3 do now. So it now judges eight seeds.
+That last change moved a fifth test's one seed from 1.70 s to 2.15, past its limit of 2. Of 40 seeds, 5 had missed that limit at 35b43233, and 3 do now. So it now judges sixteen seeds.

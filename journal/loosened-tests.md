@@ -208,7 +208,7 @@ The tester `hazel`, a model that wrote none of them, checked the changes that ca
 ## The write path of 0.5.0
 
 A model that wrote none of them read the changes to existing tests that came with asking ahead, the fleet's polls, overload and unanswered releases. Two asked less, and the product failed both once they were strict.
-No other model has checked these repairs.
+Another has [checked these repairs](#the-last-changes-of-050).
 
 | Test | What it had stopped asking | Now |
 |---|---|---|
@@ -230,7 +230,7 @@ These follow from a rule, and stay.
 
 ## The last changes of 0.5.0
 
-The tester `juniper`, a model that wrote none of them, checked these. They include the repairs that the two sections above list as unchecked, or as made strict again.
+The tester `juniper`, a model that wrote none of them, checked these.
 
 | Change | As strict as before? |
 |---|---|
@@ -245,6 +245,7 @@ The tester `juniper`, a model that wrote none of them, checked these. They inclu
 | A wide follower's bytes in a peak are metered only far from the bucket | No, and it stays. A near one now downloads the growth [on purpose](narrow-checkouts.md#a-peak), and no test bounds that. |
 | The simulation's seeds with channels have laptops, and a mirror in 15%, not 50% | Not for sections in a mirror, which those mixed seeds now meet less often. The plants of narrow checkouts must break one rule, where any of three would do. By reading. |
 | The Node client's tests, the manual's channel, and scans, tables and counts | Yes, by reading. They only add to what was asked. |
+| Four plants pass on `may_be_thin` | Yes, by reading. The bugs are the same. |
 
 It also read the change that checks a late spare for an erasure beside the swap. Verdicts are still read only after that check.
 No test had a writer store another's spare after an erasure. One in `test_spares.py` now does, and fails if the check is left out or not awaited.

@@ -162,8 +162,8 @@ async def test_many_prefixes_deleted_at_once(deleters, keys):
 
 def test_the_nearest_writer_has_many_large_commits_waiting():
     """About one seed in ten passes 2 s, by up to a quarter."""
-    waits = sorted(longest_wait_beside_many_large_commits(seed) for seed in range(8))
-    assert waits[3] < 1.75 and waits[5] < 2 and waits[-1] < 2.6
+    waits = sorted(longest_wait_beside_many_large_commits(seed) for seed in range(16))
+    assert waits[7] < 1.75 and waits[13] < 2 and waits[-1] < 2.6
 
 
 @virtual
