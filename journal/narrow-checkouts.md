@@ -29,6 +29,15 @@ Widening is then the ordinary catch-up, with the same short cut.
 - **A watch outside the kept prefixes adds a section,** if a channel has it.
 - **A view that is read outside its channel** is given a second, whole view of its own commit. Changing its tables and layers in place would have raced with other threads.
 
+## What it gains
+
+`python -m bucketlog_lab.virtual_fleet 0.006 0 channel`, against `teams`, is in virtual time, with one seed. A laptop that only reads what it keeps went from 14.7 kB a second of bodies to 1.9 in the office and 2.7 far away,
+and its calm p99 stayed near 2 s. One that also writes stayed at 14.
+
+The laptops of `bench large-fleet` read outside their teams every 13 s, so they hardly stay narrow. In one run of each at 2%, office and far laptops took 24 and 34 kB a second with `--channel`, and 23 and 22 without.
+That filled the far link, whose p99 before the peak went from 4 s to 100. Some of it was a laptop's taking itself for near, since its link was new, which has been mended. The option is off
+until a narrow checkout can write, and read other keys.
+
 ## A peak
 
 The first version made peaks worse. In `python -m bucketlog_lab.virtual_fleet 0.006 0 channel`, two seconds at 15 times the traffic had 28% of reads refused, against none with no channel. A trace showed three causes.

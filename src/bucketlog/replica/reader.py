@@ -106,7 +106,8 @@ class HeadRequests:
 
         Beside the bucket their bytes cost less than two more requests would.
         """
-        is_bounded = held and held.sections_end and self._client.distance_s > self._client.env.tuning.near_s
+        distance_s = max(self._client.distance_s, self._client.latency_s / 2)  # the first is slow to see a new link
+        is_bounded = held and held.sections_end and distance_s > self._client.env.tuning.near_s
         return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if is_bounded else None
 
     async def tail(

@@ -53,7 +53,7 @@ async def prepare(actor: Actor) -> None:
                 steps.append((job.moment, partial(_submit, actor, plan, [number])))
     elif actor.index == plan.publisher:
         keep_s = {batches_prefix(actor.run): actor.options["keep_s"]}
-        await practice.set_expiry(actor.db, actor.checkout, keep_s, has_channel=not actor.options["keep_all"])
+        await practice.set_expiry(actor.db, actor.checkout, keep_s, has_channel=actor.options["channel"])
         for number, (at, records) in enumerate(plan.batches):
             steps.append((at, partial(_publish, actor, number, records)))
         if under_way := [number for number, job in enumerate(plan.jobs) if job.moment is None]:
