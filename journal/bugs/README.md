@@ -1147,11 +1147,11 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [patience-01](patience-01-shared-fetch-shares-a-timeout.md) | a read that shared a fetch shared its timeout, which could fail a job | fixed |
 | [fir-06](fir-06-early-read-before-an-emptied-prefix.md) | an early read of the anchor confirms a rival in a prefix that was emptied since | open |
 | [fir-05](fir-05-takeover-under-a-standing-then-fast-clock.md) | a takeover under a standing clock passes for a release, if that clock then gains time | open |
-| [ivy-01](ivy-01-thin-rounds-not-kept.md) | a narrow checkout's newest records are deleted, though the bucket may have lost them | fixed |
-| [ivy-02](ivy-02-narrow-status-mixes-commits.md) | a narrow checkout's `status` gives old leases and queues as current | fixed |
+| [thin-01](thin-01-thin-rounds-not-kept.md) | a narrow checkout's newest records are deleted, though the bucket may have lost them | fixed |
+| [thin-02](thin-02-narrow-status-mixes-commits.md) | a narrow checkout's `status` gives old leases and queues as current | fixed |
 | [fir-05](fir-05-takeover-under-a-standing-then-fast-clock.md) | a takeover under a standing clock passes for a release, if that clock then gains time | fixed |
-| [ivy-03](ivy-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
-| [ivy-04](ivy-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
-| [ivy-05](ivy-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
+| [thin-03](thin-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
+| [thin-04](thin-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
+| [thin-05](thin-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
 | [narrow-01](narrow-01-widening-costs-more-than-it-saves.md) | a laptop that widens often downloads more than with no channel | open |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | open |

@@ -1,4 +1,4 @@
-# ivy-02: a narrow checkout's `status` gives old leases and queues as current
+# thin-02: a narrow checkout's `status` gives old leases and queues as current
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# ivy-05: a narrow checkout's repair hides that the bucket has lost commits that it showed
+# thin-05: a narrow checkout's repair hides that the bucket has lost commits that it showed
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# ivy-01: a narrow checkout's newest records are deleted, though the bucket may have lost them
+# thin-01: a narrow checkout's newest records are deleted, though the bucket may have lost them
 
 State: fixed
 

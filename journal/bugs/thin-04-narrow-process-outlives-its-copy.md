@@ -1,4 +1,4 @@
-# ivy-04: a narrow process that saw lost commits goes on without them
+# thin-04: a narrow process that saw lost commits goes on without them
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# ivy-03: a narrow checkout goes back in time when a join makes it full
+# thin-03: a narrow checkout goes back in time when a join makes it full
 
 State: fixed
 
