@@ -52,10 +52,10 @@ async def test_a_saved_change_that_cannot_be_read_back_is_unfinished(world, monk
     await acquire(checkout_of((await world.start("holder")).db), user_lease("break"), 30, 0)
     before, read = (await db.sync()).commit, checkout_of(db).read
 
-    async def read_until_it_is_saved(*arguments):
+    async def read_until_it_is_saved(*arguments, **named):
         if db.position.commit > before:
             raise Unavailable("Could not catch up.")
-        return await read(*arguments)
+        return await read(*arguments, **named)
 
     with monkeypatch.context() as patch, pytest.raises(Unfinished) as stopped:
         patch.setattr(checkout_of(db), "read", read_until_it_is_saved)

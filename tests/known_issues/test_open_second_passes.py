@@ -2,7 +2,7 @@
 
 import asyncio
 
-from copies.places import recover_to
+from copies.places import HOME, recover_to
 from copies.test_left_out import idle
 from maintenance.test_second_passes import UNTIL_DUE_S, erased_before_a_late_upload
 from open_bugs import expect_no, open_bug
@@ -17,7 +17,7 @@ async def test_a_recovered_store_is_collected_though_the_erasures_manifest_has_r
     a, manifest = await erased_before_a_late_upload(world)
     world.bucket.inject("slow_down", "GET", manifest)  # as MinIO answers for a rotted object
     world.bucket.delete("head")
-    await recover_to(a, None)
+    await recover_to(a, None, without=[f"{HOME}/{manifest}"])
     [c] = await idle(world, "c")
     await asyncio.sleep(UNTIL_DUE_S)
     with expect_no(Unavailable, manifest):

@@ -54,4 +54,5 @@ def load() -> Installation:
     for package in _USED_LATER:
         for module in pkgutil.iter_modules([str(_PACKAGE / package.replace(".", "/"))], f"bucketlog.{package}."):
             import_module(module.name)
+    import_module("bucketlog.local.thin_view")
     return installation
