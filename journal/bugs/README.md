@@ -1155,3 +1155,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [thin-05](thin-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
 | [narrow-01](narrow-01-widening-costs-more-than-it-saves.md) | a laptop that widens often downloads more than with no channel | open |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | open |
+| [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |
+| [twin-02](twin-02-post-on-its-way-hides-a-lost-write.md) | a post that was on its way hides that the bucket has lost a neighbour's write | open |

@@ -6,8 +6,9 @@ from contextlib import asynccontextmanager
 import pytest
 from writer.test_answers import LAG_S, behind, keep_writing, promptly
 
-from bucketlog import Error
+from bucketlog import Diverged, Error
 from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
 from bucketlog.writer import driver
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
@@ -73,3 +74,45 @@ async def test_a_write_waits_while_its_copy_is_older_than_the_combiner_remembers
         assert not adding.done()
         world.bucket.heal(world.link)
         assert await adding == 2
+
+
+async def read_after_losing_a_neighbours_write(is_posted_before):
+    """The first process's write is answered and lost, while the second's post is on its way, or before it is made."""
+    async with behind(1000) as (world, far):
+        other = far.machine.new_node()
+        world.bucket.distances_s[other.name] = 0.2
+        await other.run(other.open())
+        await other.run(other.db.sync())
+        world.bucket.inject("drip_body", "GET", client=other.name, seconds=1000, spared_bytes=1024)
+        await asyncio.sleep(3)
+        await promptly(other, other.db.put("earlier", 1))
+        if is_posted_before:
+            posts = world.bucket.inject("hold", "PUT", names.INBOX, client=other.name)
+            other.spawn(other.db.put("next", 1))
+            await posts.reached()
+            other.pause()
+        objects = dict(world.bucket.objects)
+        await promptly(far, far.db.put("k", "lost"))
+        for node in far, *world.near:
+            node.crash()
+        await asyncio.sleep(2)
+        world.bucket.objects = objects
+        for node in [await world.start(f"other{n}") for n in range(3)]:
+            node.spawn(keep_writing(node))
+        await asyncio.sleep(10)
+        if is_posted_before:
+            world.bucket.heal(posts)
+            await asyncio.sleep(3)
+            other.resume()
+        else:
+            other.spawn(other.db.put("next", 1))
+        await asyncio.sleep(10)
+        world.bucket.heal()
+        other.crash()
+        return await (await world.start("far")).db.get("k")
+
+
+@virtual
+async def test_another_process_does_not_write_past_an_answered_write_that_was_lost():
+    with pytest.raises(Diverged):
+        await read_after_losing_a_neighbours_write(is_posted_before=False)

@@ -98,11 +98,15 @@ class RecentRounds:
     def may_decide(self, proposal: Proposal | Turn) -> bool:
         """Only in a log that has all on which its writer may have based it."""
         ancestors = proposal.ancestors if isinstance(proposal, Proposal) else ()
-        return self.proves_undecided(proposal) and (not ancestors or all(self.has_round(*it) for it in ancestors))
+        return self.proves_undecided(proposal) and (not ancestors or all(self._has_ancestor(*it) for it in ancestors))
 
     def has_round(self, round: int, chain: bytes) -> bool:
         held = self._rounds.get(round)
         return held is not None and held[0] == chain
+
+    def _has_ancestor(self, round: int, start_of_chain: bytes) -> bool:
+        held = self._rounds.get(round)
+        return held is not None and held[0].startswith(start_of_chain)
 
 
 class Prefixes:

@@ -138,7 +138,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     request: Request | None  # None cancels the id, unless it is decided already
     writer: bytes = b""  # of the post that it came in, so that writers can take turns; empty for this process
     follows: bytes = b""  # it is not decided until this id has its last verdict
-    ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, with these chains
+    ancestors: tuple[tuple[int, bytes], ...] = ()  # nor unless the log has these rounds, whose chains begin so
     endpoints: tuple[str, ...] = ()  # of the post that it came in
     knows: tuple[str, ...] = ()  # likewise
     needs_commit: bool = False  # of the id that it follows, whose writer may try again after a refusal

@@ -326,13 +326,20 @@ class PendingWrites:
     def posted(self, write: Write, at: Position) -> Proposal:
         """After a rollback, a header or an answer that is ahead of the copy may be of another history than the copy."""
         proposal, header = self.proposal(write, at), self._replica.known.header
-        if write.request and header and (write.seen != header.position or self.answered[0] > header.position.round):
+        answered = self._newest_answered(header.position.round) if header else self.answered
+        if write.request and header and (write.seen != header.position or answered[0] > header.position.round):
             held = header.position
             with suppress(Corrupt):
                 held = self._local.shown_position() if self._local.status() else held
-            answers = [self.answered] if self.answered[0] > held.round else []
+            answers = [answered] if answered[0] > held.round else []
             proposal.ancestors = (held.round, held.chain), *answers
         return proposal
+
+    def _newest_answered(self, known_round: int) -> tuple[int, bytes]:
+        """To any process of the checkout. The next answer takes that round's place as the one that is owed."""
+        if (owed := self._local.owed.highest()).round > max(self.answered[0], known_round):
+            return owed.round, bytes.fromhex(owed.chain)
+        return self.answered
 
 
 class SendGuard:
