@@ -249,3 +249,6 @@ The tester `juniper`, a model that wrote none of them, checked these.
 
 It also read the change that checks a late spare for an erasure beside the swap. Verdicts are still read only after that check.
 No test had a writer store another's spare after an erasure. One in `test_spares.py` now does, and fails if the check is left out or not awaited.
+
+The planted bug `a_recovery_takes_only_what_the_new_place_holds` went uncaught once a recovery listed every place again before its swap, since that listing refuses what the bug passes over.
+Its runs now do without that second defence, and 8 seeds of 28 catch it. Nobody else has checked this change.

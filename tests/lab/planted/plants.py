@@ -73,6 +73,7 @@ from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
 from bucketlog.resets import recovery, survey
 from bucketlog.resets.head_status import examine
+from bucketlog.resets.late_writes import LateWrites
 from bucketlog.resets.reset import Replacement
 from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
@@ -940,7 +941,25 @@ async def a_recovery_leaves_the_output_behind(take_outputs, recovery):
     pass
 
 
-@plant(survey.RecoverySurvey, "_take", breaks=["saved write lost"], needs=MOVING, **MANY_MOVES)
+def listing_again_only_when_ahead_of_spares():
+    """A recovery's last listing would find the objects that it had passed over, and refuse."""
+    real = LateWrites.require_no_new_rival
+
+    async def list_again(late, client, *taken):
+        if late.may_have_rivals(client):
+            await real(late, client, *taken)
+
+    return mock.patch.object(LateWrites, "require_no_new_rival", list_again)
+
+
+@plant(
+    survey.RecoverySurvey,
+    "_take",
+    breaks=["saved write lost"],
+    needs=MOVING,
+    given=listing_again_only_when_ahead_of_spares,
+    **MANY_MOVES,
+)
 async def a_recovery_takes_only_what_the_new_place_holds(take, recovery, places):
     await take(recovery, places[-1:])
     for place in places:  # as if it had read their anchors
