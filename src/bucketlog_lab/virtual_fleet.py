@@ -25,6 +25,7 @@ from bucketlog.bucket.interface import Traffic
 from bucketlog.leases import election
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.bench import dataset
+from bucketlog_lab.bench.actor import READ_INTERVAL_S, SEEDED_READ_SHARE
 from bucketlog_lab.bench.large_fleet import absent, practice, teams
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STARTING_TOGETHER
 from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, LINKS, THROWAWAY
@@ -206,6 +207,8 @@ class VirtualFleet:
             self.cold_starts_s.append(true_time() - began_at)
         elif node not in self.readers:
             self._writers[True].append(node)
+            if node in self._teams:
+                node.spawn(self._keep_reading(node))
         node.spawn(self._follow(node, self._shown.setdefault(node, [])))
         if site in (CLOUD, THROWAWAY):
             self.runners.append(node)
@@ -214,6 +217,17 @@ class VirtualFleet:
     async def _follow(self, node: Node, shown: list[tuple[int, float]]) -> None:
         async for position in node.db.follow():
             shown.append((position.commit, true_time()))
+
+    async def _keep_reading(self, node: Node) -> None:
+        """As the benchmark's laptops do, now and then outside their teams."""
+        while True:
+            await asyncio.sleep(self._random.expovariate(1 / READ_INTERVAL_S))
+            area = dataset.area_prefix(teams.draw_area(self._random, self._teams[node]))
+            key = f"{area}{dataset.zipf_rank(self._random)}"
+            if self._random.random() < SEEDED_READ_SHARE:
+                key = f"seeded/{self._random.randrange(_SEEDED_RECORDS):06d}"
+            with suppress(Error):
+                await node.db.get(key)
 
     async def _keep_committing(self) -> None:
         while True:

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from narrow.narrow_stores import OTHERS, OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
+from narrow.narrow_stores import OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
 
 from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.channels import suggested_channel
@@ -58,17 +58,6 @@ async def test_it_stays_wide_on_a_server_that_may_swap_twice():
 
 
 @virtual
-async def test_it_widens_when_the_store_gets_a_mirror():
-    from bucketlog_lab.simulation.mirror import URLS
-
-    async with busy_store() as store:
-        node = await store.laptop()
-        await store.call(store.full.db.set_mirror(URLS[0]))
-        await asyncio.sleep(2 * SETTLING_S)
-        assert not is_on(node) and await why_wide(node) == "the store has a mirror"
-
-
-@virtual
 async def test_it_widens_once_its_channel_has_become_most_of_the_log():
     async with busy_store(narrow_window_s=3, hefty_bytes=1 << 20) as store:
         node, random = await store.laptop(), checkout_of(store.full.db).env.random
@@ -79,18 +68,18 @@ async def test_it_widens_once_its_channel_has_become_most_of_the_log():
         await store.require_right(node)
 
 
-@pytest.mark.parametrize("call", ["put", "get", "scan", "jobs", "log"])
+@pytest.mark.parametrize("call", ["transaction", "many keys", "scan", "jobs", "log"])
 @virtual
-async def test_anything_outside_its_channel_widens_it_for_a_while(call):
+async def test_what_needs_the_whole_log_widens_it_for_a_while(call):
     async with busy_store() as store:
         node = await store.laptop()
         db, shown = node.db, node.db.position.commit
 
         async def work():
-            if call == "put":
-                assert (await db.put(f"{OWN}x", 1)).commit <= (await db.get(f"{OWN}x")).commit
-            elif call == "get":
-                assert (await db.get(f"{OTHERS}3")).exists
+            if call == "transaction":
+                assert (await db.transact(lambda it: it.put(f"{OWN}x", 1))).commit <= (await db.get(f"{OWN}x")).commit
+            elif call == "many keys":
+                assert all(record.exists for record in await db.get_many(f"teams/{n}/3" for n in range(40)))
             else:
                 await {"scan": lambda: db.scan("teams/"), "jobs": db.jobs.list, "log": lambda: db.log(limit=1)}[call]()
 

@@ -183,7 +183,7 @@ async def test_a_watch_has_every_change_as_the_checkout_narrows_widens_and_moves
         watching = node.spawn(collect(node.db.watch(prefix), events))
         for step in range(4):
             await store.commit(put={f"{OWN}w": step, f"{OTHERS}w": step})
-            await (node.run(node.db.put("flags/w", step)) if step == 1 else store.call(store.full.db.snapshot()))
+            await (node.run(node.db.jobs.list()) if step == 1 else store.call(store.full.db.snapshot()))
             await asyncio.sleep(8)
         await store.call(store.full.db.snapshot())
         assert is_on(node) == stays_narrow and len(events) >= 4

@@ -163,7 +163,9 @@ async def test_a_far_wide_followers_polls_do_not_download_the_growth_of_sections
         after = head_of(world)
         assert link.carried_bytes < (after.sections_end - before.sections_end) / 3
         assert checkout_of(wide.db).local.status().position == after.position
-        assert not mirror or mirror.read(KEY).startswith(world.bucket.read("head"))
+        assert not mirror or mirror.read(KEY)[after.sections_end :].startswith(
+            world.bucket.read("head")[after.sections_end :]
+        )
 
 
 @virtual

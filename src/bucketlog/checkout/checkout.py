@@ -427,8 +427,8 @@ class Checkout:
         if self._replica.is_damaged:
             return None
         thin_round, owed, view = self._replica.narrowly_known.round, self._local.owed.highest(), self._local.view()
-        if view.status.is_diverged or view.position.round < max(owed.round, self._replica.known.round):
-            return None  # it may hold what no commit does, or it lacks a write that some process of this checkout saved
+        if view.status.is_diverged or view.position.round < self._replica.known.round:
+            return None  # it may hold what no commit does
         if not may_be_thin:
             self.narrowing.widen()
         if self._local.has_thin:
@@ -436,8 +436,8 @@ class Checkout:
                 view = shown
             elif view.position.round < self._local.shown_position().round:
                 return None
-        if view.position.round < thin_round:
-            return None
+        if view.position.round < thin_round or not view.has_round(owed):
+            return None  # it lacks what this process has seen, or a write that some process of this checkout saved
         if max_staleness_s is None:
             return view
         return view if view.status.age_s(self.env) < max_staleness_s else None
@@ -475,6 +475,8 @@ class Checkout:
             finally:
                 if was_idle:  # only now, or the poller would send a request of its own
                     self._poller.wake()
+            if view and view.is_thin:  # what it fetches serves only that view
+                return await view.fetching(partial(reader, view))
             return reader(view or self._local.view())
 
         return await self.repairing(read_once)

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import wait
 from contextlib import suppress
-from typing import TYPE_CHECKING, Final, Protocol, TypeVar, cast
+from typing import Final, Protocol, TypeVar
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.forks import FORKED
@@ -19,9 +19,6 @@ from bucketlog.replica.log import Log
 from bucketlog.tasks import SHORTAGES, call_on
 from bucketlog.threads import OFFLOADED
 from bucketlog.writer.pending import CLOSED
-
-if TYPE_CHECKING:
-    from bucketlog.local.thin_view import ThinView
 
 T = TypeVar("T")
 
@@ -59,9 +56,7 @@ class Fetching:
         """Raises `Collected` if only a newer view can be read."""
         if self.is_offline:
             raise NotFetched(miss.problem, advice="Read without --offline, or join again with --keep and their prefix.")
-        fetch = (
-            self._log.widen(cast("ThinView", miss.view)) if isinstance(miss, Outside) else self._log.fetcher.fetch(miss)
-        )
+        fetch = self._log.fetch_outside(miss) if isinstance(miss, Outside) else self._log.fetcher.fetch(miss)
         await self._while_progressing(fetch, "fetch records from")
 
     def wait_for(self, miss: Miss) -> bool:

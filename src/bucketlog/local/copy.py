@@ -21,7 +21,7 @@ from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read
 from bucketlog.local.holding import Holding, Keep, Need, Remote, kept_ranges, lost_piece, not_whole
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate
-from bucketlog.local.owed import OwedRound
+from bucketlog.local.owed import Owed, OwedRound
 from bucketlog.local.state import THIN_FOLDER, Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.table import Table
@@ -178,6 +178,12 @@ class LocalCopy:
                 self._thin_view = thin = ThinView.of(view, state, self.env.boot_id(), known, added and added.since(at))
                 return thin
         return None
+
+    def shows(self, owed: Owed) -> bool:
+        """Whether the copy, or a thin round on it, is that saved round or has passed it."""
+        if owed.round <= self.files.state().position.round:
+            return True
+        return self.has_thin and (view := self.shown_view()) is not None and view.has_round(owed)
 
     def thin_after(self, round: int, chain: bytes) -> "Stretch | None":
         return self.files.thin_after(self.files.state(), round, chain)

@@ -69,14 +69,15 @@ class Miss(NotFetched):
 class Outside(Miss):
     """A narrow checkout's thin rounds say nothing of what the read needs."""
 
-    def __init__(self, view: "LocalView") -> None:
+    def __init__(self, view: "LocalView", key: bytes | None = None, step: object = None) -> None:
+        """Given a `key`, less than the whole log may do. `step` tells one miss of that key from the next."""
         problem = "This checkout has followed only its channel, and the read needs records outside it"
         NotFetched.__init__(self, problem, advice="Read them in a call that can wait for the bucket.")
-        self.view = view
+        self.view, self.key, self._step = view, key, step
 
     @property
     def what(self) -> object:
-        return self.view and self.view.position.chain
+        return self.view and self.view.position.chain, self.key, self._step
 
 
 class Waiting(Protocol):

@@ -163,7 +163,7 @@ class ThinTail:
                 return True
             if not stretch.passes(at.round, at.chain):
                 return False
-            stamp = told.sent_at, told.sent_wall
+            stamp: tuple[float, float] = told.vouched or (told.sent_at, told.sent_wall)
             if old and old.boot_id == boot_id:
                 stamp = max(stamp, (old.confirmed_at, old.confirmed_wall))
             added = stretch.since(at)

@@ -14,6 +14,7 @@ from bucketlog.errors import Error
 from bucketlog.local.disk import damaged
 from bucketlog.local.holding import Holding, KeyRange, Miss, Need, Remote, lost_piece
 from bucketlog.local.merge import Stream, merge, newest_by_key, without_deletions
+from bucketlog.local.owed import Owed
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Kept, Table
 from bucketlog.local.table_writer import records_digest
@@ -145,6 +146,7 @@ class LocalView:
     """
 
     was_renewed = False  # its first tables were collected
+    is_thin = False
     _unread: list[Error] | None = None
 
     def __init__(self, status: CopyStatus, tables: Tables, layers: Sequence[AnyLayer] = ()) -> None:
@@ -159,6 +161,10 @@ class LocalView:
 
     def always_holds(self, start: bytes, end: bytes) -> bool:
         return (holding := self.tables.holding) is None or holding.covers(start, end)
+
+    def has_round(self, owed: Owed) -> bool:
+        """A copy passes a saved round only once that is shown to be the same."""
+        return self.position.round >= owed.round
 
     def speaks_for(self, key: bytes) -> bool:
         """Whether its tail has every change to the key."""

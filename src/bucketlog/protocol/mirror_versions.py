@@ -1,7 +1,7 @@
 """The versions of a mirror's object, and the rule by which one replaces another. There is no I/O here.
 
-A version is the bytes of one `head`, and then a label. The mirror orders nothing and saves nothing, so the rules only
-keep it from saying what is false:
+A version is the bytes of one `head`, and then a label, which is repeated in short before each of its sections.
+The mirror orders nothing and saves nothing, so the rules only keep it from saying what is false:
 
 1. A `head` is copied only once its swap has succeeded. Where the server may swap twice, its rounds must all be saved.
    Elsewhere the last may lack its spare, so a copy never confirms it.
@@ -12,18 +12,23 @@ keep it from saying what is false:
    found one of those by a poll may conclude that this version holds all that was saved before the poll was sent.
 """
 
+import struct
 from typing import Final, NamedTuple
 
 from msgspec import Struct
 from xxhash import xxh3_64_digest
 
 from bucketlog.protocol.encoding import pack, unpack
+from bucketlog.protocol.head import HEADER_ROOM
+from bucketlog.protocol.sections import LABEL_BYTES, read_directory
 
 KEPT_IDS: Final = 6
 _BUSY_KEPT_IDS: Final = 18  # a busy log has 14 versions a second, and a far follower's polls may be a second apart
 _CHECKSUM_BYTES: Final = 8
 _COVERED_BYTES: Final = 9  # at the end of `head`, where its own checksum covers its last round
 _SIZE_BYTES: Final = 2
+ID_BITS: Final = 32
+_SHORT: Final = struct.Struct(f"<QIBB2x{_BUSY_KEPT_IDS}I")  # round, time, the number of ids, `vouches_from`, ids
 
 
 class Label(Struct, frozen=True, array_like=True, gc=False):
@@ -68,8 +73,36 @@ def label_for(offer: Offer, replaced: Version, id: int) -> Label | None:
 
 
 def with_label(head: bytes, label: Label, token: bytes) -> bytes:
-    payload = pack(label)
+    payload, head = pack(label), _with_short_labels(head, label, token)
     return head + payload + _checksum(head, payload, token) + len(payload).to_bytes(_SIZE_BYTES, "little")
+
+
+def label_places(head: bytes) -> list[slice]:
+    """Of the short labels in a whole `head`, which has zeros there."""
+    return [slice(row.offset - LABEL_BYTES, row.offset) for row in read_directory(head[HEADER_ROOM:]).values()]
+
+
+def _with_short_labels(head: bytes, label: Label, token: bytes) -> bytes:
+    if not (places := label_places(head)):
+        return head
+    ids, data = [*label.ids, *[0] * _BUSY_KEPT_IDS][:_BUSY_KEPT_IDS], bytearray(head)
+    payload = _SHORT.pack(label.round, label.time % (1 << 32), len(label.ids), label.vouches_from, *ids)
+    for place in places:
+        data[place] = payload + _short_checksum(payload, head[place.stop : place.stop + _CHECKSUM_BYTES], token)
+    return bytes(data)
+
+
+def short_label_in(data: bytes, token: bytes) -> Label | None:
+    """`data` is a version from the start of one. It has no ETag of `head`."""
+    payload, checksum = data[: _SHORT.size], data[_SHORT.size : LABEL_BYTES]
+    if checksum != _short_checksum(payload, data[LABEL_BYTES : LABEL_BYTES + _CHECKSUM_BYTES], token):
+        return None
+    round, time, count, vouches_from, *ids = _SHORT.unpack(payload)
+    return Label(ids[:count], vouches_from, round, "", time)
+
+
+def _short_checksum(payload: bytes, of_section: bytes, token: bytes) -> bytes:
+    return xxh3_64_digest(token + of_section + payload)
 
 
 def split_label(data: bytes, token: bytes) -> tuple[bytes, Label | None]:

@@ -168,7 +168,11 @@ class Layout(NamedTuple):
         def put(at: int, part: bytes) -> None:
             data[at : at + len(part)] = part
 
-        rows = [Row(each.id, each.offset, int(each.need / max(1.0, seconds))) for each in self.sections]
+        totals = self.sections[-1].totals[self.ticks[0][0] - header.position.round - 2 :]  # the recent keys need more
+        sizes = [*(each.need for each in self.sections[:-1]), totals[-1] - totals[0]]
+        rows = [
+            Row(it.id, it.offset, int(size / max(1.0, seconds))) for it, size in zip(self.sections, sizes, strict=True)
+        ]
         notes = _Notes(self.busy_at, list(self.ticks), [(it.room, it.filled_at, it.former) for it in self.sections])
         put(HEADER_ROOM, wrap(Kind.DIRECTORY, *ids, pack(rows)))
         put(HEADER_ROOM + directory_bytes(len(rows)), wrap(Kind.PLACES, *ids, pack(notes)))

@@ -90,9 +90,10 @@ class Hashed(_Body, frozen=True, tag=2):
     attached: list[Attached]
 
     def may_change(self, key: bytes) -> bool:
-        return key_hash(key) in self.hashes or any(
-            key >= SYSTEM or not each.outline or each.outline.keys.may_hold(key) for each in self.attached
-        )
+        return key_hash(key) in self.hashes or self.may_attach(key)
+
+    def may_attach(self, key: bytes) -> bool:
+        return any(key >= SYSTEM or not each.outline or each.outline.keys.may_hold(key) for each in self.attached)
 
 
 class _Reset(_Body, frozen=True, tag=3):

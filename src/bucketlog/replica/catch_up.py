@@ -125,8 +125,9 @@ class CatchUp:
         from bucketlog.replica.on_demand import restore_on_demand
 
         held, at = self._local.status(), head.index.snapshots[-1].position
-        if held and held.keep is not None and held.confirmed_at is not None:
-            stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round)
+        may_pass = (owed := self._local.owed.highest()).round > at.round or self._local.shows(owed)
+        if held and held.keep is not None and held.confirmed_at is not None and may_pass:
+            stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
             options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None
             await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=True)
             if self._local.files.state().position == at:

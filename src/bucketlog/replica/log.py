@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import aclosing, suppress
+from functools import cached_property
 from itertools import takewhile
 from typing import TYPE_CHECKING, cast
 
@@ -10,6 +11,7 @@ from bucketlog.bucket.client import Action, BucketClient, Denials, Missing, Retr
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.errors import Corrupt, Error, HistoryGone
 from bucketlog.local.copy import LocalCopy, view_after
+from bucketlog.local.holding import Outside
 from bucketlog.local.tail import Rounds
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import pack
@@ -27,6 +29,7 @@ from bucketlog.stored_log.rounds import read_attachments, read_rounds
 
 if TYPE_CHECKING:
     from bucketlog.local.thin_view import ThinView
+    from bucketlog.replica.recent_keys import RecentKeys
 
 _INDEX_GROWTH_BYTES = 512
 _INDEX_MARGIN_BYTES = 8 << 10
@@ -43,7 +46,9 @@ class Log:
         self.poller = Poller(self.replica, local, client, interval_s)
         self.confirmer = Confirmer(client, self.replica, local.folder, self.whole_head)
         self.replica.before_showing = lambda found, etag, held: self.confirmer.before_showing(found, etag, held)
-        self.mirror = MirrorChoice(client, local, self.replica, self.poller.poll, self.confirmer.confirm_last)
+        self.mirror = MirrorChoice(
+            client, local, self.replica, self.poller.poll, self.confirmer.confirm_last, self.poller.narrowing.follower
+        )
         self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
         self.poller.mirror = self.mirror.current
         self._index_bytes = 0  # when it was last read by itself
@@ -58,6 +63,17 @@ class Log:
             return max(replica.known.confirmed_by, replica.narrowly_known.confirmed_by * may_be_thin) > sent_before
 
         await self._poll_until(is_done, whole=False, may_be_thin=may_be_thin)
+
+    @cached_property
+    def _recent_keys(self) -> "RecentKeys":
+        from bucketlog.replica.recent_keys import RecentKeys  # most checkouts are never narrow
+
+        return RecentKeys(self._client, self.replica, self.fetcher, self.index_of_head)
+
+    async def fetch_outside(self, miss: Outside) -> None:
+        view = cast("ThinView", miss.view)
+        if miss.key is None or not await self._recent_keys.look_up(view, miss.key):
+            await self.widen(view)
 
     async def widen(self, view: "ThinView") -> None:
         """Give it the rest of the records at its position."""

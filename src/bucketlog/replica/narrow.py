@@ -34,6 +34,7 @@ _TELL_EVERY_S, _TOLD_FOR_S = 5.0, 15.0
 
 _IN_USE: Final = "a write, lease, job or read has lately needed the whole log"
 _SHARED: Final = "another checkout on this machine follows the whole log"
+_QUIET: Final = "the log is quiet"
 _UNTRIED: Final = "no process has followed the log for long enough"
 
 
@@ -61,12 +62,18 @@ class Narrowing:
         self._needed_until, self.is_on = max(self._needed_until, until), False
 
     @contextmanager
-    def staying_wide(self) -> Iterator[None]:
+    def staying_wide(self, *, lingers: bool = True) -> Iterator[None]:
         self._holders, self.is_on = self._holders + 1, False
         try:
             yield
         finally:
             self._holders -= 1
+            if lingers:
+                self.widen()
+
+    def note_demand(self) -> None:
+        """For an ordinary poll. Within `staying_wide`, that says how long it lasts."""
+        if not self._holders:
             self.widen()
 
     @contextmanager
@@ -86,9 +93,12 @@ class Narrowing:
 
     # Decisions
 
+    def follower(self) -> "SectionFollower | None":
+        return self._follower if self.is_on else None
+
     @property
     def section_count(self) -> int:
-        return len(self._follower.reader.scopes) if self._follower and self.is_on else 0
+        return len(follower.reader.scopes) if (follower := self.follower()) else 0
 
     @property
     def longest_gap_s(self) -> float:
@@ -132,7 +142,7 @@ class Narrowing:
         """Ask after each ordinary poll of a process that follows the log."""
         header, due_at = self._replica.known.header, max(self._needed_until, self._measure_at)
         may_choose = header is not None and header.sections_end > 0 and self._local.keep_prefixes is not None
-        is_due = not (self._follower or self._holders) and self._env.now() + self._env.tuning.narrow_sample_s >= due_at
+        is_due = not self._follower and self._env.now() + self._env.tuning.narrow_sample_s >= due_at
         self._sample = self._sample if may_choose and is_due else None
         return may_choose and is_due
 
@@ -142,7 +152,7 @@ class Narrowing:
         if header and (rates := self._rates(tuning.narrow_sample_s * self._env.random.uniform(1, 3))):
             with suppress(Error):
                 self._refusal = await self._choose(header, rates[0])
-            self._measure_at = self._env.now() + tuning.narrow_window_s * bool(self._refusal)
+            self._measure_at = self._env.now() + tuning.narrow_window_s * (self._refusal not in ("", _QUIET))
 
     def why_wide(self) -> str | None:
         """Unless there is an `obstacle`. None if a process of the checkout is narrow. Ask before you widen it."""
@@ -176,11 +186,9 @@ class Narrowing:
             return f"its prefixes lie in more than {MOST_SECTIONS} sections"
         if header and may_swap_twice(self._client.bucket):
             return "only Amazon S3 is known to be exact enough"
-        if header and header.mirror:
-            return "the store has a mirror"
         if self._interval_s and self._interval_s * max(1, header.pace_ms / 1000 if header else 0) > self.longest_gap_s:
             return "it polls too seldom"
-        return "the log is quiet" if header and not header.sections_end else ""
+        return _QUIET if header and not header.sections_end else ""
 
     async def _choose(self, header: HeadHeader, log_bytes_per_s: float) -> str:
         """Gives why it stays wide, if it does."""
@@ -190,14 +198,15 @@ class Narrowing:
         if obstacle := self.obstacle(header):
             return obstacle
         if log_bytes_per_s < tuning.narrow_from_bytes_per_s:
-            return "the log is quiet"
+            return _QUIET
         if isinstance(rows := await fetch_directory(self._replica.requests, len(channels.scopes)), Unknown):
             return ""
         scopes = channels.covering(self._prefixes(), {id: row.bytes_per_s for id, row in rows.items()})
         if not scopes or len(scopes) > MOST_SECTIONS or any(scope.id not in rows for scope in scopes):
             return ""
         own = sum(rows[scope.id].bytes_per_s for scope in scopes)
-        added = len(scopes) * _POLL_BYTES / self._replica.known.pace_s(tuning)
+        pace_s = header.mirror.pace_ms / 1000 if header.mirror else self._replica.known.pace_s(tuning)
+        added = len(scopes) * _POLL_BYTES / pace_s
         if max(own, (own + added) / _TO_BEGIN) > tuning.narrow_share * log_bytes_per_s:
             return "its channel is too much of the log"
         self._follow([(scope, rows[scope.id].offset) for scope in scopes])

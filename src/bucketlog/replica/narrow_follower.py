@@ -11,20 +11,20 @@ from functools import partial
 from typing import Final
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
-from bucketlog.bucket.interface import Fetched, Unknown
-from bucketlog.errors import Corrupt, Diverged, Unavailable
+from bucketlog.bucket.interface import Unknown
+from bucketlog.errors import Corrupt, Diverged, Error, Unavailable
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.local.merge import concatenate, select
 from bucketlog.local.thin import Reach, Stretch
 from bucketlog.protocol.features import FEATURES_KEY
-from bucketlog.protocol.frames import NO_WRITES, Frame, attachment_payload, decode_frames
+from bucketlog.protocol.frames import NO_WRITES, Frame, attachment_payload
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import prefix_end
 from bucketlog.protocol.sections import MARK_BYTES, Attached, InFrame, Lacking, Listed, ThinRound, listed_in
-from bucketlog.replica.narrow_reader import Heard, SectionReader
-from bucketlog.replica.reader import OUT_OF_RANGE
+from bucketlog.replica.mirror_trust import MirrorTrust
+from bucketlog.replica.narrow_reader import Heard, SectionReader, Source, fetch_frames
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import run_each, stop
 
@@ -66,21 +66,37 @@ class SectionFollower:
 
     async def _poll(self) -> bool:
         replica, copy = self._replica, self._replica.copy_to_extend()
-        if copy is None or copy.position.round < max(replica.known.round, self._local.owed.highest().round):
+        if copy is None or copy.position.round < replica.known.round:
             raise _NeedsHead
+        owed = self._local.owed.highest()
         if (held := self._local.shown_position()).round < replica.narrowly_known.round:  # the copy has been replaced
             raise _NeedsHead
         heard = await self.reader.read(held)
         if isinstance(heard, Unknown):
             self._client.note_failure("read head", heard)
             return False
-        if isinstance(heard, Lacking) or heard.header.mirror:
+        if isinstance(heard, Lacking):
             self.is_lost = heard is not Lacking.HEAD
             raise _NeedsHead
         if heard.rounds is None:
-            return await self._cross_gap(held, heard)
-        await self._take(heard, heard.rounds)
+            if not await self._cross_gap(held, heard):
+                return False
+        else:
+            await self._take(heard, heard.rounds)
+        if not self._local.shows(owed):
+            raise _NeedsHead
         return True
+
+    async def read_mirror(self, source: Source) -> Heard | Lacking | Unknown:
+        with suppress(Error):
+            if (copy := self._replica.copy_to_extend()) and copy.position.round >= self._replica.known.round:
+                return await self.reader.read(self._local.shown_position(), source)
+        return Lacking.HEAD
+
+    async def take_mirrored(self, heard: Heard, trust: MirrorTrust) -> None:
+        """Only a reply from `head` can fault the checkout, so this passes over whatever does not simply continue it."""
+        with suppress(_NeedsHead, Error):
+            await self._take(heard, heard.rounds or [], trust)
 
     async def _cross_gap(self, held: Position, gap: Heard) -> bool:
         """It goes on reading the sections meanwhile. On a slow link, each filling would otherwise leave a new gap."""
@@ -120,32 +136,27 @@ class SectionFollower:
         return [ThinRound(it.round, it.chain[:MARK_BYTES], it.previous[:MARK_BYTES], listed_in(it)) for it in frames]
 
     async def _frames(self, header: HeadHeader, start: int, size: int, last_chain: bytes) -> list[Frame]:
-        """Those bytes of the log, if `head` still has them where it had, or where they were to move."""
-        for offset in (start - origin for origin in dict.fromkeys(header.origins or ()) if origin < start):
-            _, reply = await self._replica.requests.get(None, offset, size)
-            if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
-                self._client.note_failure("read head", reply)
-                raise self._client.unavailable("read head")
-            self.reader.received_bytes += size
-            with suppress(Corrupt):
-                frames = decode_frames(reply.body if isinstance(reply, Fetched) else b"")
-                if frames[-1].chain.startswith(last_chain) and not any(frame.is_reset for frame in frames):
-                    return frames
-        raise _NeedsHead
+        if isinstance(frames := await fetch_frames(self._replica.requests, header, start, size, last_chain), Unknown):
+            self._client.note_failure("read head", frames)
+            raise self._client.unavailable("read head")
+        self.reader.received_bytes += size
+        if not frames:
+            raise _NeedsHead
+        return frames
 
-    async def _take(self, heard: Heard, rounds: list[ThinRound]) -> None:
+    async def _take(self, heard: Heard, rounds: list[ThinRound], trust: MirrorTrust | None = None) -> None:
         header, sent = heard.header, heard.sent
         stretch = await self._stretch_of(header, rounds)
         copy = self._replica.copy_to_extend()
         if copy is None or header.history_round > copy.position.round or FEATURES_KEY in stretch.changes.keys:
             raise _NeedsHead
-        confirmation = Confirmation.of(header, "", sent.at, sent.wall)
+        confirmation = Confirmation.of(header, "", sent.at, sent.wall, trust.current_at if trust else None)
         try:
             if not self._local.append_thin(stretch, header, confirmation, self.reader.places):
                 raise _NeedsHead
         except Diverged:
             raise _NeedsHead from None
-        self._replica.note_thin(header, sent)
+        self._replica.note_thin(header, sent, trust)
 
     async def _stretch_of(self, header: HeadHeader, rounds: list[ThinRound]) -> Stretch:
         bodies: list[Listed] = []

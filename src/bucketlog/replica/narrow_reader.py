@@ -1,12 +1,15 @@
 """Sends a narrow checkout's requests for its sections, and says what they show. It changes nothing on disk."""
 
-from typing import Final, NamedTuple
+from contextlib import suppress
+from typing import Final, NamedTuple, Protocol
 
 from msgspec import Struct
 
 from bucketlog.bucket.interface import Fetched, NotModified, Unknown
+from bucketlog.errors import Corrupt
 from bucketlog.local.thin import Place
 from bucketlog.protocol.channels import Scope
+from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import HEADER_ROOM, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.sections import (
@@ -24,7 +27,7 @@ from bucketlog.protocol.sections import (
     read_directory,
     read_section,
 )
-from bucketlog.replica.reader import OUT_OF_RANGE, HeadRequests, Sent
+from bucketlog.replica.reader import OUT_OF_RANGE, HeadRequests, Reply, Sent
 from bucketlog.tasks import run_all
 
 _MOST_TRIES: Final = 5  # a section may move, and then outgrow a guess or two
@@ -33,12 +36,19 @@ _SLACK_BYTES: Final = 400  # with this to spare
 _AGAIN_FACTOR: Final = 1.5
 
 
+class Source(Protocol):
+    """`head`, or a mirror's copy of it."""
+
+    async def get(self, etag: str | None, start: int, length: int) -> tuple[Sent, Reply]: ...
+
+
 class Heard(NamedTuple):
     """`head` was there, or later, when the request was sent."""
 
     header: HeadHeader
     sent: Sent
     rounds: list[ThinRound] | None  # all since the position that was asked from; None after a gap
+    etag: str = ""  # of the version that has that header
 
 
 class _Cursor(Struct):
@@ -57,11 +67,26 @@ class _Cursor(Struct):
         return max(usual, needs[-1], int(_AGAIN_FACTOR * self.least_bytes)) + _SLACK_BYTES
 
 
-async def fetch_directory(requests: HeadRequests, scope_count: int) -> dict[bytes, Row] | Unknown:
+async def fetch_directory(requests: Source, scope_count: int) -> dict[bytes, Row] | Unknown:
     _, reply = await requests.get(None, HEADER_ROOM, directory_bytes(scope_count + 1))
     if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
         return reply
     return read_directory(reply.body) if isinstance(reply, Fetched) else {}
+
+
+async def fetch_frames(
+    requests: HeadRequests, header: HeadHeader, start: int, size: int, last_chain: bytes
+) -> list[Frame] | Unknown:
+    """Those bytes of the log. Empty unless `head` has them where it had, or where they were to move."""
+    for offset in (start - origin for origin in dict.fromkeys(header.origins or ()) if origin < start):
+        _, reply = await requests.get(None, offset, size)
+        if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
+            return reply
+        with suppress(Corrupt):
+            frames = decode_frames(reply.body if isinstance(reply, Fetched) else b"")
+            if frames[-1].chain.startswith(last_chain) and not any(frame.is_reset for frame in frames):
+                return frames
+    return []
 
 
 class SectionReader:
@@ -76,30 +101,33 @@ class SectionReader:
     def places(self) -> list[Place]:
         return [(each.scope, each.offset) for each in self._cursors]
 
-    async def read(self, held: Position) -> Heard | Lacking | Unknown:
+    async def read(self, held: Position, source: Source | None = None) -> Heard | Lacking | Unknown:
         """As a rule it takes one request for each section. `held` must have been shown before this call."""
         results: list[tuple[Verified | Gap, Sent] | Lacking | Unknown] = []
 
         async def read_one(cursor: _Cursor) -> None:
-            results.append(await self._read(cursor, held))
+            results.append(await self._read(cursor, held, source or self._requests))
 
         await (run_all(map(read_one, self._cursors)) if self._cursors[1:] else read_one(self._cursors[0]))
         for result in results:
             if isinstance(result, Lacking | Unknown):
                 return result
         readings = [result for result in results if isinstance(result, tuple)]
-        first = min((sent for _, sent in readings), key=lambda sent: sent.number)
+        first = min((sent for _, sent in readings), key=lambda sent: (sent.number, sent.at))
         for reading, _ in readings:
             if isinstance(reading, Gap):
                 return Heard(reading.header.head, first, None)
         found = joined([reading for reading, _ in readings if isinstance(reading, Verified)])
-        return Heard(found[0], first, found[1]) if found else Lacking.HEAD
+        etags = (it.last[1] for it in self._cursors if found and it.last and it.last[0].head == found[0])
+        return Heard(found[0], first, found[1], next(etags, "")) if found else Lacking.HEAD
 
-    async def _read(self, cursor: _Cursor, held: Position) -> tuple[Verified | Gap, Sent] | Lacking | Unknown:
+    async def _read(
+        self, cursor: _Cursor, held: Position, source: Source
+    ) -> tuple[Verified | Gap, Sent] | Lacking | Unknown:
         last = cursor.last if cursor.last and cursor.last[0].head.position == held else None
         held_bytes, has_looked_up = cursor.last and cursor.last[0].channel_bytes, False
         for _ in range(_MOST_TRIES):
-            sent, reply = await self._requests.get(last and last[1], cursor.offset, cursor.guess)
+            sent, reply = await source.get(last and last[1], cursor.offset, cursor.guess)
             if isinstance(reply, NotModified) and last:
                 return Verified(last[0], [], 0), sent
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
@@ -117,7 +145,7 @@ class SectionReader:
                 case Moved():
                     cursor.offset, cursor.least_bytes = reading
                 case Lacking.SECTION if not has_looked_up:
-                    if isinstance(rows := await fetch_directory(self._requests, self._scope_count), Unknown):
+                    if isinstance(rows := await fetch_directory(source, self._scope_count), Unknown):
                         return rows
                     if cursor.scope.id not in rows:
                         return reading

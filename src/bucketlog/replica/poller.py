@@ -90,9 +90,10 @@ class Poller:
         if self.schedule.flying:
             await self._landed.wait()
 
-    def want_fresh(self, max_age_s: float, is_of_head: bool = False) -> None:
+    def want_fresh(self, max_age_s: float, is_of_head: bool = False, may_be_thin: bool = False) -> None:
         """Poll, unless a process of this machine has done so within that time."""
-        self._widen()
+        if not may_be_thin:
+            self._widen()
         if is_of_head:
             self._head_polled_at = -math.inf
         self.schedule.look(self._env.now() - max_age_s)
@@ -100,7 +101,7 @@ class Poller:
 
     def _widen(self) -> None:
         self._wants_log = True
-        self.narrowing.widen()
+        self.narrowing.note_demand()
 
     def follow(self) -> None:
         self._followers += 1
@@ -170,11 +171,11 @@ class Poller:
         self.may_lack_news = False
 
     @contextmanager
-    def watching(self, interest: Interest = Interest.ALL) -> Iterator[None]:
+    def watching(self, interest: Interest = Interest.ALL, may_be_thin: bool = False) -> Iterator[None]:
         """Keeps the process woken for the news that concerns it."""
         self._begin_watching(interest)
         try:
-            with self.narrowing.staying_wide():
+            with nullcontext() if may_be_thin else self.narrowing.staying_wide():
                 yield
         finally:
             self._end_watching(interest)
@@ -313,7 +314,7 @@ class Poller:
     def _facts(self) -> Facts:
         replica, client, bulletin, stamp = self._replica, self._client, self._replica.bulletin, -math.inf
         is_stuck = self.error is not None or replica.is_damaged
-        if self._decide_narrow():
+        if self.decide_narrow():
             return self._narrow_facts()
         if self.schedule.is_following and (is_stuck or not bulletin):
             with suppress(Error):  # the poll will meet it too, and report it
@@ -338,32 +339,41 @@ class Poller:
             is_mirrored=self._serving is not None,
         )
 
-    def _decide_narrow(self) -> bool:
+    def decide_narrow(self) -> bool:
+        """Whether its next poll is for sections."""
         is_lasting = (self.schedule.is_following and self.is_awake) or self._watchers[Interest.SYSTEM] > 0
         is_narrow = self.narrowing.decide(is_lasting or self._watchers[Interest.IDLE] > 0)
         return is_narrow and not (self._wants_log or self.error or self._replica.is_damaged)
 
     def _narrow_facts(self) -> Facts:
         """Sections make no news, so it shares its polls only with its own checkout's processes, by their stamp."""
-        replica, client, stamp, self._serving = self._replica, self._client, -math.inf, None
+        replica, client, stamp, self._serving = self._replica, self._client, -math.inf, self.serving_mirror()
         with suppress(Error):
             if (thin := self._local.thin_state()) and thin.boot_id == self._env.boot_id():
                 stamp = thin.confirmed_at
         facts = Facts(replica.narrowly_known, header.pace_ms if (header := replica.newest_header) else 0, self.is_awake)
+        if self._serving:
+            facts.pace_ms, facts.is_mirrored = self._serving.info.pace_ms, True
         facts.is_busy = True  # so that polls take turns, and only one fills a gap
         facts.stamp, facts.idle_gap_s = stamp, self.narrowing.longest_gap_s
         facts.distance_s, facts.latency_s = client.distance_s, client.latency_s
         return facts
 
     def serving_mirror(self) -> "Mirror | None":
-        if self.awaits_verdicts and (info := self._replica.known.combining).combiner and not info.hears_mirror:
+        if (
+            self.awaits_verdicts
+            and (header := self._replica.newest_header)
+            and (info := header.combining).combiner
+            and not info.hears_mirror
+        ):
             return None  # that combiner's rounds may reach the mirror only when someone checks it
         return mirror if (mirror := self._wanted_mirror()) and mirror.serves else None
 
     def _wanted_mirror(self) -> "Mirror | None":
         """A process that polls seldom, or only briefly, gains nothing by one."""
         if (mirror := self.mirror() if self.schedule.is_following else None) and self.is_awake:
-            is_well = self._replica.known.confirmed_by and self._client.clock.is_settled
+            has_read_head = self._replica.known.confirmed_by or self._replica.narrowly_known.confirmed_by
+            is_well = has_read_head and self._client.clock.is_settled
             return mirror if is_well and not (self.error or self._replica.is_damaged) else None
         return None
 
@@ -373,20 +383,20 @@ class Poller:
             self._children.start(self._poll_mirror(self._serving, now))
             return
         self._head_polled_at = now
-        asked, whole, is_narrow = self._asked, self._wants_whole, self._decide_narrow()
+        asked, whole, is_narrow = self._asked, self._wants_whole, self.decide_narrow()
         self._asked, self._wants_whole, self._wants_log = None, False, False
         self._wholes += whole
         self._children.start(self._poll(asked, whole, is_narrow, now))
 
     async def _poll_mirror(self, mirror: "Mirror", sent_at: float) -> None:
-        before = self._replica.known.header
+        before = self._replica.newest_header
         try:
             await mirror.poll()
         finally:
             self._took_s = self._took_s[1], (now := self._env.now()) - sent_at
             is_sooner = self.schedule.ended(True, False, now)  # a failure says nothing of the store's bucket
             self._landed.notify()
-            if is_sooner or before is not self._replica.known.header or self._due_at == math.inf or not mirror.serves:
+            if is_sooner or before is not self._replica.newest_header or self._due_at == math.inf or not mirror.serves:
                 self._plan_again()
 
     async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, is_narrow: bool, sent_at: float) -> None:

@@ -99,13 +99,15 @@ class Replica:
         """The newest that this process has seen, in `head` or in a section."""
         return (self.narrowly_known if self.narrowly_known.round > self.known.round else self.known).header
 
-    def note_thin(self, header: HeadHeader, sent: Sent) -> None:
-        """The checkout shows that round, or a later one."""
+    def note_thin(self, header: HeadHeader, sent: Sent, trust: MirrorTrust | None = None) -> None:
+        """The checkout shows that round, or a later one. With `trust`, it came from the mirror."""
         if header.position.round > self.narrowly_known.round:
             self._advance_told_at = -math.inf
         seen = self.narrowly_known.seeing(header, None, "", self._env.now())
-        self.narrowly_known = seen.confirming(sent.at, sent.number, sent.wall)
-        self._join_bulletin(sent)
+        self.narrowly_known = seen.trusting(trust) if trust else seen.confirming(sent.at, sent.number, sent.wall)
+        if not trust:
+            self.requests.note_confirmed(sent, header.position.lineage)
+            self._join_bulletin(sent)
         self._note_heard(sent.at)
 
     @contextmanager
@@ -219,8 +221,11 @@ class Replica:
         """The bucket's date when it stored the newest head that this process has seen, or a later date."""
         return self.requests.stored_at(self.known.etag)
 
-    def note_mirror(self, trust: MirrorTrust) -> None:
-        self.known = self.known.trusting(trust)
+    def note_mirror(self, trust: MirrorTrust, is_thin: bool = False) -> None:
+        if is_thin:
+            self.narrowly_known = self.narrowly_known.trusting(trust)
+        else:
+            self.known = self.known.trusting(trust)
 
     def wake_all(self) -> None:
         self.changed.notify()
@@ -369,7 +374,8 @@ class Replica:
         are_polls_first = is_tight(found.header.pace_ms) and not found.header.mirror
         self._client.gives_way = are_polls_first and found.header.position.round > self.known.swapped_round
         try:
-            if (held.position.round if held else 0) < (owed := self._local.owed.highest()).round:
+            is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round
+            if is_owed and not self._is_among_thin(owed, found, held):
                 await self._require_owed(found, owed)
             if held and (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
                 await self._require_shown(found, thin.position)
@@ -403,6 +409,13 @@ class Replica:
                     raise divergence.lost_write() from None
         if frames and owed.is_contradicted_by(frames[0].chain):
             raise divergence.lost_write()
+
+    def _is_among_thin(self, owed: Owed, found: Finding, held: CopyStatus | None) -> bool:
+        """Then the proof of their last round is its proof too."""
+        if (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
+            with suppress(Corrupt):
+                return owed.round <= thin.position.round and self._local.shows(owed)
+        return False
 
     async def _require_shown(self, found: Finding, shown: Position) -> None:
         """The copy is about to pass its thin rounds, which a bucket that went back may have replaced."""

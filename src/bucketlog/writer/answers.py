@@ -87,7 +87,7 @@ class AnswerFetcher:
 
     def _take(self, answer: Answer) -> None:
         """Only the log can take a copy past a rewind, and a write that is tried again must be made after it."""
-        if not (header := self._replica.known.header) or answer.lineage != header.position.lineage:
+        if not (header := self._replica.newest_header) or answer.lineage != header.position.lineage:
             return
         waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
         if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:

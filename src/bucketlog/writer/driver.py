@@ -29,6 +29,7 @@ from bucketlog.writer.lookout import Lookout
 from bucketlog.writer.machine import Machine, State
 from bucketlog.writer.mailbox import OutgoingPost, seal_with
 from bucketlog.writer.mirrored_listener import MirroredListener
+from bucketlog.writer.narrow_writes import suit_a_narrow_checkout
 from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, SyncNotes, Write
@@ -66,7 +67,7 @@ _REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of 
 _REMEMBERED_POSTS = 16
 _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
-_READING_BEAT_S = 0.1
+_READING_BEAT_S, _NARROW_BEAT_S = 0.1, 1.0
 _PROVEN_RIGHTS_S = 30.0
 # Each step looks at every waiting write. Without a rest, each new one of a busy process would cost a step.
 _FEW_WRITES, _REST_A_WRITE_S = 32, 30e-6
@@ -112,7 +113,8 @@ class Writer:
 
     @property
     def is_behind(self) -> bool:
-        return self.machine.lag.was_outrun(self._env.now()) or self._replica.requests.is_behind(self._replica.known)
+        is_outrun = self.machine.lag.was_outrun(self._env.now()) or self._poller.narrowing.is_on
+        return is_outrun or self._replica.requests.is_behind(self._replica.known)
 
     async def read_ahead(self) -> Position:
         """Sync, for a caller that plans its write from what it reads. The write then need not read `head` again."""
@@ -125,11 +127,15 @@ class Writer:
 
     def add(self, write: Write) -> None:
         self._pending.add(write)
-        if self._local.keep_prefixes is not None and write.request and not self._replica.known.combining.combiner:
+        if self._local.keep_prefixes is not None and write.request and not self._has_combiner:
             with suppress(Error):  # so that they come while `head` is being read
                 if not is_tight(Polling.of(view := self._local.view()).pace_ms(self._env.tuning)):  # or it will post
                     self.rounds.builder.old_records.are_held(view, write.request)
         self._start()
+
+    @property
+    def _has_combiner(self) -> bool:
+        return (header := self._replica.newest_header) is not None and bool(header.combining.combiner)
 
     def withdraw(self, write: Write, reason: Error) -> None:
         write.withdraw(reason)
@@ -175,7 +181,14 @@ class Writer:
         self._driving = self._children.ensure(self._drive)
 
     async def _drive(self) -> None:
-        with self._poller.watching(Interest.VERDICTS):
+        narrowing = self._poller.narrowing
+        if self._local.has_thin and self._poller.decide_narrow():
+            with suppress(Error):  # the ordinary way meets it too
+                if await self._drive_narrowly():
+                    return
+            narrowing.widen()
+        # A write that merely found it wide must not keep it so, or a steady writer would never become narrow.
+        with self._poller.watching(Interest.VERDICTS, may_be_thin=True), narrowing.staying_wide(lingers=False):
             if self._replica.known.combining.hears_mirror:  # nobody is woken to hear that it still answers
                 await self._replica.take_news(may_wait=False)
             while True:
@@ -198,6 +211,38 @@ class Writer:
                     self.machine.abdicate()
                     self._stop_listening()
                     raise
+
+    async def _drive_narrowly(self) -> bool:
+        """True once there is nothing left to do, and False as soon as it needs the whole log."""
+        replica, poller = self._replica, self._poller
+        with poller.watching(Interest.VERDICTS, may_be_thin=True):
+            while poller.decide_narrow() and not (self.has_role or self._listener):
+                self._work.clear()
+                known, writes = replica.narrowly_known, self._pending.waiting()
+                facts = self._facts(None)._replace(known=known, time=self._client.clock.fine_time())
+                if facts.is_outdated or not suit_a_narrow_checkout(
+                    writes, known.round, replica.known.round, self._env.tuning
+                ):
+                    break
+                if known.round < replica.known.round:
+                    facts = facts._replace(known=replica.known)
+                if (actions := self.machine.step_narrowly(facts, self._env.now())) is None:
+                    break
+                if not actions:
+                    return True
+                for action in actions:
+                    match action:
+                        case Send(posted, ahead):
+                            await self._send(cast(Sequence[Write], posted), ahead)
+                        case Ask():
+                            self._request(action)
+                        case Look(max_age_s):
+                            poller.want_fresh(max_age_s, may_be_thin=True)
+                        case Read():
+                            self.machine.read_ended(await poller.poll(may_be_thin=True), self._env.now())
+                        case Wait(until):
+                            await self._work.wait(min(_NARROW_BEAT_S, until - self._env.now()))
+        return False
 
     async def _step(self) -> bool:
         """False if there is nothing left to do."""

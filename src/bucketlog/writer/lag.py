@@ -79,10 +79,13 @@ class Lag:
 
     def requests(self, facts: Facts, now: float) -> list[Action]:
         """Those that are due. None of them is waited for."""
-        actions: list[Action] = []
         if self._is_outrun(facts, now) and now >= max(self._peeked_at, facts.known.confirmed_at) + _PEEK_GAP_S:
             self._peeked_at = now
-            actions.append(Peek())
+            return [Peek(), *self.asks(facts, now)]
+        return self.asks(facts, now)
+
+    def asks(self, facts: Facts, now: float) -> list[Action]:
+        actions: list[Action] = []
         if self._questions:
             self._keep(set(facts.writes))
         for number, (writes, sent_at, ask_at) in enumerate(self._questions):

@@ -18,7 +18,7 @@ import enum
 import math
 from collections.abc import Sequence
 from random import Random
-from typing import Final
+from typing import Final, cast
 
 from msgspec.structs import replace
 
@@ -26,11 +26,22 @@ from bucketlog.protocol.head import CombinerInfo
 from bucketlog.replica.failures import outage_pause_s
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
-from bucketlog.writer.lag import Lag
+from bucketlog.writer.lag import Lag, is_fresh_for_post
 from bucketlog.writer.posting import Posting
 from bucketlog.writer.term import Term, with_guest
 from bucketlog.writer.timing import FAR_S, FRESH_FOR_POST_S, ROUND_S, is_calm
-from bucketlog.writer.vocabulary import Action, Facts, InboxMode, Read, RequestResult, Send, Swap, Wait, WaitingWrite
+from bucketlog.writer.vocabulary import (
+    Action,
+    Facts,
+    InboxMode,
+    Look,
+    Read,
+    RequestResult,
+    Send,
+    Swap,
+    Wait,
+    WaitingWrite,
+)
 
 _FRESH_S: Final = 0.05  # a head heard of this lately is swapped without being read again,
 _FOLLOWED_FRESH_S: Final = 1.0  # or this lately, by a process that polls, unless a read might refuse a write for free
@@ -44,6 +55,7 @@ _LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a wa
 _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
 _STALLED_FETCH_S, _FETCH_TRIPS = 0.5, 4
 _BRIEF_REST_S: Final = 0.3  # the longest after failures, while an outage is young
+_NARROW_LOOK_S: Final = 1.0
 _THROTTLED_S: Final = 0.3
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
 
@@ -197,6 +209,31 @@ class Machine:
         if actions and isinstance(wait := actions[-1], Wait):
             return [*modes, *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
         return [*modes, *self.lag.requests(facts, now), *actions]
+
+    def step_narrowly(self, facts: Facts, now: float) -> list[Action] | None:
+        """By the rules in `narrow_writes.py`, with the facts of its sections. None once it must read the whole log."""
+        self._posting.note_wake(now)
+        self._posting.is_deputy = False
+        if (state := State.POSTING if facts.writes else State.IDLE) is not self.state:
+            self._enter(state, facts, now)
+        if not facts.writes:
+            return []
+        is_posted = all(write.sends for write in facts.writes)
+        if now < self._rest_until:
+            actions: list[Action] = [Wait(self._rest_until)]
+        elif not (is_posted or is_fresh_for_post(now - facts.known.confirmed_at, facts.distance_s)):
+            return [Read(whole=False)]
+        elif (
+            not facts.known.combining.combiner
+            or _has_lapsed(facts, self._tuning, now)
+            or (self._posting.is_let_down(facts, now) and now - facts.known.advanced_at > _NARROW_LOOK_S)
+        ):
+            return None
+        else:  # a look brings no verdict, and only shows whether the log goes on
+            is_late = now - min(write.first_sent_at for write in facts.writes) > _NARROW_LOOK_S
+            actions = [each for each in self._post_ahead(facts, now) if not isinstance(each, Look)]
+            actions[:0] = [Look(_NARROW_LOOK_S)] * is_late
+        return [*actions[:-1], *self.lag.asks(facts, now), Wait(min(*cast(Wait, actions[-1]), self.lag.ask_at))]
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """Those of the log, if the copy is behind it and another process will answer. A read is then not waited for."""

@@ -325,7 +325,7 @@ class PendingWrites:
 
     def posted(self, write: Write, at: Position) -> Proposal:
         """After a rollback, a header or an answer that is ahead of the copy may be of another history than the copy."""
-        proposal, header = self.proposal(write, at), self._replica.known.header
+        proposal, header = self.proposal(write, at), self._replica.newest_header
         answered = self._newest_answered(header.position.round) if header else self.answered
         if write.request and header and (write.seen != header.position or answered[0] > header.position.round):
             held = header.position

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from unittest import mock
 
 from bucketlog.writer import section_keeper
+from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import Activity, Client
 from bucketlog_lab.simulation.loop import running_loop
 
@@ -27,6 +28,11 @@ async def watch_kept(client: Client) -> None:
     await client.watch(_kept(client), client.node.db.position.commit, client.rng.uniform(2, 8))
 
 
+async def read_own_write(client: Client) -> None:
+    await client.commit(put={(key := records.some_key(client)): client.new_id()})
+    await client.get(key)
+
+
 async def go_offline(client: Client) -> None:
     """For about as long as a section keeps its entries."""
     bucket, seconds = client.stage.world.bucket, client.rng.uniform(1, 5)
@@ -46,13 +52,22 @@ def lasting_sections() -> Iterator[None]:
         yield
 
 
-ACTIVITIES: dict[str, Activity] = {"read kept": read_kept, "watch kept": watch_kept, "go offline": go_offline}
+ACTIVITIES: dict[str, Activity] = {
+    "read kept": read_kept,
+    "watch kept": watch_kept,
+    "go offline": go_offline,
+    "read own write": read_own_write,
+}
 WEIGHTS = {
     "read kept": 20.0,
     "go offline": 3.0,
     "watch kept": 2.0,
     "sync": 2.0,
-    "get": 1.0,
+    "get": 6.0,
+    "read own write": 3.0,
+    "add": 3.0,
+    "impatient put": 1.0,
+    "change of mind": 0.5,
     "scan": 1.0,
     "slow view": 1.0,
     "swap": 1.0,

@@ -5,10 +5,12 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.protocol.mirror_versions import Label, split_label
+from bucketlog.protocol.mirror_versions import Label, label_places, short_label_in, split_label
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.bucket import EXPRESS, EXPRESS_URL, StoredObject, VirtualBucket
 from bucketlog_lab.simulation.client import Activity, Client, Stage
@@ -55,6 +57,14 @@ class MirrorWitness:
             return
         stage, info = self._stage, HeadBytes(body).header.mirror
         copied, label = split_label(body, info.token if info else b"")
+        blank = bytearray(copied)
+        for place in label_places(copied):
+            if label and short_label_in(copied[place.start :], info.token if info else b"") != replace(
+                label, head_etag=""
+            ):
+                stage.fail("false vouch", f"a short label of {key} is not its label")
+            blank[place] = bytes(place.stop - place.start)
+        copied = bytes(blank)
         if label is None or self._heads.get(label.head_etag) != copied:
             return stage.fail("unsaved round mirrored", f"{key} holds what `head` never did")
         frame = HeadBytes(copied).whole().frames[-1]

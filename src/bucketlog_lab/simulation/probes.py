@@ -19,7 +19,7 @@ from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog.local.remote_manifest import RemoteManifest
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.thin import ThinTail
-from bucketlog.local.thin_view import ThinView
+from bucketlog.local.thin_view import Elsewhere, ThinView
 from bucketlog.protocol.answers import Answer
 from bucketlog.protocol.forejudge import Findings, Forejudgement
 from bucketlog.protocol.head_read import HeadRead
@@ -27,8 +27,10 @@ from bucketlog.protocol.sealed_names import Seal
 from bucketlog.replica.fetcher import Collected
 from bucketlog.replica.log import Log
 from bucketlog.replica.narrow_follower import SectionFollower
+from bucketlog.replica.recent_keys import RecentKeys
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.shared_objects import SharedObjects
+from bucketlog.writer.machine import Machine
 from bucketlog.writer.old_records import OldRecords
 from bucketlog.writer.pending import PendingWrites
 from bucketlog.writer.read_ahead import ReadAhead
@@ -47,6 +49,11 @@ _CALLS = {
     "narrow: read": (ThinView, "of"),
     "narrow: gap": (SectionFollower, "_cross_gap"),
     "narrow: log read": (SectionFollower, "_frames"),
+    "narrow: key read elsewhere": (Elsewhere, "find"),
+    "narrow: frame read for a key": (RecentKeys, "_frame"),
+    "narrow: frame sought in a segment": (RecentKeys, "_sealed"),
+    "narrow: write posted": (Machine, "step_narrowly"),
+    "narrow: taken from the mirror": (SectionFollower, "take_mirrored"),
     "narrow: view widened": (Log, "widen"),
     "narrow: moved to a snapshot": (on_demand_stage, "run_of_users_kept"),
     "narrow: watched": (LocalCopy, "thin_after"),

@@ -81,7 +81,7 @@ def simulate(
     if is_mixed:
         plan = plan.mixed(seed)
         has_on_demand |= Random(f"has on demand {seed}").random() < 0.5
-        has_mirror |= Random(f"has mirror {seed}").random() < (0.15 if has_channels else 0.5)
+        has_mirror |= Random(f"has mirror {seed}").random() < 0.5
     plan = plan.with_channels(seed, sections.ACTIVITIES, only) if has_channels else plan
     plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)

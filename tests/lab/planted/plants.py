@@ -43,12 +43,13 @@ from bucketlog.leases.observations import Observations
 from bucketlog.leases.renewals import Renewals
 from bucketlog.leases.reprieve import Reprieve
 from bucketlog.leases.side_loop import SideLoop
-from bucketlog.local import on_demand_stage
+from bucketlog.local import on_demand_stage, thin_view
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.thin import Reach
+from bucketlog.local.thin_view import ThinView
 from bucketlog.local.view import Tables
 from bucketlog.maintenance import collection
 from bucketlog.maintenance.ages.rule import Ages
@@ -1028,6 +1029,7 @@ def the_recent_keys_miss_a_hash(bodies_of, frame, channels, most_bytes, changes=
 # Narrow checkouts
 
 NARROW = SECTIONED | {"section_least_bytes": 0, "section_keep_s": 1.5, "narrow_after_s": 0.0, "fault_phase_s": 20}
+NARROW |= {"neighbours": 0, "sections_most_bytes": 8 << 20}
 NARROW |= {"has_lasting_sections": True, "operations": 100, "breaks": ["wrong read"]}
 
 
@@ -1052,6 +1054,23 @@ def a_sections_oldest_entry_need_not_name_the_held_chain(read_section, data, id,
 
 @plant(Reach, "covers", needs=["put", "put many", LAPTOPS], **NARROW)
 def thin_rounds_answer_outside_their_channel(covers, reach, start, end):
+    return True
+
+
+@plant(thin_view, "rounds_to_fetch", needs=["put", "add", LAPTOPS], **NARROW)
+def a_read_elsewhere_misses_the_newest_hash(rounds_to_fetch, *args):
+    return (suspects := rounds_to_fetch(*args)) and suspects[:-1]
+
+
+@plant(
+    ThinView,
+    "has_round",
+    needs=["put", LAPTOPS],
+    standing_s=10.0,
+    stalenesses_s=(5.0,),
+    **NARROW | {"breaks": ["went backwards"]},
+)
+def thin_rounds_are_read_before_they_reach_a_saved_write(has_round, view, owed):
     return True
 
 

@@ -36,7 +36,7 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
     # One that had to download a prefix to find it empty moves the due time too, or the next would do the same.
     if not (may_be_costly or await has_records(checkout, prefix)):
         return False
-    await checkout.sync()
+    await checkout.sync(may_be_thin=True)  # mostly another has done it, so this must not keep a laptop wide
     if prefix not in await checkout.read_as_is(lambda view: due_prefixes(view, checkout.clock.time())):
         return False
     await checkout.require_home()

@@ -15,6 +15,7 @@ from bucketlog.tasks import Children, to_the_end
 
 if TYPE_CHECKING:
     from bucketlog.replica.mirror.mirror import Mirror, PollHead
+    from bucketlog.replica.narrow_follower import SectionFollower
 
 _REOPEN_S: Final = 1.0
 
@@ -27,18 +28,19 @@ class MirrorChoice:
         replica: Replica,
         poll_head: "PollHead",
         confirm: Callable[[Head], Awaitable[None]],
+        follower: "Callable[[], SectionFollower | None]",
     ) -> None:
         self._client = client
         self._local = local
         self._replica = replica
-        self._poll_head, self._confirm = poll_head, confirm
+        self._poll_head, self._confirm, self._follower = poll_head, confirm, follower
         self._mirror: Mirror | None = None
         self._refused = b"", -math.inf  # a token for which none could be opened, and when to try again
         self._closing = Children()
         self._is_closed = False
 
     def current(self) -> "Mirror | None":
-        header, mirror = self._replica.known.header, self._mirror
+        header, mirror = self._replica.newest_header, self._mirror
         info = header.mirror if header and not self._is_closed else None
         if mirror and info and mirror.info.token == info.token:
             mirror.info = info
@@ -61,11 +63,13 @@ class MirrorChoice:
         home = known.home if (known := recall_whereabouts(folder)) else None
         if not (home and is_at(store.bucket, home, folder)):
             return None
-        setting = Mirroring.of(self._local.view())
+        setting = Mirroring.of(self._local.shown_view() or self._local.view())
         if not setting.url or setting.token(lineage, home) != info.token:
             return None
         client = store.at(folder_in(setting.url, self._replica.store_id))
-        return Mirror(store, client, setting.copies, info, self._replica, self._poll_head, self._confirm)
+        return Mirror(
+            store, client, setting.copies, info, self._replica, self._poll_head, self._confirm, self._follower
+        )
 
     async def close(self) -> None:
         mirror, self._mirror, self._is_closed = self._mirror, None, True

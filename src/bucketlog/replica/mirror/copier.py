@@ -7,7 +7,7 @@ from typing import Final
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, logger
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, NotModified, Stored, Unknown
-from bucketlog.protocol.mirror_versions import Label, Offer, Version, label_for, split_label, with_label
+from bucketlog.protocol.mirror_versions import ID_BITS, Label, Offer, Version, label_for, split_label, with_label
 from bucketlog.tasks import Children
 
 _TRIES: Final = 4
@@ -75,7 +75,7 @@ class Copier:
         """False if another try may do better."""
         if self.version is None and (failure := await self.look()) is not None:
             return failure.hint in (Hint.MISSING, Hint.DENIED)
-        id = self._client.env.random.getrandbits(64)
+        id = self._client.env.random.getrandbits(ID_BITS)
         if not (self.version and (label := label_for(offer, self.version, id))):
             return True
         reply = await self._put(with_label(offer.body, label, self._token), label, self.version.etag)

@@ -7,16 +7,16 @@ failures never count as the store's.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sized
 from contextlib import suppress
 from functools import partial
-from typing import Final, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Final, NamedTuple, Protocol
 
 from msgspec.structs import replace
 from xxhash import xxh32_intdigest
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, Retry
-from bucketlog.bucket.interface import Fetched, Hint, NotModified
+from bucketlog.bucket.interface import Fetched, Hint, NotModified, Unknown
 from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.environment import Moment
 from bucketlog.errors import Error
@@ -25,11 +25,18 @@ from bucketlog.protocol.head import HEADER_ROOM, Head, MirrorInfo
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.protocol.mirror_versions import Label, Offer, Version, split_label
 from bucketlog.protocol.mirroring import copy_key
+from bucketlog.protocol.position import Position
+from bucketlog.protocol.sections import Lacking
 from bucketlog.replica.mirror.copier import Copier
+from bucketlog.replica.mirror.sections import MirroredSections
 from bucketlog.replica.mirror_trust import TRUST_S, MirrorTrust, is_recent, vouch_after_s
 from bucketlog.replica.reader import OUT_OF_RANGE, Reply, is_cut
 from bucketlog.replica.replica import ConfirmSwap, Replica
+from bucketlog.replica.state import Known
 from bucketlog.tasks import Children
+
+if TYPE_CHECKING:
+    from bucketlog.replica.narrow_follower import SectionFollower
 
 _SILENCE_S: Final = 0.4  # beyond a round trip, for one poll; and beyond two polls, for the mirror
 _COPYING_S: Final = 0.1  # in which whoever has swapped `head` will probably copy it
@@ -60,6 +67,7 @@ class Mirror:
         replica: Replica,
         poll_head: PollHead,
         confirm: Callable[[Head], Awaitable[None]],
+        follower: "Callable[[], SectionFollower | None]",
     ) -> None:
         self._store, self.client = store, client
         self._env = env = store.env
@@ -69,12 +77,17 @@ class Mirror:
         self._children = Children()
         self._copiers = [Copier(client, copy_key(number), info.token, self._children) for number in range(copies)]
         self._own = self._copiers[xxh32_intdigest(env.boot_id().encode()) % copies]  # which this machine polls
+        self._follower, self._sections = follower, MirroredSections(store, self._own, info.token)
         self._turn = env.random.random()  # it checks the mirror each time that this reaches 1
         self._trials, self._trial_at = Retry(env), -math.inf
 
     @property
     def _trust(self) -> MirrorTrust:
-        trust = self._replica.known.mirror
+        return self._trust_by(self._replica.known)
+
+    def _trust_by(self, known: Known) -> MirrorTrust:
+        """A narrow process has a second, since its thin rounds reach versions that its copy does not."""
+        trust = known.mirror
         return trust if trust and trust.token == self.info.token else MirrorTrust(self.info.token)
 
     @property
@@ -83,7 +96,7 @@ class Mirror:
 
     @property
     def serves(self) -> bool:
-        trust = self._trust
+        trust = self._trust_by(self._replica.narrowly_known) if self._follower() else self._trust
         return self._env.now() < trust.silent_at and self._env.age_s(trust.current_at) < TRUST_S
 
     @property
@@ -100,7 +113,7 @@ class Mirror:
         read = partial(self._read, timeout_s, timeout_s + 2 * self._pace_s)  # polls of `head` wait for this one
         if not await read() and self._env.now() < retry_by:  # or the next poll is nearly as soon
             await read()
-        if self._is_turn(polled_s) and not self._is_link_full:
+        if not self._follower() and self._is_turn(polled_s) and not self._is_link_full:
             self._children.ensure(self._check)
 
     def try_again(self, wake: Callable[[], None]) -> None:
@@ -120,11 +133,15 @@ class Mirror:
         self._trials.reset()
         if self.serves:  # its turns stood still while others' went on, and that gap would end the trust again
             self._turn = self._env.random.random()
-        elif self._is_turn(max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))):
+        elif not self._follower() and self._is_turn(
+            max(_TRIAL_GAPS_S[0], self._replica.known.pace_s(self._env.tuning))
+        ):
             await self._mend(self._own)
 
     async def _read(self, timeout_s: float, longest_s: float) -> bool:
         """False if the mirror did not answer. Unlike `timeout_s`, `longest_s` also ends a reply that is arriving."""
+        if follower := self._follower():
+            return await self._read_sections(follower, timeout_s, longest_s)
         if (held := self._replica.copy_to_extend()) is None:
             return False
         read = HeadRead(self._replica.store_id, held.position, None, is_damaged=False)
@@ -155,6 +172,27 @@ class Mirror:
             offset = read.next_offset()
         return True
 
+    async def _read_sections(self, follower: "SectionFollower", timeout_s: float, longest_s: float) -> bool:
+        """By the same rules, with the label of the slowest section. A narrow process neither checks nor mends."""
+        asked, self._sections.timeout_s = self._asking(), timeout_s
+        try:
+            async with asyncio.timeout(longest_s):
+                heard = await follower.read_mirror(self._sections)
+        except TimeoutError:
+            return False
+        if isinstance(heard, Unknown | Lacking):
+            return isinstance(heard, Lacking) or heard.hint is Hint.MISSING
+        label, at, known = self._sections.labels.get(heard.etag), heard.header.position, self._replica.narrowly_known
+        if label and heard.rounds is not None and label.round == at.round >= known.round:
+            trust, may_take = self._having_found(self._trust_by(known), label, heard.etag, at, heard.rounds, asked)
+            if may_take and known.header:
+                trust = trust.compared(known.header.position.chain, known.shown)
+            if may_take and self._env.age_s(trust.current_at) < TRUST_S:
+                await follower.take_mirrored(heard, self._heard(trust, asked))
+            else:
+                self._replica.note_mirror(trust, is_thin=True)
+        return True
+
     async def _get_rounds(
         self, read: HeadRead, etag: str | None, offset: int, held: CopyStatus, timeout_s: float
     ) -> Reply:
@@ -167,15 +205,23 @@ class Mirror:
         return await self._own.get(etag, moved_to, timeout_s, bound + 2 * (front.object_size - moved_to))
 
     async def _take_version(self, found: Finding, label: Label, etag: str, asked: _Asked) -> None:
-        trust, is_new = self._trust, is_recent(label, asked.time)
         if label.round < self._replica.known.round:  # replies may pass one another
             return
+        trust, may_take = self._having_found(self._trust, label, etag, found.header.position, found.frames, asked)
+        if may_take:
+            await self._take(trust, asked, found, label.head_etag)
+        else:
+            self._replica.note_mirror(trust)
+
+    def _having_found(
+        self, trust: MirrorTrust, label: Label, etag: str, at: Position, rounds: Sized, asked: _Asked
+    ) -> tuple[MirrorTrust, bool]:
+        """The trust after that version, and whether its new rounds may be taken."""
+        is_new = is_recent(label, asked.time)
         current_at = trust.vouched_at(label) if is_new else trust.current_at
-        if found.frames and not (is_new and self._env.age_s(current_at) < TRUST_S):
-            self._replica.note_mirror(trust.finding(label, asked.moment))
-            return
-        trust = trust.reaching(label, etag, found.header.position.chain, asked.moment).dated(current_at)
-        await self._take(trust, asked, found, label.head_etag)
+        if len(rounds) and not (is_new and self._env.age_s(current_at) < TRUST_S):
+            return trust.finding(label, asked.moment), False
+        return trust.reaching(label, etag, at.chain, asked.moment).dated(current_at), True
 
     async def _take(self, trust: MirrorTrust, asked: _Asked, found: Finding | None = None, head_etag: str = "") -> None:
         if header := (known := self._replica.known).header:

@@ -1,0 +1,133 @@
+"""A narrow checkout posts its writes, and takes their verdicts from answers. Time here is virtual."""
+
+import asyncio
+
+import pytest
+from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
+
+from bucketlog import Conflict, Diverged, Unavailable
+from bucketlog.protocol import names
+from bucketlog_lab.simulation import virtual
+
+
+@virtual
+async def test_it_writes_reads_its_writes_and_hears_of_conflicts_without_widening():
+    async with busy_store() as store:
+        node = await store.laptop(max_staleness=None)
+        db, round, link = node.db, copy_round(node), store.link(node)
+
+        async def work():
+            first = await db.put(f"{OWN}x", 1)
+            assert (await db.get(f"{OWN}x")).version == first.commit
+            await db.put(f"{OWN}x", 2, if_version=first.commit)
+            with pytest.raises(Conflict):
+                await db.put(f"{OWN}x", 3, if_version=first.commit)
+            await asyncio.gather(*(db.add(f"{OTHERS}n", 1) for _ in range(10)))
+            assert [(await db.get(key)).value for key in (f"{OWN}x", f"{OTHERS}n")] == [2, 10]
+
+        await node.run(work())
+        assert is_on(node) and copy_round(node) == round and link.carried_bytes < 40_000
+        assert not any(sent[1:4] == (node.name, "PUT", names.HEAD) for sent in store.bucket.requests)
+
+
+@virtual
+async def test_a_steady_writer_becomes_narrow():
+    async with busy_store() as store:
+        node = await store.laptop()
+        await node.run(node.db.jobs.list())
+        for number in range(10):
+            await node.run(node.db.put(f"{OWN}x", number))
+            await asyncio.sleep(1)
+        assert is_on(node)
+
+
+@virtual
+async def test_a_short_command_writes_without_widening_its_checkout():
+    async with busy_store() as store:
+        node = await store.laptop(max_staleness=None)
+        command, round = await store.second_process(node, follow=False), copy_round(node)
+        saved = await command.run(command.db.put(f"{OWN}x", 1))
+        await command.run(command.db.close())
+        assert (await node.run(node.db.get(f"{OWN}x"))).version == saved.commit
+        assert is_on(node) and copy_round(node) == round
+
+
+@pytest.mark.parametrize("lost", ["posts", "answers"])
+@virtual
+async def test_an_add_lands_once_and_it_stays_narrow_while_rounds_keep_coming(lost):
+    async with busy_store() as store:
+        node = await store.laptop()
+        round = copy_round(node)
+        if lost == "posts":
+            fault = store.bucket.inject("internal", "PUT", client=node.name)
+        else:
+            fault = store.bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        adding = node.spawn(node.db.add(f"{OWN}n", 1))
+        await asyncio.sleep(8)
+        store.bucket.heal(fault)
+        await adding
+        await asyncio.sleep(3)
+        assert (await store.call(store.full.db.get(f"{OWN}n"))).value == 1
+        assert is_on(node) and copy_round(node) == round
+
+
+@virtual
+async def test_an_add_whose_answer_never_comes_is_found_in_the_log():
+    async with busy_store(window_rounds=64) as store:
+        node = await store.laptop()
+        store.bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        await node.run(node.db.add(f"{OWN}n", 1))
+        await asyncio.sleep(3)
+        assert (await store.call(store.full.db.get(f"{OWN}n"))).value == 1
+
+
+@virtual
+async def test_a_write_that_cannot_be_posted_in_time_is_cancelled_without_widening():
+    async with busy_store() as store:
+        node = await store.laptop(timeout=10)
+        round, fault = copy_round(node), store.bucket.inject("internal", "PUT", client=node.name)
+        writing = node.spawn(node.db.put(f"{OWN}x", 1))
+        await asyncio.sleep(8.1)
+        store.bucket.heal(fault)
+        with pytest.raises(Unavailable):
+            await writing
+        assert not (await store.call(store.full.db.get(f"{OWN}x"))).exists and copy_round(node) == round
+
+
+@pytest.mark.parametrize("quiet_s", [0, 20], ids=["the combiner has died", "there is none"])
+@virtual
+async def test_it_widens_and_swaps_if_the_log_stands_still(quiet_s):
+    async with busy_store() as store:
+        node = await store.laptop()
+        await store.stop_writing()
+        await asyncio.sleep(quiet_s)
+        for each in store.writers:
+            each.crash()
+        assert is_on(node)
+        saved = await node.run(node.db.put(f"{OWN}x", 1))
+        assert (await node.run(node.db.get(f"{OWN}x"))).version == saved.commit
+
+
+@pytest.mark.parametrize("regrown_s", [0, 3])
+@virtual
+async def test_it_answers_no_read_once_the_bucket_has_lost_a_write_that_it_never_showed(regrown_s):
+    async with busy_store(section_keep_s=20) as store:
+        node = await store.laptop(max_staleness=None)
+        await node.run(node.db.sync())
+        polls = store.bucket.inject("missing", "GET", names.HEAD, client=node.name)
+        backup, twins = dict(store.bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        await node.run(node.db.put(f"{OWN}lost", 1))
+        node.pause()
+        for each in store.writers:
+            each.crash()
+        store.bucket.objects = backup
+        store.writers = [await store.world.start(each.name) for each in twins]
+        if regrown_s:
+            store.start_writing()
+        await asyncio.sleep(regrown_s)
+        store.bucket.heal(polls)
+        node.resume()
+        for _ in range(2):
+            with pytest.raises(Diverged, match="has lost a write"):
+                await node.run(node.db.get(f"{OWN}lost"))
+            await asyncio.sleep(1)
