@@ -109,7 +109,7 @@ async def test_sections_come_with_lasting_traffic_and_can_be_read_by_the_page(ca
         assert len(list(section_bodies(world.bucket.read("head"), id))) > 20 and "begun again" not in caplog.text
         await asyncio.sleep(60)
         await late.run(late.db.put("teams/pay/k", 2))
-        assert not head_of(world).sections_end
+        assert not head_of(world).sections_end and len(world.bucket.read("head")) < 100_000
 
 
 @pytest.mark.parametrize(("seconds", "are_kept"), [(3, True), (20, False)])

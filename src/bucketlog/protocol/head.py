@@ -228,7 +228,7 @@ class Head(Struct, frozen=True):
             spaced = (frame.log_bytes - oldest.start) * _POLLS_A_MOVE * self.pace_ms / 1000 / (recent_s or math.inf)
             step = max(step, min(int(spaced), tuning.inline_max_bytes // 2))
         origin, next_origin = self.origins or (frame.log_bytes, 0)
-        if origin > oldest.start - front_bytes:
+        if origin > oldest.start - front_bytes or sections_end < self.sections_end:  # or their room would be zeros
             origin, next_origin = highest, highest + step
         elif highest >= next_origin + least_step * is_put_off:
             # Rounds are sealed in batches. Two moves in a row would lose every follower, so a busy log makes one.

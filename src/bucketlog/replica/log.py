@@ -16,7 +16,7 @@ from bucketlog.local.tail import Rounds
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import pack
 from bucketlog.protocol.frames import Decision, Frame
-from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.receipts import Receipt
 from bucketlog.protocol.records import Changes
@@ -106,21 +106,31 @@ class Log:
 
     async def index_of_head(self) -> Head:
         """A recent head, perhaps without its rounds, which are most of it. It confirms nothing."""
+        head = await self._index_by(header) if (header := self.replica.newest_header) else None
+        if head is None and header and header.sections_end:  # they may have grown, and all of `head` would widen it
+            with suppress(Error):
+                head = await self._index_by(HeadBytes(await self._part_of_head(0, HEADER_ROOM)).header)
+        return head or await self.whole_head()
+
+    async def _index_by(self, header: HeadHeader) -> Head | None:
+        start = header.sections_end
+        most = header.frames_at - start + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
+        for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}) if header.origins else ():
+            with suppress(Error):
+                head = HeadBytes(await self._part_of_head(start, length), start).without_frames()
+                self._index_bytes = len(pack(head.index))
+                return head
+        return None
+
+    async def _part_of_head(self, start: int, length: int) -> bytes:
+        """Empty after a failure. It waits out refusals, since asking for more would not help."""
         retry = Retry(self._client.env)
-        if (header := self.replica.newest_header) and header.origins:
-            start = header.sections_end
-            most = header.frames_at - start + _INDEX_GROWTH_BYTES  # with the zeros that a large round leaves behind
-            for length in sorted({min(most, self._index_bytes + _INDEX_MARGIN_BYTES), most}):
-                _, reply = await self.replica.requests.get(None, start, length)
-                while isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:  # asking for more would not help
-                    self._client.note_failure("read head", reply)
-                    await retry.pause(first_s=_PAUSE_S)
-                    _, reply = await self.replica.requests.get(None, start, length)
-                with suppress(Error):
-                    head = HeadBytes(reply.body if isinstance(reply, Fetched) else b"", start).without_frames()
-                    self._index_bytes = len(pack(head.index))
-                    return head
-        return await self.whole_head()
+        while True:
+            _, reply = await self.replica.requests.get(None, start, length)
+            if not (isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED):
+                return reply.body if isinstance(reply, Fetched) else b""
+            self._client.note_failure("read head", reply)
+            await retry.pause(first_s=_PAUSE_S)
 
     def is_confirmed(self, at: Position) -> bool:
         """For a position that it has seen. False if only the bucket can tell."""

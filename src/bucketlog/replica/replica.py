@@ -412,7 +412,7 @@ class Replica:
 
     def _is_among_thin(self, owed: Owed, found: Finding, held: CopyStatus | None) -> bool:
         """Then the proof of their last round is its proof too."""
-        if (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
+        if held and (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
             with suppress(Corrupt):
                 return owed.round <= thin.position.round and self._local.shows(owed)
         return False
