@@ -42,8 +42,6 @@ _KEPT_POLLS: Final = 4
 _LONGEST_KEEP_S: Final = 60.0
 _MOST_ROUNDS_PER_S: Final = 32  # a faster log keeps fewer seconds
 _TICKS: Final = 6  # in the time for which entries are kept
-_SURGE: Final = 2.5
-_GROWTH: Final = 4  # times its need, for a section that outgrows its room in a surge, or its followers would chase it
 _MOST_FORMER_PLACES: Final = 8
 _NOTES_BYTES, _PLACE_BYTES = ENVELOPE_BYTES + 32 + 19 * (_TICKS + 3), 16 + 15 * _MOST_FORMER_PLACES  # at most
 
@@ -146,7 +144,7 @@ class Layout(NamedTuple):
             )
             for id, body in zip(_ids(channels), bodies, strict=True)
         ]
-        end = _Placer(sections, now, _is_surge(sections[-1], needed_rounds), tuning).place() + SECTIONS_CHECKSUM_BYTES
+        end = _Placer(sections, now, tuning).place() + SECTIONS_CHECKSUM_BYTES
         for section in sections:
             section.trim()
         ample = min(end + end // 8, max(end, tuning.sections_most_bytes))
@@ -200,12 +198,6 @@ def _log_bytes_per_s(head: Head, tuning: Tuning) -> float:
     return (head.position.log_bytes - start) / (tuning.inline_recent_s or 1)
 
 
-def _is_surge(recent_keys: _Section, rounds: int) -> bool:
-    """Whether the newest round changed several times as many keys as those before it."""
-    totals = recent_keys.totals[-rounds - 1 :]
-    return (totals[-1] - totals[-2:][0]) * (len(totals) - 1) > _SURGE * (totals[-1] - totals[0])
-
-
 def _ids(channels: Channels) -> list[bytes]:
     return [*(scope.id for scope in channels.scopes), RECENT_KEYS]
 
@@ -220,8 +212,8 @@ def _ticked(ticks: Sequence[Tick], frame: Frame, keep_s: float) -> Sequence[Tick
 class _Placer:
     """Gives one round's sections their rooms and offsets."""
 
-    def __init__(self, sections: list[_Section], now: float, is_surge: bool, tuning: Tuning) -> None:
-        self._sections, self._now, self._is_surge, self._tuning = sections, now, is_surge, tuning
+    def __init__(self, sections: list[_Section], now: float, tuning: Tuning) -> None:
+        self._sections, self._now, self._tuning = sections, now, tuning
         count = len(sections)
         self._start = HEADER_ROOM + directory_bytes(count) + _NOTES_BYTES + _PLACE_BYTES * count
 
@@ -262,8 +254,7 @@ class _Placer:
             is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + tuning.section_quiet_s
             if is_refitted or 2 * each.need > each.room:
                 each.filled_at = self._now
-            factor = _GROWTH if each.need > each.room > 0 and self._is_surge else 1.5
-            room = max(tuning.section_least_bytes, int(each.need * factor)) if is_refitted else each.room
+            room = max(tuning.section_least_bytes, each.need * 3 // 2) if is_refitted else each.room
             rooms.append(room if each.need > each.room or not each.room else min(room, each.room))
         rooms[-1] = min(rooms[-1], tuning.sections_most_bytes // 8)  # the recent keys'
         budget = tuning.sections_most_bytes * 3 // 4 - self._start - _FRONT_BYTES * len(rooms)
