@@ -108,26 +108,46 @@ async def test_it_widens_and_swaps_if_the_log_stands_still(quiet_s):
         assert (await node.run(node.db.get(f"{OWN}x"))).version == saved.commit
 
 
+async def lose_a_write_that_it_never_showed(store, node, regrown_s):
+    """It leaves the node paused."""
+    await node.run(node.db.sync())
+    polls = store.bucket.inject("missing", "GET", names.HEAD, client=node.name)
+    backup, twins = dict(store.bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+    await node.run(node.db.put(f"{OWN}lost", 1))
+    node.pause()
+    for each in store.writers:
+        each.crash()
+    store.bucket.objects = backup
+    store.writers = [await store.world.start(each.name) for each in twins]
+    if regrown_s:
+        store.start_writing()
+    await asyncio.sleep(regrown_s)
+    store.bucket.heal(polls)
+
+
 @pytest.mark.parametrize("regrown_s", [0, 3])
 @virtual
 async def test_it_answers_no_read_once_the_bucket_has_lost_a_write_that_it_never_showed(regrown_s):
     async with busy_store(section_keep_s=20) as store:
         node = await store.laptop(max_staleness=None)
-        await node.run(node.db.sync())
-        polls = store.bucket.inject("missing", "GET", names.HEAD, client=node.name)
-        backup, twins = dict(store.bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
-        await node.run(node.db.put(f"{OWN}lost", 1))
-        node.pause()
-        for each in store.writers:
-            each.crash()
-        store.bucket.objects = backup
-        store.writers = [await store.world.start(each.name) for each in twins]
-        if regrown_s:
-            store.start_writing()
-        await asyncio.sleep(regrown_s)
-        store.bucket.heal(polls)
+        await lose_a_write_that_it_never_showed(store, node, regrown_s)
         node.resume()
         for _ in range(2):
             with pytest.raises(Diverged, match="has lost a write"):
                 await node.run(node.db.get(f"{OWN}lost"))
             await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("answered", [1, 2])
+@pytest.mark.parametrize("regrown_s", [0, 3])
+@virtual
+async def test_a_section_that_lacks_its_write_confirms_nothing_even_if_the_next_request_fails(regrown_s, answered):
+    async with busy_store(section_keep_s=20) as store:
+        node = await store.laptop(max_staleness=None)
+        await lose_a_write_that_it_never_showed(store, node, regrown_s)
+        command = await store.second_process(node, max_staleness=None, follow=False)
+        shown = command.db.position
+        store.bucket.inject("internal", "GET", names.HEAD, client=command.name, skip=answered, count=1)
+        with pytest.raises(Diverged, match="has lost a write"):
+            await command.run(command.db.get(f"{OWN}lost"))
+        assert command.db.position == shown

@@ -71,9 +71,12 @@ class Stretch(Struct, frozen=True, array_like=True):
     def after_round(self) -> int:
         return self.position.round + 1 - len(self.marks) // MARK_BYTES
 
-    def passes(self, round: int, chain: bytes) -> bool:
+    def mark_of(self, round: int) -> bytes:
         at = MARK_BYTES * (round - self.after_round)
-        return at >= 0 and self.marks[at : at + MARK_BYTES] == chain[:MARK_BYTES]
+        return self.marks[at : at + MARK_BYTES]
+
+    def passes(self, round: int, chain: bytes) -> bool:
+        return round >= self.after_round and self.mark_of(round) == chain[:MARK_BYTES]
 
     def since(self, at: Position) -> "Stretch":
         """It must pass there."""

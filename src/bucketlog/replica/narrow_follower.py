@@ -78,13 +78,11 @@ class SectionFollower:
         if isinstance(heard, Lacking):
             self.is_lost = heard is not Lacking.HEAD
             raise _NeedsHead
-        if heard.rounds is None:
-            if not await self._cross_gap(held, heard):
-                return False
-        else:
-            await self._take(heard, heard.rounds)
-        if not self._local.shows(owed):
+        if heard.header.position.round < owed.round:
             raise _NeedsHead
+        if heard.rounds is None:
+            return await self._cross_gap(held, heard)
+        await self._take(heard, heard.rounds)
         return True
 
     async def read_mirror(self, source: Source) -> Heard | Lacking | Unknown:
@@ -150,6 +148,8 @@ class SectionFollower:
         copy = self._replica.copy_to_extend()
         if copy is None or header.history_round > copy.position.round or FEATURES_KEY in stretch.changes.keys:
             raise _NeedsHead
+        if self._passes_over_a_saved_write(stretch):
+            raise _NeedsHead
         confirmation = Confirmation.of(header, "", sent.at, sent.wall, trust.current_at if trust else None)
         try:
             if not self._local.append_thin(stretch, header, confirmation, self.reader.places):
@@ -157,6 +157,12 @@ class SectionFollower:
         except Diverged:
             raise _NeedsHead from None
         self._replica.note_thin(header, sent, trust)
+
+    def _passes_over_a_saved_write(self, stretch: Stretch) -> bool:
+        """Like the copy, thin rounds go beyond a round that the checkout has saved only by way of that very round."""
+        if (owed := self._local.owed.highest()).round <= stretch.after_round:
+            return not self._local.shows(owed)
+        return owed.round <= stretch.position.round and owed.is_contradicted_by(stretch.mark_of(owed.round))
 
     async def _stretch_of(self, header: HeadHeader, rounds: list[ThinRound]) -> Stretch:
         bodies: list[Listed] = []
