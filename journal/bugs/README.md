@@ -1049,6 +1049,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hazel-05](hazel-05-expiry-sleeps-after-an-outage.md) | expiry slept on for as long as an outage had lasted | fixed |
 | [hazel-06](hazel-06-one-slow-answer-makes-a-process-far.md) | one slow answer made a background process sleep for up to an hour | fixed |
 | [kauri-01](kauri-01-holder-waits-to-resend.md) | in a slow spell, a lease's holder waits minutes to send a lost upload again | open |
+| [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
 | [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |
 | [kauri-02](kauri-02-notice-replaces-copied-output.md) | a backup's notice replaces output that another backup has copied | fixed |
 | [kauri-03](kauri-03-end-without-its-chunks.md) | a backup takes an output's end for the whole output | fixed |
@@ -1161,3 +1162,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ivy-04](ivy-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
 | [ivy-05](ivy-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
 | [kauri-01](kauri-01-section-without-its-write-confirms.md) | a narrow checkout calls its own saved write absent | fixed |
+| [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |

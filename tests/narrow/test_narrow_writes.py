@@ -7,7 +7,7 @@ from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
 
 from bucketlog import Conflict, Diverged, Unavailable
 from bucketlog.protocol import names
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 
 
 @virtual
@@ -151,3 +151,16 @@ async def test_a_section_that_lacks_its_write_confirms_nothing_even_if_the_next_
         with pytest.raises(Diverged, match="has lost a write"):
             await command.run(command.db.get(f"{OWN}lost"))
         assert command.db.position == shown
+
+
+@virtual
+async def test_a_conflict_comes_at_once_when_the_write_has_had_to_bring_the_copy_up_to_date():
+    async with busy_store(layer_log_bytes=30_000) as store:
+        node = await store.laptop(max_staleness=None)
+        outage = store.bucket.inject("outage", "GET", client=node.name)
+        await asyncio.sleep(20)
+        store.bucket.heal(outage)
+        began_at = true_time()
+        with pytest.raises(Conflict):
+            await node.run(node.db.put(f"{OWN}1", 1, if_version=0))
+        assert true_time() - began_at < 3

@@ -21,7 +21,7 @@ def suit_a_narrow_checkout(writes: Sequence[Write], log_round: int, copy_round: 
 
 
 def _is_plain(write: Write) -> bool:
-    if write.fences or write.large:
+    if write.fences or write.large or write.refusal:  # that waits for a whole round to be confirmed
         return False
     if (request := write.request) is None:
         return True
