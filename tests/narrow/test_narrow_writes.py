@@ -164,3 +164,15 @@ async def test_a_conflict_comes_at_once_when_the_write_has_had_to_bring_the_copy
         with pytest.raises(Conflict):
             await node.run(node.db.put(f"{OWN}1", 1, if_version=0))
         assert true_time() - began_at < 3
+
+
+@virtual
+async def test_a_checkout_that_is_closed_just_after_a_write_can_be_read_offline():
+    async with busy_store(quickest_poll_s=2, busy_poll_s=2) as store:
+        node = await store.laptop(max_staleness=None)
+        await node.run(node.db.sync())
+        saved = await node.run(node.db.put(f"{OWN}x", 1))
+        await node.run(node.db.close())
+        store.bucket.inject("outage")
+        command = await store.second_process(node, max_staleness=None, follow=False)
+        assert (await command.run(command.db.get(f"{OWN}x"))).version == saved.commit

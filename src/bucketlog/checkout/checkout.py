@@ -725,6 +725,13 @@ class Checkout:
     def is_closed(self) -> bool:
         return self._is_closing
 
+    async def _reach_own_writes(self) -> None:
+        """A narrow checkout hears of them before it shows them, and until it does, it answers no read offline."""
+        with suppress(Error, TimeoutError):
+            if self._local.has_thin and not self._local.shows(self._local.owed.highest()):
+                async with asyncio.timeout(self.env.tuning.parting_upkeep_s):
+                    await self._poller.poll(may_be_thin=True)
+
     async def close(self) -> None:
         try:
             await self._background.close()
@@ -732,6 +739,7 @@ class Checkout:
             self._poller.unfollow()
             if self._writer:
                 await self._committer.close()
+                await self._reach_own_writes()
             # Short-lived commands must finish these, or a checkout used only by them would never recover.
             with suppress(Error):
                 if self._replica.is_damaged:
