@@ -46,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     full.add_argument("--life-s", type=count, nargs=2, metavar=pair, default=[300, 1200], help="of a throw-away runner")
     full.add_argument("--poll-budget", type=count, help="a second (the product's default)")
     full.add_argument("--arrivals", type=float, default=7.5, help="of throw-away runners, a second (%(default)s)")
-    # Off, since its laptops read outside their teams too often to gain. See journal/narrow-checkouts.md.
+    # It saves a quarter of the bill, but is off since more reads are refused. See journal/narrow-checkouts.md.
     full.add_argument("--channel", action="store_true", help="give the teams a channel")
     full.add_argument("--keep-all", action="store_true", help="laptops keep every team's prefix, the worst case")
 
