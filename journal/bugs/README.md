@@ -1051,10 +1051,13 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kauri-01](kauri-01-holder-waits-to-resend.md) | in a slow spell, a lease's holder waits minutes to send a lost upload again | open |
 | [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
 | [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
+| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |
 | [kauri-02](kauri-02-notice-replaces-copied-output.md) | a backup's notice replaces output that another backup has copied | fixed |
 | [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
+| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [kauri-03](kauri-03-end-without-its-chunks.md) | a backup takes an output's end for the whole output | fixed |
+| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [larch-01](larch-01-leap-past-a-head-that-was-put-back.md) | recover` leapt past a `head` that was put back, to a rival history | fixed |
 | [larch-02](larch-02-resubmission-starves-a-transaction.md) | a slow transaction that submitted pending ids again failed beside a runner | fixed |
 | [order-01](order-01-late-grant-ends-an-endless-wait.md) | one late grant ends a wait that has no limit | fixed |
@@ -1166,3 +1169,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kauri-01](kauri-01-section-without-its-write-confirms.md) | a narrow checkout calls its own saved write absent | fixed |
 | [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
 | [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
+| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |

@@ -1,11 +1,12 @@
 """A narrow checkout posts its writes, and takes their verdicts from answers. Time here is virtual."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
 
-from bucketlog import Conflict, Diverged, Unavailable
+from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import true_time, virtual
 
@@ -176,3 +177,18 @@ async def test_a_checkout_that_is_closed_just_after_a_write_can_be_read_offline(
         store.bucket.inject("outage")
         command = await store.second_process(node, max_staleness=None, follow=False)
         assert (await command.run(command.db.get(f"{OWN}x"))).version == saved.commit
+
+
+@virtual
+async def test_another_process_does_not_write_past_a_saved_write_that_the_bucket_has_lost():
+    async with busy_store(section_keep_s=20) as store:
+        node = await store.laptop(max_staleness=None)
+        other = await store.second_process(node, max_staleness=None, timeout=5)
+        await other.run(other.db.sync())
+        polls = store.bucket.inject("missing", "GET", names.HEAD, client=other.name)
+        await lose_a_write_that_it_never_showed(store, node, regrown_s=1)
+        with suppress(Unavailable, OutcomeUnknown):
+            await other.run(other.db.put(f"{OWN}next", 1))
+        store.bucket.heal(polls)
+        with pytest.raises(Diverged, match="has lost a write"):
+            await other.run(other.db.get(f"{OWN}lost"))
