@@ -1049,15 +1049,9 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hazel-05](hazel-05-expiry-sleeps-after-an-outage.md) | expiry slept on for as long as an outage had lasted | fixed |
 | [hazel-06](hazel-06-one-slow-answer-makes-a-process-far.md) | one slow answer made a background process sleep for up to an hour | fixed |
 | [kauri-01](kauri-01-holder-waits-to-resend.md) | in a slow spell, a lease's holder waits minutes to send a lost upload again | open |
-| [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
-| [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
-| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |
 | [kauri-02](kauri-02-notice-replaces-copied-output.md) | a backup's notice replaces output that another backup has copied | fixed |
-| [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
-| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [kauri-03](kauri-03-end-without-its-chunks.md) | a backup takes an output's end for the whole output | fixed |
-| [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [larch-01](larch-01-leap-past-a-head-that-was-put-back.md) | recover` leapt past a `head` that was put back, to a rival history | fixed |
 | [larch-02](larch-02-resubmission-starves-a-transaction.md) | a slow transaction that submitted pending ids again failed beside a runner | fixed |
 | [order-01](order-01-late-grant-ends-an-endless-wait.md) | one late grant ends a wait that has no limit | fixed |
@@ -1159,6 +1153,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [thin-03](thin-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
 | [thin-04](thin-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
 | [thin-05](thin-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |
+| [thin-06](thin-06-section-without-its-write-confirms.md) | a narrow checkout calls its own saved write absent | fixed |
+| [thin-07](thin-07-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
+| [thin-08](thin-08-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
+| [thin-09](thin-09-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [narrow-01](narrow-01-widening-costs-more-than-it-saves.md) | a laptop that widens often downloads more than with no channel | open |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | open |
 | [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |

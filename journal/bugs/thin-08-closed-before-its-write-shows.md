@@ -1,4 +1,4 @@
-# kauri-03: a narrow checkout that is closed just after a write answers no read offline
+# thin-08: a narrow checkout that is closed just after a write answers no read offline
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# kauri-02: a narrow checkout's conflict takes the whole timeout
+# thin-07: a narrow checkout's conflict takes the whole timeout
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# kauri-01: a narrow checkout calls its own saved write absent
+# thin-06: a narrow checkout calls its own saved write absent
 
 State: fixed
 

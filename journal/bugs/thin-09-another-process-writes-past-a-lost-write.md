@@ -1,4 +1,4 @@
-# kauri-04: a narrow checkout's second process hides that the bucket has lost a write of the first
+# thin-09: a narrow checkout's second process hides that the bucket has lost a write of the first
 
 State: fixed
 
