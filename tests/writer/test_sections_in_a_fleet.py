@@ -10,6 +10,7 @@ from mirror.mirror_world import KEY, founder, watcher
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.mirror_versions import label_places
 from bucketlog.protocol.sections import RECENT_KEYS
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
@@ -163,9 +164,11 @@ async def test_a_far_wide_followers_polls_do_not_download_the_growth_of_sections
         after = head_of(world)
         assert link.carried_bytes < (after.sections_end - before.sections_end) / 3
         assert checkout_of(wide.db).local.status().position == after.position
-        assert not mirror or mirror.read(KEY)[after.sections_end :].startswith(
-            world.bucket.read("head")[after.sections_end :]
-        )
+        if mirror:
+            copied = bytearray(mirror.read(KEY))
+            for place in label_places(head := world.bucket.read("head")):
+                copied[place] = head[place]
+            assert copied.startswith(head)
 
 
 @virtual
