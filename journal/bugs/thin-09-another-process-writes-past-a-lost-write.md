@@ -8,6 +8,6 @@ Showed: One process saved a write, and the bucket was put back before the checko
 
 Cause: A checkout owes only its newest saved round, so each must descend from the last. A post named only its own process's last answer as an ancestor.
 
-Fix: In a checkout that has been narrow, it names the round that the checkout owes. Only the start of that chain is on disk, so that will do for an ancestor. A post that was made before the first write was saved still names nothing of it.
+Fix: In a checkout that has been narrow, it names the round that the checkout owes. Only the start of that chain is on disk, so that will do for an ancestor.
 
 Test: `test_another_process_does_not_write_past_a_saved_write_that_the_bucket_has_lost`, in `tests/narrow/test_narrow_writes.py`.

@@ -192,3 +192,23 @@ async def test_another_process_does_not_write_past_a_saved_write_that_the_bucket
         store.bucket.heal(polls)
         with pytest.raises(Diverged, match="has lost a write"):
             await other.run(other.db.get(f"{OWN}lost"))
+        await (full := store.writers[0]).run(full.db.sync())
+        assert not (await full.run(full.db.get(f"{OWN}next"))).exists
+
+
+@virtual
+async def test_the_answer_to_an_earlier_post_does_not_hide_that_the_bucket_has_lost_a_saved_write():
+    async with busy_store(section_keep_s=20) as store:
+        node = await store.laptop(max_staleness=None)
+        other = await store.second_process(node, max_staleness=None, timeout=5)
+        await other.run(other.db.sync())
+        polls = store.bucket.inject("missing", "GET", names.HEAD, client=other.name)
+        post = store.bucket.inject("hold", "PUT", client=other.name)
+        writing = other.spawn(other.db.put(f"{OWN}next", 1))
+        await lose_a_write_that_it_never_showed(store, node, regrown_s=1)
+        store.bucket.heal(post)
+        with suppress(OutcomeUnknown):
+            await writing
+        store.bucket.heal(polls)
+        with pytest.raises(Diverged, match="has lost a write"):
+            await other.run(other.db.get(f"{OWN}lost"))

@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from bucketlog.local.disk import disk_errors, entries
 
-_CHAIN_BYTES: Final = 8
+CHAIN_BYTES: Final = 8
 
 
 class Owed(NamedTuple):
@@ -53,7 +53,7 @@ class OwedRound:
     def add(self, round: int, chain: bytes = b"") -> None:
         if round <= self._own.round and not self.is_unnoted:
             return
-        start = chain[:_CHAIN_BYTES].hex()
+        start = chain[:CHAIN_BYTES].hex()
         new = self._own = max(self._own, Owed(round, start, f"{self._name}/{round}-{start}".removesuffix("-")))
         try:
             old = self._seen if self._seen.path else self._file()
@@ -78,7 +78,7 @@ class OwedRound:
     def _file(self) -> Owed:
         while not (found := self._look()).path:
             self.folder.mkdir(exist_ok=True)
-            (self.folder / f"0-{os.urandom(_CHAIN_BYTES).hex()}").touch()  # a name must never come back
+            (self.folder / f"0-{os.urandom(CHAIN_BYTES).hex()}").touch()  # a name must never come back
         return found
 
     def _look(self) -> Owed:

@@ -8,6 +8,7 @@ from bucketlog.bucket.client import BucketClient, Retry
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored, Unknown
 from bucketlog.errors import Error
 from bucketlog.local.copy import LocalCopy
+from bucketlog.local.owed import CHAIN_BYTES
 from bucketlog.protocol import names
 from bucketlog.protocol.answers import Answer, decode_answer
 from bucketlog.protocol.head import HEADER_ROOM, HeadBytes
@@ -47,14 +48,15 @@ class Answerer:
                 del self.owed[first_id]
             for round, decided in by_round.items():
                 self._uploads += 1
-                self._children.start(self._upload(round or 0, decided))
+                chains = recent.chains(min(each.seen_round for each in decided), round or 0)
+                self._children.start(self._upload(round or 0, decided, [it[:CHAIN_BYTES] for it in chains]))
 
-    async def _upload(self, round: int, proposals: list[Proposal]) -> None:
+    async def _upload(self, round: int, proposals: list[Proposal], marks: list[bytes]) -> None:
         client, retry = self._client, Retry(self._client.env)
         with suppress(Error):  # its writer will ask again
             [[frame]] = [frames async for frames in self._log.rounds(round - 1, round)]
             await self._log.confirmer.confirm(frame, frame.lineage)  # its writer takes the answer's word for that
-            body = Answer.of(frame, proposals).encode(self._log.replica.store_id)
+            body = Answer.of(frame, proposals, marks).encode(self._log.replica.store_id)
             put = partial(client.bucket.put, names.answer(proposals[0].id), body, replaces=CREATE)
             while retry.failures < _UPLOAD_TRIES:
                 reply = await put(timeout_s=max(REQUEST_TIMEOUT_S, 3 * client.latency_s))
@@ -89,6 +91,8 @@ class AnswerFetcher:
         """Only the log can take a copy past a rewind, and a write that is tried again must be made after it."""
         if not (header := self._replica.newest_header) or answer.lineage != header.position.lineage:
             return
+        if (mark := answer.mark_of((owed := self._local.owed.highest()).round)) and owed.is_contradicted_by(mark):
+            return  # its round would be owed in place of that one, and hide that the bucket has lost it
         waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
         if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:
             self._local.owed.add(answer.round, answer.chain)
