@@ -10,7 +10,6 @@ from open_bugs import expect, open_bug
 from replica.test_shared_checks import is_spare
 from upkeep_helpers import head_of
 from waiting import until_async
-from writer.test_answers_after_a_rollback import read_after_losing_a_neighbours_write
 
 from bucketlog import Conflict, Error
 from bucketlog.api.database import checkout_of
@@ -74,10 +73,3 @@ async def test_a_later_read_of_the_anchor_shows_that_the_prefix_was_emptied(worl
 @virtual
 async def test_an_early_read_of_the_anchor_confirms_no_round_in_a_prefix_that_was_emptied_since(world):
     expect(not await confirms_a_rival_in_an_emptied_prefix(world, asks_ahead=True), "two writers won one key")
-
-
-@open_bug("twin-02")
-@virtual
-async def test_a_post_that_was_on_its_way_does_not_hide_a_neighbours_lost_write():
-    with suppress(Error):
-        expect((await read_after_losing_a_neighbours_write(is_posted_before=True)).value, "it was called absent")

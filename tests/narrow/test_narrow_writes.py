@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
+from waiting import until_async
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names
@@ -212,3 +213,37 @@ async def test_the_answer_to_an_earlier_post_does_not_hide_that_the_bucket_has_l
         store.bucket.heal(polls)
         with pytest.raises(Diverged, match="has lost a write"):
             await other.run(other.db.get(f"{OWN}lost"))
+
+
+@pytest.mark.parametrize("is_passed", [True, False], ids=["its round has been passed", "a later one is owed"])
+@virtual
+async def test_an_answer_from_before_a_rollback_is_not_believed_after_it(is_passed):
+    async with busy_store(section_keep_s=20) as store:
+        node = await store.laptop(max_staleness=None, timeout=20)
+        other = await store.second_process(node, max_staleness=None)
+        for each in node, other:
+            await each.run(each.db.sync())
+        polls = [store.bucket.inject("missing", "GET", names.HEAD, client=each.name) for each in (node, other)]
+        backup, twins = dict(store.bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        answers = store.bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        writing = node.spawn(node.db.put(f"{OWN}lost", 1))
+        await until_async(lambda: any(names.ANSWERS in key for key in store.bucket.objects), 5, 0.01)
+        node.pause(), other.pause()
+        for each in store.writers:
+            each.crash()
+        store.bucket.objects = backup | {key: it for key, it in store.bucket.objects.items() if names.ANSWERS in key}
+        store.writers = [await store.world.start(each.name) for each in twins]
+        store.start_writing()
+        await asyncio.sleep(1.5)
+        other.resume()
+        await other.run(other.db.put(f"{OWN}next", 1))
+        if is_passed:
+            store.bucket.heal(polls[1])
+            await other.run(other.db.sync())
+        store.bucket.heal(answers)
+        node.resume()
+        await asyncio.sleep(1)
+        store.bucket.heal()
+        with suppress(OutcomeUnknown, Unavailable):
+            saved = await writing
+            assert (await node.run(node.db.get(f"{OWN}lost"))).version == saved.commit

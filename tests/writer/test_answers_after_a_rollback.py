@@ -112,7 +112,8 @@ async def read_after_losing_a_neighbours_write(is_posted_before):
         return await (await world.start("far")).db.get("k")
 
 
+@pytest.mark.parametrize("is_posted_before", [False, True])
 @virtual
-async def test_another_process_does_not_write_past_an_answered_write_that_was_lost():
+async def test_another_process_does_not_write_past_an_answered_write_that_was_lost(is_posted_before):
     with pytest.raises(Diverged):
-        await read_after_losing_a_neighbours_write(is_posted_before=False)
+        await read_after_losing_a_neighbours_write(is_posted_before)

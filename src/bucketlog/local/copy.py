@@ -21,7 +21,7 @@ from bucketlog.local.folder import FOLDER_NAME, keep_checkout, make_folder, read
 from bucketlog.local.holding import Holding, Keep, Need, Remote, kept_ranges, lost_piece, not_whole
 from bucketlog.local.machine_cache import DOWNLOADS
 from bucketlog.local.merge import concatenate
-from bucketlog.local.owed import Owed, OwedRound
+from bucketlog.local.owed import CHAIN_BYTES, Owed, OwedRound
 from bucketlog.local.state import THIN_FOLDER, Confirmation, CopyState, CopyStatus
 from bucketlog.local.state_db import STATE_FOLDER
 from bucketlog.local.table import Table
@@ -184,6 +184,14 @@ class LocalCopy:
         if owed.round <= self.files.state().position.round:
             return True
         return self.has_thin and (view := self.shown_view()) is not None and view.has_round(owed)
+
+    def shown_mark(self, round: int) -> bytes | None:
+        """The start of that round's chain, if the checkout has shown it and still holds it."""
+        if round <= (at := self.files.state().position).round:
+            frames = self._held_frames(round - 1, at)
+            return frames[0].chain[:CHAIN_BYTES] if frames and frames[0].round == round else None
+        thin = self.thin_after(at.round, at.chain)
+        return thin.mark_of(round) if thin else None
 
     def thin_after(self, round: int, chain: bytes) -> "Stretch | None":
         return self.files.thin_after(self.files.state(), round, chain)

@@ -1,11 +1,14 @@
 """The newest round that a process of a checkout has saved. No process there may answer from a copy that lacks it."""
 
 import os
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from bucketlog.errors import Corrupt
 from bucketlog.local.disk import disk_errors, entries
+from bucketlog.protocol.encoding import pack, unpack
 
 CHAIN_BYTES: Final = 8
 
@@ -18,6 +21,9 @@ class Owed(NamedTuple):
     def is_contradicted_by(self, chain: bytes) -> bool:
         return not chain.hex().startswith(self.chain)
 
+    def is_among(self, marks: Mapping[int, bytes]) -> bool:
+        return not self.is_contradicted_by(marks.get(self.round, b""))
+
 
 class OwedRound:
     """It is the name of one empty file, apart from the copy's state, which a full disk or damage can hold back.
@@ -28,7 +34,7 @@ class OwedRound:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder / "owed"
-        self._name = str(self.folder)
+        self._name, self._marks_path = str(self.folder), folder / "owed-marks"
         self._seen = Owed()  # when it was the only file
         self._own = Owed()  # whatever the disk does
         self.is_unnoted = False  # other processes could not be told of this one's last round
@@ -53,8 +59,7 @@ class OwedRound:
     def add(self, round: int, chain: bytes = b"") -> None:
         if round <= self._own.round and not self.is_unnoted:
             return
-        start = chain[:CHAIN_BYTES].hex()
-        new = self._own = max(self._own, Owed(round, start, f"{self._name}/{round}-{start}".removesuffix("-")))
+        new = self._own = max(self._own, self._named(round, chain))
         try:
             old = self._seen if self._seen.path else self._file()
             while old.round < new.round:
@@ -66,6 +71,31 @@ class OwedRound:
             self.is_unnoted = False
         except OSError:
             self.is_unnoted = True
+
+    def succeed(self, old: Owed, round: int, marks: Mapping[int, bytes]) -> bool:
+        """Like `add`, but False if another process has replaced `old`. The marks are of rounds in its log."""
+        with suppress(OSError):
+            self._marks_path.write_bytes(pack(marks))
+        try:
+            if old.path and not self.is_unnoted:
+                os.rename(old.path, self._named(round, marks[round]).path)
+        except FileNotFoundError:
+            return False
+        except OSError:
+            pass  # `add` meets it too
+        self.add(round, marks[round])
+        return True
+
+    def marks(self) -> dict[int, bytes]:
+        """Those that were last given to `succeed`, by any process. Empty if they are lost or half written."""
+        try:
+            return unpack(self._marks_path.read_bytes(), dict[int, bytes])
+        except (OSError, Corrupt):
+            return {}
+
+    def _named(self, round: int, chain: bytes) -> Owed:
+        start = chain[:CHAIN_BYTES].hex()
+        return Owed(round, start, f"{self._name}/{round}-{start}".removesuffix("-"))
 
     def restart(self) -> None:
         """For a folder that is about to be given its first copy."""

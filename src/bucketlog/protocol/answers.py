@@ -23,11 +23,11 @@ class Answer(Struct, array_like=True, omit_defaults=True):
     round: int
     rulings: list[Ruling]
     chain: bytes = b""  # of that round
-    marks: list[bytes] = []  # the starts of the chains of the rounds since its post was made, ending with its own
+    marks: dict[int, bytes] = {}  # the starts of some chains of its log, by round, with its own
 
     @classmethod
-    def of(cls, frame: Frame, proposals: list[Proposal], marks: list[bytes] | None = None) -> "Answer":
-        answer = cls(frame.lineage, frame.round, [], frame.chain, marks or [])
+    def of(cls, frame: Frame, proposals: list[Proposal], marks: dict[int, bytes] | None = None) -> "Answer":
+        answer = cls(frame.lineage, frame.round, [], frame.chain, marks or {})
         for proposal in proposals:
             if decision := frame.decision_on(proposal.id):
                 request = proposal.request  # a cancellation does not show what it came too late for
@@ -37,9 +37,6 @@ class Answer(Struct, array_like=True, omit_defaults=True):
                 ruling = Ruling(decision.id, decision.verdict, decision.commit, decision.key, written, decision.deleted)
                 answer.rulings.append(ruling)
         return answer
-
-    def mark_of(self, round: int) -> bytes | None:
-        return self.marks[round - self.round - 1] if 0 <= self.round - round < len(self.marks) else None
 
     def decision(self, ruling: Ruling) -> Decision:
         where = self.lineage, self.round

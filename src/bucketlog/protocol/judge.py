@@ -104,9 +104,9 @@ class RecentRounds:
         held = self._rounds.get(round)
         return held is not None and held[0] == chain
 
-    def chains(self, after: int, through: int) -> list[bytes]:
-        """As far back as it holds them."""
-        return [self._rounds[round][0] for round in range(max(after + 1, self.first_round), through + 1)]
+    def chains(self, rounds: Iterable[int]) -> dict[int, bytes]:
+        """Of those that it holds."""
+        return {round: self._rounds[round][0] for round in rounds if round in self._rounds}
 
     def _has_ancestor(self, round: int, start_of_chain: bytes) -> bool:
         held = self._rounds.get(round)

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from itertools import count
@@ -54,16 +54,23 @@ class CatchUp:
         """They may end before the confirmed position, which then only says when they were asked for."""
         ends_there = confirmation and (not frames or frames[-1].round >= confirmation.position.round)
         if ends_there and not any(frame.has_attachments for frame in frames):
-            self._local.append(frames, {}, confirmation)
+            self._append(frames, {}, confirmation)
             self._tailfuls = 0.0
             return
         for batch in split_after_attachments(frames):
             attachments = await read_attachments(self._objects, store_id, batch, keep=self._local.keep_prefixes)
-            self._local.append(batch, attachments, confirmation)
+            self._append(batch, attachments, confirmation)
             if ends_there and batch[-1] is frames[-1]:
                 self._tailfuls = 0.0
             else:
                 await self._bound_the_tail(batch)
+
+    def _append(self, frames: list[Frame], attachments: Mapping[str, bytes], confirmation: Confirmation | None) -> None:
+        """An answer may have come while they were being downloaded."""
+        owed = self._local.owed.highest()
+        if any(frame.round == owed.round and owed.is_contradicted_by(frame.chain) for frame in frames):
+            raise divergence.lost_write()
+        self._local.append(frames, attachments, confirmation)
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
         """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.

@@ -22,6 +22,13 @@ from bucketlog.writer.pending import PendingWrites
 
 _MOST_UPLOADS = 100  # at once
 _UPLOAD_TRIES = 4
+_EARLIER_MARKS = 32  # before a post was made, since answers to its checkout's earlier posts may come after that
+
+
+def _marks(recent: RecentRounds, decided: list[Proposal], round: int) -> dict[int, bytes]:
+    rounds = {*range(min(each.seen_round for each in decided) - _EARLIER_MARKS, round + 1)}
+    rounds.update(ancestor for each in decided for ancestor, _ in each.ancestors)
+    return {number: chain[:CHAIN_BYTES] for number, chain in recent.chains(sorted(rounds)).items()}
 
 
 class Answerer:
@@ -48,10 +55,9 @@ class Answerer:
                 del self.owed[first_id]
             for round, decided in by_round.items():
                 self._uploads += 1
-                chains = recent.chains(min(each.seen_round for each in decided), round or 0)
-                self._children.start(self._upload(round or 0, decided, [it[:CHAIN_BYTES] for it in chains]))
+                self._children.start(self._upload(round or 0, decided, _marks(recent, decided, round or 0)))
 
-    async def _upload(self, round: int, proposals: list[Proposal], marks: list[bytes]) -> None:
+    async def _upload(self, round: int, proposals: list[Proposal], marks: dict[int, bytes]) -> None:
         client, retry = self._client, Retry(self._client.env)
         with suppress(Error):  # its writer will ask again
             [[frame]] = [frames async for frames in self._log.rounds(round - 1, round)]
@@ -91,16 +97,29 @@ class AnswerFetcher:
         """Only the log can take a copy past a rewind, and a write that is tried again must be made after it."""
         if not (header := self._replica.newest_header) or answer.lineage != header.position.lineage:
             return
-        if (mark := answer.mark_of((owed := self._local.owed.highest()).round)) and owed.is_contradicted_by(mark):
-            return  # its round would be owed in place of that one, and hide that the bucket has lost it
         waiting = {write.id: write for write in self._pending.waiting() if write.may_land}
-        if rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]:
-            self._local.owed.add(answer.round, answer.chain)
+        if (rulings := [ruling for ruling in answer.rulings if ruling.id in waiting]) and self._adopt(answer):
             self._pending.answered = max(self._pending.answered, (answer.round, answer.chain))
             for ruling in rulings:
                 waiting[ruling.id].written = ruling.written.copy
                 waiting[ruling.id].decide(answer.decision(ruling))
             self._work.set()
+
+    def _adopt(self, answer: Answer) -> bool:
+        """See that no read here can pass its round unchecked. False leaves the verdict to a later try, or the log.
+
+        A checkout owes one round, and checks that as it passes it. So the answer's round must be proved to be that
+        one, or before it in the same log, or already shown. After a rollback, either might be of the lost history.
+        """
+        local, mark = self._local, answer.chain[:CHAIN_BYTES]
+        owed = local.owed.highest()
+        if answer.round <= local.shown_position().round:
+            return local.shown_mark(answer.round) == mark
+        if answer.round <= owed.round:
+            marks = {answer.round: mark} if answer.round == owed.round else local.owed.marks()
+            return marks.get(answer.round) == mark and owed.is_among(marks)
+        marks = answer.marks | {answer.round: mark}
+        return (owed.is_among(marks) or local.shows(owed)) and local.owed.succeed(owed, answer.round, marks)
 
     async def _get(self, key: str, length: int | None = None) -> bytes:
         """Empty, and so no object's bytes, if it fails."""
