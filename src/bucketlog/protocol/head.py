@@ -48,7 +48,7 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     hears_mirror: bool = False  # the combiner reads the mirror's inbox too
     carried_percent: int = 0  # of recent posts, which came in another's object and so cost the bucket no write
     deputy: bytes = b""  # the process that reads a crowd's posts too, and is first in line for the role
-    is_unthrottled: bool = False  # the bucket has refused none of the combiner's latest reads
+    refused_percent: int = 0  # of the combiner's recent reads
 
     @property
     def is_shared(self) -> bool:

@@ -13,6 +13,7 @@ from random import Random
 from typing import Final
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bucketlog.protocol.polling import is_tight, machine_pace_s
 from bucketlog.protocol.position import Position
@@ -31,10 +32,10 @@ _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket
 _TROUBLED_S: Final = 5.0
 _BUSY_S: Final = 5.0  # after a combiner's last round
 # Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
-_SCARCE_RETRY_S: Final = 0.05, 0.15, 0.3  # the next regular poll is far off
+_SCARCE_RETRY_S: Final = 0.04  # it doubles until it reaches the pace
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
 _SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
-_COMBINERS_WEIGHT: Final = 0.7  # of its word that an overload is over, which a machine's own polls take minutes to show
+_COMBINERS_WORD_S: Final = 10.0  # for so long its share of refusals counts, and not the machine's own
 
 
 class Rota(Struct, array_like=True, gc=False):
@@ -111,7 +112,7 @@ class Schedule:
         self._jitter = 1.0
         self._pace_ms, self._is_tight = 0, False
         self._failures = 0  # of its own polls, in a row
-        self._flying_since = self._troubled_at = self._advanced_at = -math.inf
+        self._flying_since = self._troubled_at = -math.inf
         self._look_since = math.inf
         self._looked_at = self._looking_since = -math.inf  # the last look that was wanted, and the first of its run
         self._has_followed = self.is_following = False
@@ -142,7 +143,7 @@ class Schedule:
         self.sent_at, self._look_since, self.is_asked = now, math.inf, False
         self._flying_since = self._flying_since if self.flying else now
         self.flying += 1
-        spread = 0.3 if self.slowdown > 1 else 0.15 if self._pace_ms > 1000 else 0.02
+        spread = 0.3 if self.failures.outage_s or (self.slowdown > 1 and not self._is_tight) else 0.02
         self._jitter = self._random.uniform(1 - spread, 1 + spread)  # or a fleet would keep in step
 
     def ended(self, succeeded: bool, was_slow: bool, now: float) -> bool:
@@ -186,13 +187,12 @@ class Schedule:
             return Next(max(now, self.sent_at + self._least_gap_s(facts)) if self._is_tight else now)
         if not self.is_following:
             return Next(math.inf)
-        is_worth_a_retry = facts.is_awake and self.slowdown == 1 and facts.known.confirmed_at < self.sent_at
-        retries_s = _SCARCE_RETRY_S if self._is_tight else _RETRY_S
-        if 0 < self._failures <= len(retries_s) and is_worth_a_retry and not self.flying:
-            return Next(self.sent_at + retries_s[self._failures - 1], is_retry=not self._is_tight)
+        if self._failures and facts.is_awake and facts.known.confirmed_at < self.sent_at and not self.flying:
+            if self._is_tight:
+                return Next(self._scarce_retry_at(facts, now))
+            if self._failures <= len(_RETRY_S) and self.slowdown == 1:
+                return Next(self.sent_at + _RETRY_S[self._failures - 1], is_retry=True)
         gap_s = self.gap_s(facts, now)
-        if self._is_tight and self._failures and facts.is_awake:  # it gives way after its next answer
-            gap_s = min(gap_s, self.interval_s(self._pace_ms / 1000) + self.failures.outage_s)
         if not (facts.known.confirmed_by or self._failures or facts.is_stuck):
             return Next(self.sent_at + min(gap_s, _NAP_S))  # the machine's news needs one reply of its own
         if facts.rota is None or facts.is_stuck:
@@ -245,10 +245,8 @@ class Schedule:
             failures = rota.failures
         if known.confirmed_at > failures.since:
             failures = failures.after_answer(self._poll_weight)
-        if known.advanced_at > self._advanced_at:
-            self._advanced_at = known.advanced_at
-            if self._is_tight and known.combining.is_unthrottled and not failures.in_a_row:
-                failures = failures.after_answer(_COMBINERS_WEIGHT)
+        if self._is_tight and known.combining.combiner and now - known.advanced_at < _COMBINERS_WORD_S:
+            failures = replace(failures, share=known.combining.refused_percent / 100)
         if failures != self.failures:
             self._note_failures(failures, now)
         if header := known.header:
@@ -256,6 +254,14 @@ class Schedule:
         if facts.pace_ms > 1.1 * self._pace_ms:  # a fleet learns of it at one moment
             self._jitter = self._random.random()
         self._pace_ms, self._is_tight = facts.pace_ms, is_tight(facts.pace_ms)
+
+    def _scarce_retry_at(self, facts: Facts, now: float) -> float:
+        """A machine gives way between answers, and not by going without one. Its processes share their tries."""
+        pace_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, self._tuning))
+        tried_at = max(self.sent_at, at if facts.rota and (at := facts.rota.polled_at) <= now else -math.inf)
+        doubled_s = _SCARCE_RETRY_S * 2 ** min(20, max(self._failures, self.failures.in_a_row) - 1)
+        pause_s = min(doubled_s, pace_s + self.failures.outage_s) * self._jitter
+        return max(tried_at + pause_s, facts.known.confirmed_at + pace_s)
 
     def _least_gap_s(self, facts: Facts) -> float:
         """Before a poll that is wanted, where reads are scarce. Waiting writers pile up while the log stands still."""

@@ -1,6 +1,7 @@
 """The place where posts and the bell are kept. Every request for either goes through here."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Awaitable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -12,6 +13,8 @@ T = TypeVar("T")
 REQUEST_TIMEOUT_S = 1.0
 _MIRROR_TIMEOUT_S = 0.25
 _DELETE_TIMEOUT_S = 10.0
+_REMEMBERED_S = 5.0  # followers take a poll or two to respond, so with less their pace would swing
+_ASSUMED_ANSWERS = 20  # so that a new combiner's first refusals do not slow a fleet
 
 
 class Inbox:
@@ -20,7 +23,7 @@ class Inbox:
     def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S, is_mirrors: bool = False) -> None:
         self._client, self.timeout_s, self._is_mirrors = client, timeout_s, is_mirrors
         self.note_failure = client.note_failure
-        self.unthrottled_reads = 0  # in a row
+        self._reads = self._refusals = self._counted_at = 0.0  # the older, the less they count
 
     @classmethod
     def of_mirror(cls, mirror: BucketClient, store: BucketClient) -> "Inbox":
@@ -30,6 +33,11 @@ class Inbox:
     @property
     def url(self) -> str:
         return self._client.bucket.url
+
+    @property
+    def refused_percent(self) -> int:
+        """Of its recent reads."""
+        return int(100 * self._refusals / (self._reads + _ASSUMED_ANSWERS))
 
     @property
     def can_skip(self) -> bool:
@@ -48,16 +56,18 @@ class Inbox:
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)
-        return self._counted(await self._client.with_short_timeout(self.timeout_s, lambda s: get(timeout_s=s)))
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: self._counted(get(timeout_s=s)))
 
     async def page(self, folder: str, after: str, token: str | None, most: int) -> Page | Unknown:
         """Names in any order. Those that sort before `after` may be left out."""
         ask = partial(self._client.bucket.list, folder, after=after if self.can_skip else "", token=token, names=most)
-        return self._counted(await self._client.with_short_timeout(self.timeout_s, lambda s: ask(timeout_s=s)))
+        return await self._client.with_short_timeout(self.timeout_s, lambda s: self._counted(ask(timeout_s=s)))
 
-    def _counted(self, reply: T) -> T:
-        is_throttled = isinstance(reply, Unknown) and (reply.hint is Hint.THROTTLED or reply.is_timeout)
-        self.unthrottled_reads = 0 if is_throttled else self.unthrottled_reads + 1
+    async def _counted(self, read: Awaitable[T]) -> T:
+        reply, now = await read, self._client.env.now()
+        is_refused = isinstance(reply, Unknown) and (reply.hint is Hint.THROTTLED or reply.is_timeout)
+        kept, self._counted_at = math.exp(-abs(now - self._counted_at) / _REMEMBERED_S), now
+        self._reads, self._refusals = kept * self._reads + 1, kept * self._refusals + is_refused
         return reply
 
     async def delete(self, keys: Sequence[str]) -> Deleted | Unknown:

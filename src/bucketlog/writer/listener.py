@@ -37,7 +37,6 @@ _FETCH_TRIES = 10
 _LEAST_STALL_S = 0.35
 _KNOWN_POSTS = 50_000
 _DEAF_READS = 3  # failures in a row: one damaged post proves nothing. A read that hangs counts as all of them
-_UNTHROTTLED_READS = 64  # in a row, which is unlikely if even a twentieth are being refused
 _EVIDENCE_S = 3.0  # older failures say nothing of the present
 
 _Source = Literal["bell", "listing", "post"]
@@ -177,7 +176,7 @@ class Listener:
             self._stall(now),
             room.volunteer(),
             room.blocked,
-            self._inbox.unthrottled_reads >= _UNTHROTTLED_READS,
+            self._inbox.refused_percent,
         )
 
     async def _beat(self) -> None:

@@ -61,7 +61,7 @@ class Term:
         self._awaited_since = min(self._awaited_since, now if is_calm(old.crowd) else self._swapped_at)
         # A crowd slows anybody.
         distance_ms = min(round(1000 * facts.serving_distance_s), old.distance_ms + is_calm(crowd))
-        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now), is_unthrottled=heard.is_unthrottled)
+        info = CombinerInfo(old.combiner, distance_ms, crowd, self._extra(now), refused_percent=heard.refused_percent)
         info = replace(info, carried_percent=heard.carried_percent, deputy=self._deputy(heard, crowd, now))
         return Swap(with_guest(info, heard), even_if_empty=now >= alive_at or bool(heard.turn))
 

@@ -59,7 +59,7 @@ class Heard(NamedTuple):
     stall: float = 0.0  # the time since a listing last ended, as a share of that after which they must be hanging
     volunteer: bytes = b""  # a writer that is waiting, and could be the deputy
     blocked: int = 0  # proposals that follow one which has not been found, so that only a listing can bring them on
-    is_unthrottled: bool = False  # its latest reads
+    refused_percent: int = 0  # of its recent reads
 
 
 class Facts(NamedTuple):
