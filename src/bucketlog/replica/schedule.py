@@ -218,7 +218,8 @@ class Schedule:
         if self._is_busy(facts.known, now) and not (self._interval_s or facts.is_mirrored):
             gap_s = min(gap_s, pace_s(tuning.busy_poll_s))
         if failures.share:
-            gap_s += min(gap_s * (failures.pace_factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
+            factor = failures.fleets_pace_factor if self._is_tight else failures.pace_factor
+            gap_s += min(gap_s * (factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
         gap_s += (stretch_s + failures.outage_s) * (self._interval_s or 1)
         return max(
             gap_s,

@@ -1,6 +1,5 @@
 """The place where posts and the bell are kept. Every request for either goes through here."""
 
-import math
 from collections.abc import Awaitable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -13,8 +12,8 @@ T = TypeVar("T")
 REQUEST_TIMEOUT_S = 1.0
 _MIRROR_TIMEOUT_S = 0.25
 _DELETE_TIMEOUT_S = 10.0
-_REMEMBERED_S = 5.0  # followers take a poll or two to respond, so with less their pace would swing
-_ASSUMED_ANSWERS = 20  # so that a new combiner's first refusals do not slow a fleet
+_REMEMBERED_S = 4.0  # followers take a poll or two to respond, so with less their pace would swing
+_MOST_WEIGHT = 0.03  # of one read
 
 
 class Inbox:
@@ -23,7 +22,8 @@ class Inbox:
     def __init__(self, client: BucketClient, timeout_s: float = REQUEST_TIMEOUT_S, is_mirrors: bool = False) -> None:
         self._client, self.timeout_s, self._is_mirrors = client, timeout_s, is_mirrors
         self.note_failure = client.note_failure
-        self._reads = self._refusals = self._counted_at = 0.0  # the older, the less they count
+        self.refused_share = 0.0  # of recent reads
+        self._counted_at = client.env.now()
 
     @classmethod
     def of_mirror(cls, mirror: BucketClient, store: BucketClient) -> "Inbox":
@@ -33,11 +33,6 @@ class Inbox:
     @property
     def url(self) -> str:
         return self._client.bucket.url
-
-    @property
-    def refused_percent(self) -> int:
-        """Of its recent reads."""
-        return int(100 * self._refusals / (self._reads + _ASSUMED_ANSWERS))
 
     @property
     def can_skip(self) -> bool:
@@ -66,8 +61,8 @@ class Inbox:
     async def _counted(self, read: Awaitable[T]) -> T:
         reply, now = await read, self._client.env.now()
         is_refused = isinstance(reply, Unknown) and (reply.hint is Hint.THROTTLED or reply.is_timeout)
-        kept, self._counted_at = math.exp(-abs(now - self._counted_at) / _REMEMBERED_S), now
-        self._reads, self._refusals = kept * self._reads + 1, kept * self._refusals + is_refused
+        weight, self._counted_at = min(_MOST_WEIGHT, (now - self._counted_at) / _REMEMBERED_S), now
+        self.refused_share += weight * (is_refused - self.refused_share)
         return reply
 
     async def delete(self, keys: Sequence[str]) -> Deleted | Unknown:

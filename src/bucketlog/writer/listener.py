@@ -110,6 +110,8 @@ class Listener:
             if not self._bell_reads:
                 self._start_reading_the_bell()
             return
+        if not self.is_serving:
+            self._inbox.refused_share = info.refused_percent / 100
         self._is_deputys, self._cleaner.is_combiners = inbox_mode is InboxMode.STAND_BY, inbox_mode is InboxMode.SERVE
         inbox_mode = InboxMode.SERVE if self._is_deputys else inbox_mode
         now, self._inbox_mode, crowd = self._env.now(), inbox_mode, info.crowd
@@ -176,7 +178,7 @@ class Listener:
             self._stall(now),
             room.volunteer(),
             room.blocked,
-            self._inbox.refused_percent,
+            round(100 * self._inbox.refused_share),
         )
 
     async def _beat(self) -> None:

@@ -389,7 +389,8 @@ class Machine:
         if not (is_needed or (is_useful and is_free)):
             return with_guest(CombinerInfo(), heard)
         extra_ms = timing.successors_extra_ms(old) if is_claim else 0
-        return with_guest(CombinerInfo(self.id, round(1000 * facts.serving_distance_s), crowd, extra_ms), heard)
+        info = CombinerInfo(self.id, round(1000 * facts.serving_distance_s), crowd, extra_ms)
+        return with_guest(replace(info, refused_percent=old.refused_percent), heard)
 
 
 def _is_busy(facts: Facts) -> bool:
