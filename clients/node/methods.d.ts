@@ -305,6 +305,11 @@ export interface Methods {
     };
     result: Job[];
   };
+  "triggers.list": {
+    params: {
+    };
+    result: Json;
+  };
   "runners.aside": {
     params: {
     };

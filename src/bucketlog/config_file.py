@@ -9,7 +9,7 @@ from bucketlog.errors import InvalidInput
 CONFIG_NAME: Final = "bucketlog.toml"
 MAX_CONFIG_BYTES: Final = 16 << 20
 
-Section = Literal["store", "jobs", "indexes", "prefixes", "channels"]
+Section = Literal["store", "jobs", "triggers", "indexes", "prefixes", "channels"]
 
 
 def read_tables(path: Path, section: Section, parse_float: Callable[[str], float] = float) -> dict[str, Any]:
@@ -24,8 +24,8 @@ def read_tables(path: Path, section: Section, parse_float: Callable[[str], float
     for name, tables in document.items():
         if name not in get_args(Section) or not isinstance(tables, dict):
             raise InvalidInput(
-                f"{path} may hold only tables like [store], [jobs.NAME], [indexes.NAME], [channels.NAME] and "
-                f'[prefixes."PREFIX"]. Check {name!r}.'
+                f"{path} may hold only tables like [store], [jobs.NAME], [triggers.NAME], [indexes.NAME], "
+                f'[channels.NAME] and [prefixes."PREFIX"]. Check {name!r}.'
             )
     return dict(document.get(section, {}))
 

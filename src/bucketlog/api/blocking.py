@@ -23,6 +23,7 @@ from bucketlog.api.schedules import AsyncScheduleBook
 from bucketlog.api.streams import AsyncStream, AsyncWatch, E
 from bucketlog.api.thread import LoopThread, call_plainly
 from bucketlog.api.transactions import Transaction
+from bucketlog.api.triggers import AsyncTriggers
 from bucketlog.api.views import At, PendingRead, View
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import CLOSED, Collected
@@ -223,6 +224,11 @@ class ScheduleBook(_Blocking):
     resume = _blocking(AsyncScheduleBook.resume)
 
 
+@_documented_as(AsyncTriggers)
+class Triggers(_Blocking):
+    list = _blocking(AsyncTriggers.list)
+
+
 class _StoreWrites(_Blocking):
     revert = _blocking(AsyncDatabase.revert)
     rewind = _blocking(AsyncDatabase.rewind)
@@ -323,6 +329,11 @@ class Database(Writes, _StoreWrites):
         if at is None:
             return self._read(wanted.read)
         return self._thread.run(self._inner.get_many(wanted.keys, at=at, type=type))
+
+    @property
+    @_documented_as(AsyncDatabase.triggers)
+    def triggers(self) -> Triggers:
+        return Triggers(self._inner.triggers, self._thread)
 
     @_documented_as(AsyncDatabase.view)
     def view(self, at: At | None = None) -> View:

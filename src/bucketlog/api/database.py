@@ -41,6 +41,7 @@ from bucketlog.api.runners import AsyncQueues, AsyncRunners, QueueWrites, Runner
 from bucketlog.api.scans import Scan
 from bucketlog.api.schedules import AsyncScheduleBook, ScheduleWrites
 from bucketlog.api.streams import AsyncListing, AsyncPositions, AsyncStream, AsyncWatch
+from bucketlog.api.triggers import AsyncTriggers
 from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes, own_line
@@ -48,7 +49,6 @@ from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Diverged, Error, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Event, Reverted
 from bucketlog.leases.fences import (
-    ambient_fences,
     borrowed_clock,
     own_fences,
     unfenced,
@@ -446,9 +446,9 @@ class AsyncDatabase(AsyncAdministration):
             raise InvalidInput("Give either a commit, or an author's name with the time to start from (--since).")
         with naming_writes():
             if commit is not None and not by_field:
-                return await Revert(checkout, commit, skip_changed, message, self._fences()).run(dry_run, submitted_in)
+                return await Revert(checkout, commit, skip_changed, *self._signed(message)).run(dry_run, submitted_in)
             message = message or f"revert the commits of {author!s:.500}"
-            revert = RevertMany(checkout, key_range(prefix), by_field, message, self._fences())
+            revert = RevertMany(checkout, key_range(prefix), by_field, *self._signed(message))
             if not dry_run:
                 await checkout.settle_abandoned_writes()
             if commit is not None:
@@ -562,6 +562,11 @@ class AsyncDatabase(AsyncAdministration):
         return AsyncScheduleBook(self, self._opened_at)
 
     @property
+    def triggers(self) -> AsyncTriggers:
+        """The triggers that the store holds."""
+        return AsyncTriggers(self)
+
+    @property
     def runners(self) -> AsyncRunners:
         """The runners that are up."""
         return AsyncRunners(self)
@@ -582,7 +587,7 @@ class AsyncDatabase(AsyncAdministration):
         allow_expiry: bool = False,
         allow_removal: bool = False,
     ) -> list[SettingChange]:
-        """Give the store the schedules, limits and queues that `work` would find here, each `keep`, and the channels.
+        """Give the store the schedules, limits and queues that `work` would find here, and the file's other settings.
 
         Those that `functions` and `config` lack are removed only with `prune`. A new or shorter
         `keep` deletes records for good, so it needs `allow_expiry`. A dry run says how many. To remove a setting or
@@ -590,6 +595,7 @@ class AsyncDatabase(AsyncAdministration):
         """
         from bucketlog.jobs.definitions import find_config, find_definitions
         from bucketlog.jobs.steering import apply
+        from bucketlog.jobs.triggers.triggers import read_triggers
         from bucketlog.maintenance.channels import read_channels
         from bucketlog.maintenance.expiry.rules import read_rules
         from bucketlog.places.configured import warn_of_another_url
@@ -598,7 +604,10 @@ class AsyncDatabase(AsyncAdministration):
         definitions, path = find_definitions(*places, functions), find_config(*places, is_needed=not functions)
         rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
         warn_of_another_url(path, self._checkout.url)
-        return await apply(self._checkout, definitions, rules, channels, prune, dry_run, allow_expiry, allow_removal)
+        triggers = read_triggers(path, definitions) if path else {}
+        return await apply(
+            self._checkout, definitions, rules, channels, triggers, prune, dry_run, allow_expiry, allow_removal
+        )
 
     async def work(
         self,
@@ -675,7 +684,7 @@ class AsyncDatabase(AsyncAdministration):
         options = Options(format, key, types or {}, prefix, encoding, quoting, duplicates, header)
         importer = Importer(self._checkout, file, options, progress)
         with naming_writes():  # it may be interrupted as it tidies up after its commit
-            reached = await importer.run(message, ambient_fences(self._checkout)) or self._checkout.position
+            reached = await importer.run(*self._signed(message)) or self._checkout.position
         return Imported(reached.commit, reached.lineage.hex(), importer.records, importer.duplicates)
 
     async def export(
@@ -747,7 +756,7 @@ class AsyncDatabaseHandle(AsyncWriteHandle):
 
 
 guard_methods(AsyncDatabase, AsyncAdministration, AsyncWrites, AsyncStream, View, Scan)
-guard_methods(AsyncJobLedger, AsyncScheduleBook, AsyncRunners, AsyncQueues)
+guard_methods(AsyncJobLedger, AsyncScheduleBook, AsyncTriggers, AsyncRunners, AsyncQueues)
 
 
 def checkout_of(database: AsyncDatabase) -> Checkout:

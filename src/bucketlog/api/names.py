@@ -66,6 +66,8 @@ if TYPE_CHECKING:
     from bucketlog.jobs.schedules.schedule_changes import ScheduleChange as ScheduleChange
     from bucketlog.jobs.steering import Limit as Limit
     from bucketlog.jobs.steering import SettingChange as SettingChange
+    from bucketlog.jobs.triggers.backlog import Trigger as Trigger
+    from bucketlog.jobs.triggers.triggers import TriggerTerms as TriggerTerms
 
 else:
     __all__ = [name for name, value in globals().items() if getattr(value, "__module__", "").startswith("bucketlog.")]
@@ -86,6 +88,8 @@ else:
         "ScheduleChange": "jobs.schedules.schedule_changes",
         "Limit": "jobs.steering",
         "SettingChange": "jobs.steering",
+        "Trigger": "jobs.triggers.backlog",
+        "TriggerTerms": "jobs.triggers.triggers",
     }
 
     def load(name: str) -> object:

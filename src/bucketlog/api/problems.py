@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from bucketlog.api.results import Problem, Status, SyncState
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Unavailable
-from bucketlog.jobs.ages import confirmed_time
+from bucketlog.jobs.ages import OVERDUE_S, confirmed_time
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import decode_limit
 from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.track_records import STREAK, TrackRecords, Work
 from bucketlog.jobs.model import DEFAULT_QUEUE, Aside
+from bucketlog.jobs.triggers.backlog import list_triggers
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.chores import due_chores
 from bucketlog.protocol.head import Head
@@ -46,6 +47,8 @@ async def with_problems(checkout: Checkout, status: Status, head: Head | None, l
         found = await checkout.repairing(partial(of_jobs, head is not None))
     except Unavailable:
         found = await checkout.repairing(partial(of_jobs, False))
+    if head:
+        found += await _of_triggers(checkout)
     status = replace(status, problems=[*found, *_of_upkeep(checkout, status, head)])
     return out_of_reach(status, status.state, status.problem) if status.problem else status
 
@@ -53,6 +56,23 @@ async def with_problems(checkout: Checkout, status: Status, head: Head | None, l
 def out_of_reach(status: Status, state: SyncState, problem: str) -> Status:
     first = Problem(state, "", problem, "`bucketlog doctor` looks for the cause.")
     return replace(status, state=state, problem=problem, problems=[first, *status.problems])
+
+
+async def _of_triggers(checkout: Checkout) -> list[Problem]:
+    try:
+        triggers = await list_triggers(checkout, None)
+    except Unavailable:
+        return [Problem("unchecked", "", "To tell whether a trigger is overdue, this checkout must read the history.")]
+    found, now = [], checkout.clock.time()
+    for it in triggers:
+        advice = f"Start a runner that defines {it.job!r}."
+        if it.state == "history_gone":
+            message = f"The history that the trigger {it.name!r} has yet to read is gone. Its next job is told so."
+            found.append(Problem("overdue trigger", it.name, message, advice))
+        elif it.due_since and (late_s := now - it.due_since) >= OVERDUE_S:
+            message = f"A change under {it.prefix!r} has waited {duration(late_s)} for the trigger {it.name!r}."
+            found.append(Problem("overdue trigger", it.name, message, advice))
+    return found
 
 
 def _of_upkeep(checkout: Checkout, status: Status, head: Head | None) -> Iterator[Problem]:

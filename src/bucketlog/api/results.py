@@ -236,7 +236,7 @@ class Problem(Struct, frozen=True):
     """Something that is wrong now, or that holds jobs back."""
 
     kind: str  # such as "paused queue"
-    subject: str  # the name of the queue, job, runner or schedule, if it is about one
+    subject: str  # the name of the queue, job, runner, schedule or trigger, if it is about one
     message: str
     advice: str = ""
     commit: int | None = None  # that caused it, if one did

@@ -188,9 +188,15 @@ class AsyncWrites:
     def _fences(self) -> Sequence[Fence]:
         return ambient_fences(self._checkout)
 
+    def _signed(self, message: str) -> tuple[str, Sequence[Fence]]:
+        """A write's fences, and its message, which names the job whose work it is."""
+        id = job_among(fences := self._fences())
+        return naming_job(message, id) if id else message, fences
+
     async def _save(self, request: Request) -> Saved:
-        if id := job_among(fences := self._fences()):
-            request = replace(request, message=naming_job(request.message, id))
+        message, fences = self._signed(request.message)
+        if message is not request.message:
+            request = replace(request, message=message)
         return Saved.of(await self._checkout.commit(request, fences), bool(request.prefixes))
 
 

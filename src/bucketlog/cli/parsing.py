@@ -20,6 +20,7 @@ _OTHER_NAMES = {
     "clone": "join",
     "jobs": "job",
     "schedules": "schedule",
+    "triggers": "trigger",
     "queues": "queue",
 }
 

@@ -169,7 +169,8 @@ class CommitLog(reading.Resumable[list[Commit]]):
 
     async def _reset(self, frame: Frame, number: int, note: Note) -> Commit | None:
         wanted, lineage = self._wanted, frame.lineage.hex()
-        about = number, lineage, frame.time, note.author, note.message
+        message, job = message_and_job(note.message)
+        about = number, lineage, frame.time, note.author, message
         if started := reading.lineage_started_by(self._archive.head, number):
             kind: Literal["rewind", "recover"] = "rewind" if started.cause == "rewind" else "recover"
             return Commit(*about, kind, [], went_back_to=started.went_back_to)
@@ -179,5 +180,5 @@ class CommitLog(reading.Resumable[list[Commit]]):
             async for changes in imported:
                 listed += decoded(changes, wanted.start, wanted.end, lineage)
                 if len(listed) > most:
-                    return Commit(*about, "import", listed[:most], is_partial=True)
-        return Commit(*about, "import", listed, count=len(listed)) if listed or not wanted.is_narrow else None
+                    return Commit(*about, "import", listed[:most], is_partial=True, job=job)
+        return Commit(*about, "import", listed, count=len(listed), job=job) if listed or not wanted.is_narrow else None

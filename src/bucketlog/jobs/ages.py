@@ -11,7 +11,7 @@ from bucketlog.leases.grants import JOB_LEASES, open_grants
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end
 
-_OVERDUE_S: Final = 60.0
+OVERDUE_S: Final = 60.0
 
 
 class Ages(NamedTuple):
@@ -32,7 +32,7 @@ class Ages(NamedTuple):
         leases = {grant.name.split("/", 1)[-1]: grant.granted_at for grant in grants}
         marks = {name: schedules.load(view, name).mark for name in schedules.stored_names(view)}
         late = {name: round(now - mark.slot, 3) for name, mark in marks.items() if isinstance(mark, Mark)}
-        overdue = {name: late_s for name, late_s in late.items() if late_s >= _OVERDUE_S}
+        overdue = {name: late_s for name, late_s in late.items() if late_s >= OVERDUE_S}
         return cls(*_oldest(jobs, now), *_oldest(leases, now), overdue)
 
 

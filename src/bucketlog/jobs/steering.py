@@ -1,7 +1,7 @@
 """What definitions may change in the store, which holds each name's schedule, limit, queue and hook.
 
-`apply` may change all four, how long records are kept, and the channels. A runner may be on any branch, so it only
-tightens a limit, and gives a queue to a name that has none.
+`apply` may change all four, the triggers, how long records are kept, and the channels. A runner may be on any branch,
+so it only tightens a limit, and gives a queue to a name that has none.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -20,6 +20,8 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE
 from bucketlog.jobs.schedules.removals import Agreed, require_agreed
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner, schedule_removal
+from bucketlog.jobs.triggers import triggers
+from bucketlog.jobs.triggers.triggers import TriggerTerms
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.channels import setting_channels
@@ -31,7 +33,7 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
 
 Definitions = Mapping[str, JobDefinition]
-Setting = Literal["schedule", "limit", "queue", "on_failure", "keep", "channel"]
+Setting = Literal["schedule", "limit", "queue", "on_failure", "trigger", "keep", "channel"]
 
 
 class Limit(Struct, frozen=True):
@@ -45,8 +47,8 @@ class Limit(Struct, frozen=True):
 class SettingChange(Struct, frozen=True, omit_defaults=True):
     """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
 
-    `before` and `after` are each a `Schedule`, a `Limit`, a queue's or a hook's name, a prefix's `keep` or a
-    channel's prefixes, or None.
+    `before` and `after` are each a `Schedule`, a `Limit`, a `TriggerTerms`, a queue's or a hook's name,
+    a prefix's `keep` or a channel's prefixes, or None.
     """
 
     name: str
@@ -65,6 +67,7 @@ async def apply(
     jobs: Definitions,
     rules: Rules,
     channels: Mapping[str, Channel],
+    terms: Mapping[str, TriggerTerms],
     prune: bool,
     dry_run: bool,
     allow_expiry: bool | list[SettingChange],
@@ -82,6 +85,7 @@ async def apply(
             *_applying_limits(view, jobs, prune),
             *_applying_queues(view, jobs, prune),
             *_applying_hooks(view, jobs, prune),
+            *_applying_triggers(view, terms, prune),
             *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
             *_applying_channels(view, channels, prune),
         ]
@@ -134,6 +138,9 @@ def _removal(change: SettingChange) -> str:
             return ""
         case "on_failure":
             return ""
+        case "trigger":
+            is_as_wide = before.prefix.startswith(after.prefix)
+            return "" if is_as_wide else f"stop the trigger {name!r} watching {before.prefix!r}"
         case "limit":
             return f"loosen the limit of {name!r} to {after.most:,}" * (not _is_as_tight(after, before))
 
@@ -242,6 +249,14 @@ def _applying_hooks(view: LocalView, jobs: Definitions, prune: bool) -> Iterator
         if before or after:
             change = _change(name, "on_failure", before, after, jobs)
             yield change, routes.setting_label(view, hooks.hook_key(name), after)
+
+
+def _applying_triggers(view: LocalView, given: Mapping[str, TriggerTerms], prune: bool) -> Iterator[_Planned]:
+    stored = triggers.stored_triggers(view)
+    for name in {**stored, **given}:
+        before = entry.terms if (entry := stored.get(name)) else None
+        after = given.get(name, None if prune else before)
+        yield _change(name, "trigger", before, after, given), triggers.setting(view, name, entry, after)
 
 
 def _applying_rules(

@@ -1,4 +1,4 @@
-"""`apply`, and `schedule list`, `apply`, `pause` and `resume`."""
+"""`apply`, `trigger list`, and `schedule list`, `apply`, `pause` and `resume`."""
 
 import time
 from collections.abc import Sequence
@@ -14,18 +14,20 @@ from bucketlog.jobs.definitions import find_config, find_definitions
 from bucketlog.jobs.schedules.removals import removal_warning
 from bucketlog.jobs.schedules.schedule_changes import Schedule, ScheduleChange, removals_among
 from bucketlog.jobs.steering import Limit, SettingChange, expiry_warning
+from bucketlog.jobs.triggers.backlog import Trigger
+from bucketlog.jobs.triggers.triggers import TriggerTerms, read_triggers
 from bucketlog.maintenance.channels import read_channels
 from bucketlog.maintenance.expiry.rules import read_rules
 from bucketlog.places.configured import warn_of_another_url
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
-_LACKING = {"keep": "have this rule", "channel": "have this channel"}
+_LACKING = {"keep": "have this rule", "channel": "have this channel", "trigger": "have this trigger"}
 _ALLOW_REMOVAL = Option("--allow-removal", "remove or loosen settings without asking, which --yes does not imply")
 
 
 @takes(
     CONFIG,
-    Option("--prune", "also remove the settings of jobs, prefixes and channels that the file lacks"),
+    Option("--prune", "also remove the settings of jobs, triggers, prefixes and channels that the file lacks"),
     _ALLOW_REMOVAL,
     DRY_RUN,
     YES,
@@ -36,12 +38,15 @@ async def apply_all(session: Session) -> None:
         places = checkout_of(db).folder.parent, db._opened_at, args.config
         jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
         rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
+        triggers = read_triggers(path, jobs) if path else {}
         warn_of_another_url(path, checkout_of(db).url)
         checkout, expiry, removal = checkout_of(db), args.yes, args.allow_removal
 
         async def run(dry_run: bool) -> list[SettingChange]:
             with as_one_call(checkout.folder, checkout.begin_lineage()):
-                return await steering.apply(checkout, jobs, rules, channels, args.prune, dry_run, expiry, removal)
+                return await steering.apply(
+                    checkout, jobs, rules, channels, triggers, args.prune, dry_run, expiry, removal
+                )
 
         if session.would_ask:
             shown = await run(dry_run=True)
@@ -52,7 +57,7 @@ async def apply_all(session: Session) -> None:
         changes = await run(dry_run=args.dry_run)
         _report(session, changes)
         if not changes:
-            session.console.note("There is no schedule, limit, queue, `keep` or channel to apply.")
+            session.console.note("There is no schedule, trigger, limit, queue, `keep` or channel to apply.")
 
 
 @takes()
@@ -60,6 +65,17 @@ async def list_schedules(session: Session) -> None:
     async with session.open() as db:
         heading = "NAME", "SCHEDULE", "TIMEZONE", "MISSED", "STATE", "NEXT", "ARGS"
         session.listing(await db.schedules.list(), "schedule", db.position, heading, _row)
+
+
+@takes()
+async def list_triggers(session: Session) -> None:
+    def row(it: Trigger) -> tuple[str, ...]:
+        detail = it.job_id or (f"since {text.moment(it.due_since)}" if it.due_since else "")
+        return it.name, it.prefix, it.job, str(it.cursor), it.state, detail
+
+    async with session.open() as db:
+        heading = "NAME", "PREFIX", "JOB", "CURSOR", "STATE", "DETAIL"
+        session.listing(await db.triggers.list(), "trigger", db.position, heading, row)
 
 
 def _row(it: Schedule) -> tuple[str, ...]:
@@ -134,7 +150,9 @@ def _describe(change: ScheduleChange | SettingChange) -> str:
     return "paused" if change.action == "paused" else f"{change.action}{terms}; it is {after.state}"
 
 
-def _terms(terms: Schedule | Limit | str | list[str]) -> str:
+def _terms(terms: Schedule | Limit | TriggerTerms | str | list[str]) -> str:
+    if isinstance(terms, TriggerTerms):
+        return f"{terms.job!r} for {terms.prefix!r}"
     if isinstance(terms, str | list):
         return repr(terms)
     if isinstance(terms, Limit):

@@ -270,6 +270,7 @@ METHODS: Final = {
     **_of_ledger(Kind.WAIT, "watch"),
     "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
     "jobs.wait_many": Method(Kind.WAIT, _wait_for_jobs, None),
+    "triggers.list": Method(Kind.READ, lambda triggers: triggers.list(), "db.triggers"),
     **_of_runners(Kind.READ, "aside"),
     **_of_runners(Kind.WRITE, "list", "drain", "reload", "pause", "resume"),
 }

@@ -15,6 +15,7 @@ CAPABILITIES: Final = LEDGER + b"skills/"  # + hash: what the runners with that 
 MARK: Final = LEDGER + b"mark/"  # + name: the time up to which its slots have been submitted
 PRUNED: Final = MARK  # no job has the empty name
 TRACKS: Final = LEDGER + b"track/"  # + name and queue, NUL, machine: its failures; or nothing after NUL, for successes
+TRIGGERS: Final = LEDGER + b"trigger/"  # + name: its terms and its cursor
 
 HOLDS: Final = LEDGER + b"hold/"  # all that keeps jobs from running
 TIES: Final = HOLDS + b"tie/"  # + id, NUL, a job that waits for it; or nothing after NUL, for its own permit

@@ -187,3 +187,16 @@ def _id(key: bytes) -> str:
 
 def _age(job: Job) -> Age:
     return job.submitted_at, job.id
+
+
+def live_keys(view: LocalView, name: str, id_prefix: str) -> Iterator[tuple[bytes, str]]:
+    """The claims, stragglers and places to wait of the jobs that runners submit, with their ids. It fetches nothing."""
+
+    def under(prefix: bytes) -> Iterator[bytes]:
+        return (key for key, _, _ in view.scan(prefix, prefix_end(prefix)))
+
+    for kind in keys.RUNNING, keys.STRAGGLERS, keys.waiting_key((name, None, None), ""):
+        yield from ((key, key[len(kind) :].decode()) for key in under(kind + id_prefix.encode()))
+    if view.get(keys.limit_key(name)):
+        held = ((key, keys.waiting_id(key)) for kind in (keys.lines_of(name), keys.DELAYS) for key in under(kind))
+        yield from ((key, id) for key, id in held if id.startswith(id_prefix))

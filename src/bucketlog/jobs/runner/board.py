@@ -37,8 +37,8 @@ _MOST_PASSED_RETRIES: Final = 1000
 _DUE_AT_ONCE: Final = b"[0,"
 _KIND_AT: Final = len(keys.LEDGER)
 _KIND_BYTES: Final = _KIND_AT + 3
-_FOLLOWED: Final = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS, keys.TRACKS
-_WAITING, _GRANT, _IDLE, _RUNNING, _MARK, _CAPABILITIES, _HOLDS, _TRACKS = (
+_FOLLOWED: Final = keys.IDLE, keys.RUNNING, keys.MARK, keys.CAPABILITIES, keys.HOLDS, keys.TRACKS, keys.TRIGGERS
+_WAITING, _GRANT, _IDLE, _RUNNING, _MARK, _CAPABILITIES, _HOLDS, _TRACKS, _TRIGGERS = (
     prefix[:_KIND_BYTES] for prefix in (keys.WAITING, keys.GRANTS, *_FOLLOWED)
 )
 
@@ -69,6 +69,7 @@ class Board:
         self.orphans: dict[str, float] = {}  # claimed jobs whose grants have closed, and since when
         self.marks: dict[bytes, Entry] = {}
         self.marks_changed = True
+        self.triggers: dict[bytes, Entry] = {}
         self.holds = HoldBoard()
         self.tracks = TrackRecords()
         self.barred: dict[bytes, list[int]] = {}  # for the last `front`: the tags of those that a job is not for
@@ -270,9 +271,11 @@ class Board:
                 self.holds.apply(key, value, version)
             elif kind == _TRACKS:
                 self.tracks.apply(key, value)
-            elif kind in (_MARK, _CAPABILITIES):
+            elif kind in (_MARK, _CAPABILITIES, _TRIGGERS):
                 self.marks_changed |= kind == _MARK
-                kept = self.marks if kind == _MARK else self._stored_capabilities
+                kept = (
+                    self.marks if kind == _MARK else self.triggers if kind == _TRIGGERS else self._stored_capabilities
+                )
                 if value:
                     kept[key] = value, version
                 else:

@@ -1,4 +1,4 @@
-"""What runners do for the whole fleet: submit slots, requeue orphans, release held jobs, evict slots and prune.
+"""What runners do for the whole fleet: submit slots and triggers' jobs, requeue orphans, release held jobs, and tidy.
 
 Any runner may do any of them, since each commit has preconditions. They take turns by their place in line.
 """
@@ -24,6 +24,8 @@ from bucketlog.jobs.runner.matching import ClaimTiming
 from bucketlog.jobs.runner.missed_turns import MissedTurns
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.runner.scheduler import Scheduler
+from bucketlog.jobs.runner.triggering import Triggering
+from bucketlog.jobs.schedules.schedules import mark_key
 from bucketlog.leases.grants import is_recovering
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance import leftovers
@@ -33,15 +35,17 @@ from bucketlog.protocol.records import prefix_end
 
 _BATCH_JOBS: Final = 2000
 _LEDGER: Final = [(keys.JOB, prefix_end(keys.JOB))]
+_READING_SLOWNESS: Final = 5.0  # of a chore that may have to read much history
 _CLOCK_LAG_S: Final = 2.0  # by which a slot's time may have passed before the bucket's dates prove it
 
 
 class JobChore(Struct, frozen=True):
     do: Callable[[], Coroutine[Any, Any, None]]
     due_at: float  # by this process's clock
-    marks: list[bytes] = []  # of the schedules that are due
+    marks: list[bytes] = []  # of the names that a runner must define to do it
     notice_s: float = 0.0  # for so long before `due_at`, the need for it may be there already
     absent: frozenset[bytes] = frozenset()  # runners that have no turn at it
+    slowness: float = 1.0  # by which each turn is longer
 
     def suits(self, capabilities: Capabilities) -> bool:
         return all(key.removeprefix(keys.MARK).decode() in capabilities.jobs for key in self.marks)
@@ -64,15 +68,20 @@ class Chores:
         self._turns = MissedTurns(board, keys.runner_of(keys.slot_key(name, 0)))
         self._late_slots: list[bytes] = []
         self._reporter = reporter
+        self.triggers = Triggering(checkout, board, reporter)
         self.define(definitions)
 
     def define(self, definitions: Mapping[str, JobDefinition]) -> None:
         self._scheduler = Scheduler(self._checkout, self._board, definitions, self._reporter)
         self._board.marks_changed = True
+        self.triggers.define(definitions)
 
     def upcoming(self, timing: ClaimTiming, is_parting: bool) -> Iterator[JobChore]:
         board, clock, now = self._board, self._checkout.clock, timing.now
         yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now), notice_s=_CLOCK_LAG_S)
+        for it, at in self.triggers.upcoming(now):
+            slowness = 1.0 if it.lookout.has_seen_change else _READING_SLOWNESS
+            yield JobChore(it.move_on, at, [mark_key(it.trigger.terms.job)], math.inf, slowness=slowness)
         if board.due_count and board.slots and self._is_recovering():  # so nobody can claim
             self._turns.start_again()
         elif (since := self._turns.first_since(now, must_look=is_parting)) < math.inf:

@@ -14,6 +14,7 @@ _PACKAGE: Final = Path(__file__).parents[2]
 _USED_LATER: Final = (
     "history",
     "jobs",
+    "jobs.triggers",
     "leases",
     "maintenance",
     "protocol",

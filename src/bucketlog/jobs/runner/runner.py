@@ -268,13 +268,12 @@ class Runner:
         self._control.listeners.append(wake)
         try:
             with self._checkout.poller.watching(Interest.IDLE), ExitStack() as attention:
-                is_attentive = False
+                held = None
                 while (wake_at := self._step_if_able(until_idle)) is not None:
-                    if self._awaits_turn and not is_attentive:  # time without news does not count towards a turn
-                        attention.enter_context(self._checkout.poller.watching(Interest.SYSTEM))
-                    elif not self._awaits_turn:
+                    if (interest := self._interest()) is not held:
                         attention.close()
-                    is_attentive = self._awaits_turn
+                        if held := interest:
+                            attention.enter_context(self._checkout.poller.watching(held))
                     await self._nap(min(wake_at, self._env.now() + _LONGEST_NAP_S))
         finally:
             self._control.listeners.remove(wake)
@@ -284,6 +283,10 @@ class Runner:
             with suppress(Error):  # others remove the slots of a runner that could not
                 await self._leave_line()
 
+    def _interest(self) -> Interest | None:
+        """Time without news does not count towards a turn."""
+        return Interest.ALL if self._chores.triggers else Interest.SYSTEM if self._awaits_turn else None
+
     async def _nap(self, until: float) -> None:
         """In a process that is woken for users' records, a runner with nothing to do sleeps through them."""
         is_at_rest = not (self._tasks or self._attempts or self._awaits_turn or self._marked)
@@ -292,6 +295,8 @@ class Runner:
             if not is_at_rest or self._is_leaving or self._env.now() >= until:
                 return
             if not self._board.skip_users_rounds(self._checkout):
+                return
+            if self._chores.triggers and self._chores.triggers.may_have_news():
                 return
 
     def _step_if_able(self, until_idle: bool) -> float | None:
@@ -630,6 +635,7 @@ class Runner:
         return turn_at <= self._confirmed_at
 
     def _turn_at(self, chore: JobChore, timing: ClaimTiming) -> float:
+        timing = replace(timing, patience_s=timing.patience_s * chore.slowness)
         ahead: list[bytes] = []
         is_able: dict[bytes, bool] = {}
         for slot, hash in self._board.places():

@@ -12,7 +12,7 @@ from bucketlog.bucket.timekeeping import MARGIN_S
 from bucketlog.jobs import cron
 from bucketlog.jobs.cron import Mark
 from bucketlog.jobs.definitions import JobDefinition
-from bucketlog.jobs.ledger import keys, ledger, submit
+from bucketlog.jobs.ledger import keys, ledger, listing, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.schedules import marks
 from bucketlog.jobs.schedules.marks import SubmittedThrough
@@ -181,27 +181,13 @@ def unapplied_names(view: LocalView) -> list[str]:
 def making_way(view: LocalView, name: str, slot: int, now: float) -> Request | None:
     """What keeps the earlier slots' code from running beside that one's. None if one is pending, or may be running."""
     edit, newest = HoldsEdit(view, now), _newest_slot(view, name, slot)
-    for earlier in chain([newest], _live_slots(view, name)):
+    for earlier in chain([newest], (cron.slot_of(name, id) for _, id in listing.live_keys(view, name, f"{name}@"))):
         if earlier is None or earlier > slot:
             continue
         job = edit.find(id := cron.slot_id(name, earlier))
         if view.get(keys.straggler_key(id)) or (job and not edit.rely_on_stop(id, job)):  # a mark can outlive its job
             return None
     return edit.request()
-
-
-def _live_slots(view: LocalView, name: str) -> Iterator[int | None]:
-    """Those with a claim, a straggler or a place to wait, as after a retry. The ended ones are too many to read."""
-    start = f"{name}@"
-    for kind in keys.RUNNING, keys.STRAGGLERS, keys.waiting_key((name, None, None), ""):
-        yield from (cron.slot_of(name, key[len(kind) :].decode()) for key in _keys(view, kind + start.encode()))
-    if view.get(keys.limit_key(name)):
-        held = map(keys.waiting_id, chain(_keys(view, keys.lines_of(name)), _keys(view, keys.DELAYS)))
-        yield from (cron.slot_of(name, id) for id in held if id.startswith(start))
-
-
-def _keys(view: LocalView, prefix: bytes) -> Iterator[bytes]:
-    return (key for key, _, _ in view.scan(prefix, records.prefix_end(prefix)))
 
 
 def _newest_slot(view: LocalView, name: str, through: int) -> int | None:

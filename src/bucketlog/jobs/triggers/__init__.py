@@ -1,0 +1,1 @@
+"""Starts a job when records change under a prefix."""
