@@ -94,3 +94,17 @@ At 2,000 checkouts the budget binds, so nothing changes.
 
 After every request had been refused for 6 s, `bench recovery` gave followers the news within 0.7 s, both before and after. A held-up write took up to 2.0 s, since its pauses soon grew to 2 s.
 They now stay at 0.3 s until an outage is old, as polls do. The slowest took 1.4 and 1.7 s in two runs, and the median went from 0.9 to 0.65 s.
+
+## On a quiet host
+
+`large-fleet --share 0.02 --large-records --records 500000 --lead-in-s 60 --seconds 120 --keep-s 50 --seed 7103` ran three times on each commit, in turn, on 32 cores with no other work. It is a scale model with one bucket and no channel.
+
+| | 35b43233 | 6923dc09 |
+|---|---|---|
+| Visible p99 before the peak, which includes the storm, s | 33.0 (27.5 to 36.2) | 5.6 (5.0 to 6.8) |
+| The peak's commits, s | 45.3 (45.0 to 48.7) | 20.9 (19.7 to 21.7) |
+| A cold start, p50, s | 1.6 (1.6 to 1.7) | 3.4 (3.1 to 3.6) |
+| 600 together, p99, s | 6.9 (5.1 to 12.3) | 11.1 (8.9 to 11.5) |
+| The modelled bill, $ | 26,358 (26,358 to 26,671) | 25,704 (25,673 to 25,968) |
+
+Starts have become twice as slow, probably since their throttled reads now give way to polls.

@@ -7,7 +7,7 @@ In a simulated `everyday` of 100 checkouts, the slowest 2% of saves were all far
 
 ## The argument
 
-It was written before the code. A round is confirmed by three facts, and each must survive being asked for early.
+It was written before the code, and its second point has since been [replaced](#the-anchor-is-no-longer-read-early). A round is confirmed by three facts, and each must survive being asked for early.
 
 1. **The round owns its spare.** The name comes from the round before, so a writer can ask for it before it has seen the round. The name is create-only, and the bytes hold
    the round's chain. So it does not matter which reply comes first. An end mark or a rival under that name lacks the chain, and a 404 says nothing. Each leads to the full check.
@@ -120,3 +120,28 @@ Four tests with fixed seeds failed, so each was run on more seeds, before and af
 | A far writer beside near commands waits over 3 s | 7 of 48 | 10 | Their rings overwrote its own, and it rang only once a second. With no combiner, it now rings again whenever a round has passed it by. | 2 |
 
 That last change moved a fifth test's one seed from 1.70 s to 2.15, past its limit of 2. Of 40 seeds, 5 had missed that limit at 35b43233, and 3 do now. So it now judges sixteen seeds.
+
+
+## The anchor is no longer read early
+
+The early read could [confirm a rival](bugs/fir-06-early-read-before-an-emptied-prefix.md) in a prefix that had been emptied since. No wait can mend that, since whoever deletes does not wait.
+The rule is now that **the anchor is read after the round has entered `head`**, by the writer or by whoever stores the spare. A proposal may say `anchor_first`. Its round's maker then checks the anchor before it stores the spare,
+as everyone else always does, and that writer needs only the spare.
+
+These are means of eight seeds of `everyday` with 100 checkouts, for 180 s, in virtual time.
+
+| Who asks for the anchor first | Saved p50; p99, s | Visible p50; p99, s |
+|---|---|---|
+| (The early read, which is unsafe) | 0.255; 0.599 | 0.221; 0.477 |
+| Nobody, so a far writer makes another trip | 0.261; 0.701 | 0.221; 0.495 |
+| Every far writer in a calm log | 0.269; 0.624 | 0.223; 0.505 |
+| **A far writer, unless the log is busy** | 0.261; 0.653 | 0.220; 0.478 |
+
+In a peak the maker's GET delays the next round too, so asking there trades the main figure for the wait for "saved". The last row was measured with a crowd of 6 as busy, and the code uses its existing limit of 8.
+Asking a far combiner only moves the trip, and ten writers on slow links missed their bound by 4 s, so only a near one is asked.
+An answer from the combiner would also do, but it takes a PUT after the spare, which by arithmetic is twice the GET's cost. It was not built.
+
+*A wrong guess:* that the wait after a raise could then go. The model broke at once. A writer sees a round that has no spare yet, and reads the anchor. `head` is put back, the log goes on without that round, a collection deletes the
+new spare, and the first maker wakes and stores its own. The full check had always had that gap. Only an erasure's wait of 4 s, which goes by dates and has another purpose, kept it from mattering.
+So a collection now waits 2.5 s between its raise and its deletions, by which time that writer must read `head` again. Moves and recoveries no longer wait.
+The model now also empties the prefix. The rule holds in nine settings, with 790,000 states, and five weakenings each fail.

@@ -1,11 +1,12 @@
-"""Tries every order of requests, to check that a writer may ask for a round's spare and the anchor before it sees it.
+"""Tries every order of requests, to check that a writer may ask for a round's spare before it sees that round.
 
     python tools/confirmation_model.py
 
 A log is a tuple of rounds, and also stands for the ETag of its `head`. Each request is one step, so any process may
-pause or die anywhere. `head` may be lost, or put back to any version. Time appears only as the two waits: a read that
-was made before a wait began has expired when it ends. What must hold is that all reported rounds, and a recovery that
-opened, lie on one chain. journal/asking-ahead.md has the argument, and what is left out.
+pause or die anywhere. `head` may be lost, or put back to any version. Time appears only as the waits of a recovery and a
+collection: a moment in `head` from before a wait began has expired when it ends. What must hold is that all reported
+rounds, and a recovery that opened, lie on one chain.
+journal/asking-ahead.md has the argument, and what is left out.
 """
 
 import sys
@@ -22,7 +23,9 @@ RECOVERY = "recovery"
 
 class Rule(NamedTuple):
     raising_waits: bool = True
-    reads_anchor: bool = True
+    reads_anchor: bool = True  # the poster
+    reads_it_early: bool = False
+    anchor_first: bool = False  # the makers
     needs_spare: bool = True
     mirror_dates: bool = False  # a poll of the mirror counts as a read of `head`
     marks_end: bool = True  # if not, as at a place that does not answer, only the time limit stops a late spare
@@ -33,6 +36,7 @@ class Setting(NamedTuple):
     faults: int = 1
     puts_back: bool = True
     collects: bool = False
+    empties: bool = False  # a fault may delete every other object too
     is_minio: bool = False  # If-Match creates a missing key
 
 
@@ -42,8 +46,8 @@ class Process(NamedTuple):
     left: int = 0
     log: Log = FIRST
     spare: Log = ()  # as it was read
-    anchor: int = 0  # likewise; 0 if unread or expired
-    waits: frozenset[str] = frozenset()  # that have begun since its anchor's read, or since its moment in `head`
+    anchor: int = 0  # likewise; 0 if unread
+    waits: frozenset[str] = frozenset()  # that have begun since its moment in `head`
     is_prompt: bool = True
 
 
@@ -76,41 +80,41 @@ def begin_wait(w: World, wait: str) -> World:
 
 
 def end_wait(w: World, wait: str) -> World:
-    def expired(p: Process) -> Process:
-        return p if wait not in p.waits else p._replace(anchor=0) if wait == "raise" else p._replace(is_prompt=False)
-
-    return w._replace(processes=tuple(map(expired, w.processes)))
+    return w._replace(processes=tuple(p._replace(is_prompt=p.is_prompt and wait not in p.waits) for p in w.processes))
 
 
 def maker(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
     """It makes the full check of each round that it builds on or makes. Its rounds' writes are the poster's."""
+    first, after_anchor, after_claim = ("anchor", "claim", "swap") if rule.anchor_first else ("claim", "swap", "anchor")
     if p.at == "start" and w.head != LOST and w.head[-1] != RECOVERY:
-        yield w, p._replace(at="claim", log=w.head)
+        yield w, p._replace(at=first, log=w.head)
     elif p.at == "claim":
         w, found = claim(w, p.log[:-1], p.log)
-        yield w, p._replace(at="anchor" if found == p.log else "done")
+        yield w, p._replace(at=after_claim if found == p.log else "done")
     elif p.at == "anchor":
-        yield w, p._replace(at="swap" if p.left and len(w.anchor) <= len(p.log) else "done")
-    elif p.at == "swap" and (w.head == p.log or (w.head == LOST and setting.is_minio)):
+        yield w, p._replace(at=after_anchor if 0 < len(w.anchor) <= len(p.log) else "done")
+    elif p.at == "swap" and not p.left and setting.empties:
+        yield report(w, p.log), Process(p.name, "done")
+    elif p.at == "swap" and p.left and (w.head == p.log or (w.head == LOST and setting.is_minio)):
         log = (*p.log, f"{p.name}{p.left}")
-        yield w._replace(head=log, versions=w.versions | {log}), p._replace(at="claim", log=log, left=p.left - 1)
+        yield w._replace(head=log, versions=w.versions | {log}), p._replace(at=first, log=log, left=p.left - 1)
 
 
 def poster(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
     """Its requests go in any order. Its write began before every new round, which dates them all."""
     if p.at != "start":
         return
-    if not p.anchor:
-        yield w, p._replace(anchor=len(w.anchor), waits=p.waits - {"raise"})
+    if rule.reads_anchor and not p.anchor and (p.log != FIRST or rule.reads_it_early):
+        yield w, p._replace(anchor=len(w.anchor))
     for _, spare in () if p.spare else w.spares:
         if p.log in (FIRST, spare):
             yield w, p._replace(spare=spare)
     wanted = {log for log in w.versions - {FIRST} if p.log == FIRST and p.spare in ((), log)}
     if w.head in wanted:
-        yield w, p._replace(log=w.head, is_prompt=True, waits=p.waits - {"listing"})
+        yield w, p._replace(log=w.head, is_prompt=True, waits=frozenset())
     for log in wanted:  # from the mirror, however late
         if rule.mirror_dates:
-            yield w, p._replace(log=log, is_prompt=True, waits=p.waits - {"listing"})
+            yield w, p._replace(log=log, is_prompt=True, waits=frozenset())
         else:
             yield w, p._replace(log=log)
     is_anchored = 0 < p.anchor <= len(p.log) or not rule.reads_anchor
@@ -163,6 +167,8 @@ def steps(w: World, rule: Rule, setting: Setting) -> Iterator[World]:
             yield after._replace(processes=tuple(each if each.name == "poster" else _untimed(each) for each in moved))
     for head in ({LOST, *(w.versions if setting.puts_back else ())} - {w.head}) if w.faults else ():
         yield w._replace(head=head, faults=w.faults - 1)
+        if setting.empties and head != LOST:
+            yield w._replace(head=head, faults=w.faults - 1, spares=frozenset(), anchor=())
 
 
 def _untimed(p: Process) -> Process:
@@ -185,12 +191,19 @@ def check(rule: Rule, setting: Setting) -> tuple[bool, int]:
 
 LOSES = Setting((1, 1), puts_back=False)
 COLLECTS = Setting((2, 1), collects=True)
+EMPTIES = Setting((1, 1), empties=True)
+VOUCHES = Rule(reads_anchor=False, anchor_first=True)
 CASES = [  # with whether it must hold
     ("two faults", Rule(), Setting((1, 1), 2), True),
     ("two faults, MinIO", Rule(), Setting((1, 1), 2, is_minio=True), True),
     ("collected", Rule(), COLLECTS, True),
     ("collected, MinIO", Rule(), COLLECTS._replace(is_minio=True), True),
     ("lost, with no end mark", Rule(marks_end=False), LOSES, True),
+    ("emptied", Rule(), EMPTIES, True),
+    ("the spare vouches: two faults", VOUCHES, Setting((1, 1), 2), True),
+    ("the spare vouches: collected", VOUCHES, COLLECTS, True),
+    ("the spare vouches: emptied", VOUCHES, EMPTIES, True),
+    ("an early anchor: emptied", Rule(reads_it_early=True), EMPTIES, False),
     ("no wait after a raise", Rule(raising_waits=False), COLLECTS, False),
     ("no anchor", Rule(reads_anchor=False), COLLECTS, False),
     ("no spare, as if a mirror's copy confirmed", Rule(needs_spare=False), LOSES, False),

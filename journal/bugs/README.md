@@ -1145,7 +1145,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [fir-02](fir-02-needless-refusals-under-overload.md) | writes that would have been saved are refused as an overload | fixed |
 | [fir-03](fir-03-starved-combiner-counts-no-crowd.md) | a starved combiner takes its crowd for a calm log | fixed |
 | [patience-01](patience-01-shared-fetch-shares-a-timeout.md) | a read that shared a fetch shared its timeout, which could fail a job | fixed |
-| [fir-06](fir-06-early-read-before-an-emptied-prefix.md) | an early read of the anchor confirms a rival in a prefix that was emptied since | open |
+| [fir-06](fir-06-early-read-before-an-emptied-prefix.md) | an early read of the anchor confirms a rival in a prefix that was emptied since | fixed |
 | [fir-05](fir-05-takeover-under-a-standing-then-fast-clock.md) | a takeover under a standing clock passes for a release, if that clock then gains time | open |
 | [thin-01](thin-01-thin-rounds-not-kept.md) | a narrow checkout's newest records are deleted, though the bucket may have lost them | fixed |
 | [thin-02](thin-02-narrow-status-mixes-commits.md) | a narrow checkout's `status` gives old leases and queues as current | fixed |

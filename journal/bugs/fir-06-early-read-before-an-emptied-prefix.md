@@ -1,6 +1,6 @@
 # fir-06: an early read of the anchor confirms a rival in a prefix that was emptied since
 
-State: open
+State: fixed
 
 Found by: the model that made writers [ask ahead](../asking-ahead.md), by reasoning. A tester reproduced it. It is new in 0.5.0.
 
@@ -9,7 +9,8 @@ With no early read it refuses. The test drives that check itself, and no recorde
 
 Cause: A raise of the anchor waits out the early reads, and a deletion does not.
 
-Why it is open: Only a read that is sent after the swap shows a deletion. That costs a poster the trip that asking ahead saves, or each round a GET before its spare.
-It takes three events within 0.8 s, two of them by hand, and the round's maker still notices.
+Fix: The anchor is read only once the round is in `head`. A far writer may ask the round's maker to do that before it stores the spare. See [the second design](../asking-ahead.md#the-anchor-is-no-longer-read-early).
 
-Test: `tests/known_issues/test_open_rollbacks.py`.
+Cost: In virtual time, 0.05 s of `everyday`'s saved p99. A collection that deletes segments takes 1.5 s longer, and a move or a recovery 1 to 2 s less.
+
+Test: `test_a_poster_that_asked_ahead_confirms_no_rival` and the two after it, in `tests/replica/test_shortcuts.py`.

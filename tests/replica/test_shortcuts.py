@@ -1,4 +1,4 @@
-"""A writer asks for the spare and the anchor beside its polls, or waits for the next round. Time here is virtual."""
+"""A writer asks for the spare beside its polls, or waits for the next round. Time here is virtual."""
 
 import asyncio
 from statistics import median
@@ -12,14 +12,14 @@ from replica.test_shared_checks import is_spare
 from upkeep_helpers import head_of, until
 from waiting import until_async
 
-from bucketlog import OutcomeUnknown
+from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.polling import Polling
 from bucketlog.replica.mirror_trust import NEVER
-from bucketlog.replica.replica import RivalRound
 from bucketlog.stored_log import anchor
+from bucketlog.stored_log.end_marks import PROMPT_SPARE_S
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
@@ -92,47 +92,81 @@ async def test_a_poll_of_the_mirror_does_not_show_that_a_late_spare_was_in_time_
             await writing
 
 
-async def confirms_a_rival_by_an_early_read(world):
-    """The anchor is read just before a collection raises it. Then `head` is put back, and takes a round."""
-    world.bucket.latency_s = 0.002
-    (maker, reader, ahead), head = await in_step(world, "maker", "reader", "ahead")
+async def rival_after(world, lose_spare):
+    """The poster asks ahead. Then a saved round's spare goes, and `head` is put back, and takes another round."""
+    (maker, poster, ahead), _ = await in_step(world, "maker", "poster", "ahead")
+    await maker.db.snapshot()
+    await poster.db.sync()
+    head, confirmer = world.bucket.read(names.HEAD), checkout_of(poster.db)._log.confirmer
+    maker.pause(), poster.pause()
     await go_on(ahead)
-    raising = world.bucket.inject("hold", "PUT", names.ANCHOR, count=1)
-    ahead.spawn(ahead.db.gc(keep_history=0))
-    await raising.reached()
-    log = checkout_of(reader.db)._log
-
-    async def ask():
-        log.confirmer.ask_ahead()
-        await asyncio.sleep(0.01)
-
-    world.bucket.inject("missing", "GET", client="reader", when=is_spare, count=1)
-    await reader.run(ask())
-    world.bucket.heal()
-    spare = names.spare_after(HeadBytes(head).header.position)
-    await until_async(lambda: not world.bucket.read(spare), 5, 0.005)
+    world.bucket.inject("missing", "GET", client="poster", when=is_spare, count=1)
+    confirmer.ask_ahead()
+    await asyncio.sleep(0.05)
+    await lose_spare(world, ahead)
+    assert not world.bucket.read(names.spare_after(HeadBytes(head).header.position))
     ahead.crash()
     world.bucket.write(names.HEAD, head)
+    maker.resume(), poster.resume()
     world.bucket.on_write = lambda key, _: is_spare(key) and maker.crash()
     world.bucket.inject("hang", "GET", names.ANCHOR, client="maker")
-    maker.spawn(maker.db.put("owner", "second"))
+    maker.spawn(maker.db.put("owner", "second", if_absent=True))
     await until_async(lambda: maker.crashed, 5, 0.005)
     world.bucket.on_write, frame = None, head_of(world).frames[-1]
-    await reader.run(reader.db.sync())
-    try:
-        await reader.run(log.confirmer.confirm_verdict(frame, frame.lineage, NEVER, None))
-    except RivalRound:
-        return False
-    return True
+    await poster.run(poster.db.sync())
+    return poster, confirmer, frame
 
 
-@pytest.mark.parametrize("raising_waits", [True, False])
+async def empty(world, _):
+    world.bucket.objects.clear()
+
+
+async def collect(_, node):
+    await node.db.gc(keep_history=0)
+
+
+@pytest.mark.parametrize("lose_spare", [empty, collect])
 @virtual
-async def test_no_early_read_of_the_anchor_outlasts_the_wait_after_a_raise(monkeypatch, raising_waits):
-    if not raising_waits:
-        monkeypatch.setattr(anchor, "RAISING_WAIT_S", 0)
+async def test_a_poster_that_asked_ahead_confirms_no_rival(lose_spare):
     with World() as world:
-        assert await confirms_a_rival_by_an_early_read(world) is not raising_waits
+        poster, confirmer, frame = await rival_after(world, lose_spare)
+        with pytest.raises(Unavailable):
+            await poster.run(confirmer.confirm_verdict(frame, frame.lineage, NEVER, None))
+
+
+@virtual
+async def test_nobody_stores_a_spare_that_a_far_writer_relies_on_before_checking_the_anchor():
+    with World() as world:
+        _, poster = await beside_a_combiner(world)
+        await poster.run(poster.db.put("k", 0))
+        await asyncio.sleep(0.5)
+        at, held = head_of(world).position, world.bucket.inject("hold", "GET", names.ANCHOR)
+        writing = poster.spawn(poster.db.put("k", 1))
+        await until(lambda: head_of(world).position.commit > at.commit)
+        await asyncio.sleep(1.5)
+        assert not world.bucket.read(names.spare_after(at)) and not writing.done()
+        world.bucket.heal(held)
+        assert (await writing).commit == at.commit + 1
+
+
+@virtual
+async def test_a_collection_deletes_no_spare_while_a_read_of_the_old_anchor_may_count():
+    with World() as world:
+        (node,), head = await in_step(world, "a")
+        await go_on(node)
+        raised = []
+        world.bucket.on_write = lambda key, _: key == names.ANCHOR and raised.append(true_time())
+        node.spawn(node.db.gc(keep_history=0))
+        await until_async(lambda: not world.bucket.read(names.spare_after(HeadBytes(head).header.position)), 20, 0.01)
+        assert true_time() - raised[0] > PROMPT_SPARE_S
+
+
+@virtual
+async def test_a_near_writer_delays_no_spare():
+    with World() as world:
+        combiner, poster = await beside_a_combiner(world, 0.0)
+        world.bucket.inject("hold", "GET", names.ANCHOR, client=combiner.name)
+        assert await timed_put(poster) < 0.3
 
 
 @virtual

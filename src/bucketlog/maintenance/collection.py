@@ -276,7 +276,7 @@ class _Collector:
         if head.unsealed() and any("/segments/" in key and (names.round_of(key) or 0) > sealed_through for key in keys):
             await spare_unsealed(self._client, head)
         if any("/segments/" in key for key in keys):
-            await state_floor(self._checkout, head)
+            await state_floor(self._checkout, head, will_delete=True)
         await self._client.delete(keys)
 
     async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:

@@ -143,6 +143,7 @@ class Proposal(Struct, array_like=True, gc=False, omit_defaults=True, tag=0):
     knows: tuple[str, ...] = ()  # likewise
     needs_commit: bool = False  # of the id that it follows, whose writer may try again after a refusal
     stands_at: bytes | None = None  # if given, its own writer will not after one at this key, or at a user's
+    anchor_first: bool = False  # its round's spare is stored only once the anchor has been checked
 
     def may_follow(self, verdict: int | None) -> bool:
         """Whether it may be decided once the id that it follows has that verdict."""

@@ -6,7 +6,8 @@ It takes three facts:
    server that accepts two swaps of one version, as MinIO does if `head` is deleted between them.
 2. **No rival lacks its spare.** The anchor shows that: it goes with the whole prefix, and says how far the log had come
    at the last collection, move, upgrade or recovery. It may have been put back with `head`, so if an old round lacks
-   its spare, other traces of later rounds are looked for too.
+   its spare, other traces of later rounds are looked for too. The anchor is read only once the round is in `head`.
+   A spare vouches for that read if a proposal of its round asked for the *anchor first*.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or of the start
    of a write that it decides, or a read of `head` that is sent afterwards must still descend from the round.
@@ -82,9 +83,14 @@ class _HasSuccessor(Exception):
 class _Role(Enum):
     """What a process is to the round that it checks."""
 
-    MAKER = auto()
+    MAKER = auto()  # the only one that may store the spare before it has checked the anchor
+    VOUCHING_MAKER = auto()
     WRITER = auto()  # it will build on it, or report its writes
     READER = auto()
+
+    @property
+    def is_maker(self) -> bool:
+        return self in (_Role.MAKER, _Role.VOUCHING_MAKER)
 
 
 class Confirmer:
@@ -114,14 +120,16 @@ class Confirmer:
             self._confirmed = frame.chain
             return
         with suppress(_HasSuccessor):
-            await self._confirm(frame, lineage_before, known.etag, known.when_shown(frame), is_own=False)
+            await self._confirm(frame, lineage_before, known.etag, known.when_shown(frame), _Role.WRITER)
 
     def ask_ahead(self) -> None:
         """Beside a poll that may show a write's round. Where readers wait for spares, that poll checks it."""
         if (header := self._replica.known.header) and not may_swap_twice(self._client.bucket):
             self._shortcuts.ask(names.spare_after(header.position))
 
-    async def confirm_verdict(self, frame: Frame, lineage_before: bytes, began: Moment, looks: Looks | None) -> None:
+    async def confirm_verdict(
+        self, frame: Frame, lineage_before: bytes, began: Moment, looks: Looks | None, *, anchor_first: bool = False
+    ) -> None:
         """For a round that must be waited for, and decides a write whose id was drawn after `began`."""
         known, shortcuts = self._replica.known, self._shortcuts
         is_open = frame.chain != self._secured and not frame.is_reset
@@ -130,10 +138,10 @@ class Confirmer:
             self._confirmed = frame.chain
             return
         is_open &= not (looks or known.is_tight or self._has_anchor_rotted or may_swap_twice(self._client.bucket))
-        if is_open and await shortcuts.is_secured(frame, known.advanced_at + _MAKERS_TIME_S):
+        if is_open and await shortcuts.is_secured(frame, known.advanced_at + _MAKERS_TIME_S, anchor_first):
             self._secured = frame.chain
         with suppress(_HasSuccessor):
-            await self._confirm(frame, lineage_before, known.etag, max(began, known.when_shown(frame)), is_own=False)
+            await self._confirm(frame, lineage_before, known.etag, max(began, known.when_shown(frame)), _Role.WRITER)
 
     async def close(self) -> None:
         await self._shortcuts.close()
@@ -142,9 +150,10 @@ class Confirmer:
         if head.frames:
             await self.confirm(head.frames[-1], parent_lineage(head, head.frames[-1]))
 
-    async def confirm_swap(self, head: Head, etag: str, sent: Moment) -> None:
+    async def confirm_swap(self, head: Head, etag: str, sent: Moment, *, anchor_first: bool = False) -> None:
         """For a swap that has just succeeded."""
-        await self._confirm(frame := head.frames[-1], parent_lineage(head, frame), etag, sent, is_own=True)
+        frame, role = head.frames[-1], _Role.VOUCHING_MAKER if anchor_first else _Role.MAKER
+        await self._confirm(frame, parent_lineage(head, frame), etag, sent, role)
 
     async def before_swap(self, head: Head, checks: AsyncExitStack) -> None:
         """Whoever made its last round may have died before securing it. The swap need not wait for the `checks`."""
@@ -153,11 +162,9 @@ class Confirmer:
             return
         if self.must_wait_for(frame := head.frames[-1]):
             with suppress(_HasSuccessor):
-                await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, False, checks)
+                await self._secure(frame, parent_lineage(head, frame), self._replica.known.etag, _Role.WRITER, checks)
         if head.is_opening and frame.chain != self._anchored:  # no spares here would show up an earlier `head`
-            # No writer could post to one from before an upgrade, and a move has already waited for an earlier stay's.
-            store_id, waits = self._replica.store_id, head.recovered_end is not None
-            await _answered(raise_anchor(self._client, store_id, Reached.by(head), self._current_head, waits=waits))
+            await _answered(raise_anchor(self._client, self._replica.store_id, Reached.by(head), self._current_head))
             self._anchored = frame.chain
 
     async def before_showing(self, found: Finding, etag: str, held: CopyStatus | None) -> None:
@@ -189,26 +196,26 @@ class Confirmer:
         if head.index.lineages[-1].number and is_live and not await has_opened(client, head):
             await self._settle_recovery(head, etag, may_stop=not original_of(client.bucket, home, self._folder))
 
-    async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, is_own: bool) -> None:
+    async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, role: _Role) -> None:
         async with AsyncExitStack() as checks:
-            await self._secure(frame, lineage_before, etag, is_own, checks)
+            await self._secure(frame, lineage_before, etag, role, checks)
             if self._client.env.age_s(shown) > PROMPT_SPARE_S and not await _answered(self._is_still_in_log(frame)):
                 raise Unavailable(
                     f"The store may have been recovered without round {frame.round}, whose spare came late"
                 )
         self._confirmed = frame.chain
-        self._shared.tell_confirmed(frame, is_own)
+        self._shared.tell_confirmed(frame, role.is_maker)
 
     async def _secure(
-        self, frame: Frame, lineage_before: bytes, etag: str, is_own: bool, checks: AsyncExitStack
+        self, frame: Frame, lineage_before: bytes, etag: str, role: _Role, checks: AsyncExitStack
     ) -> None:
         """A spare that it stores is checked for an erasure while the caller goes on, and `checks` waits for that."""
-        if frame.is_reset and not is_own and frame.chain != self._secured:
+        if frame.is_reset and not role.is_maker and frame.chain != self._secured:
             # Before its round has a spare, which would tell a later recovery that the store went on from it.
             known = self._replica.known
             seen_etag = known.etag
             await self._settle_recovery(known.head or await _answered(self._current_head()), seen_etag)
-        makers_until, role = self._replica.known.advanced_at + _MAKERS_TIME_S, _Role.MAKER if is_own else _Role.WRITER
+        makers_until = self._replica.known.advanced_at + _MAKERS_TIME_S
         await self._require_no_rival(frame, lineage_before, etag, checks, makers_until, role)
 
     async def _require_no_rival(
@@ -224,7 +231,7 @@ class Confirmer:
         """Unless it `may_stop`, a rival leaves `head` as it is: the place may be a clone."""
         if frame.chain == self._secured:
             return
-        client, at, is_own = self._client, frame.position(self._replica.store_id), role is _Role.MAKER
+        client, at, is_own = self._client, frame.position(self._replica.store_id), role.is_maker
         key = names.spare(lineage_before, frame.round, frame.previous)
 
         def is_needless() -> bool:
@@ -233,28 +240,34 @@ class Confirmer:
         anchor = asyncio.create_task(read_anchor(client, at.store_id, self._has_anchor_rotted, is_needless))
         recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
 
-        async def search() -> None:
-            reached = await _answered(find_reached(client, at, await anchor))
-            await self._require_reached(reached, frame, key, etag, is_own, may_stop)
+        is_anchored = False
 
-        try:
-            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, search)):
-                await self._give_way(frame, other, etag, is_own, may_stop)
+        async def require_anchored(has_spare: bool, may_be_collected: bool = False) -> None:
             if not (stated := await anchor) and is_needless():
                 raise _HasSuccessor
             self._has_anchor_rotted = not stated
-            if not stated and role is not _Role.READER and await _answered(self._is_emptied()):
+            if not (stated or (role is _Role.READER and has_spare)) and await _answered(self._is_emptied()):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
                 )
-            if not stated or (recheck and await recheck):
-                await search()
-            else:
-                await self._require_reached(stated, frame, key, etag, is_own, may_stop)
+            if not stated or may_be_collected or (recheck and await recheck):
+                stated = await _answered(find_reached(client, at, stated))
+            await self._require_reached(stated, frame, key, etag, is_own and has_spare, may_stop)
+
+        async def before_storing() -> None:
+            nonlocal is_anchored
+            await require_anchored(False, may_be_collected=not is_own and self._is_old(frame))
+            is_anchored = True
+
+        try:
+            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, before_storing)):
+                await self._give_way(frame, other, etag, is_own, may_stop)
+            if not is_anchored:
+                await require_anchored(True)
         finally:
             await stop(recheck, anchor)
-        if stated or role is not _Role.READER:
+        if anchor.result() or role is not _Role.READER:
             self._secured = frame.chain
 
     def _is_old(self, frame: Frame) -> bool:
@@ -311,16 +324,18 @@ class Confirmer:
         checks: AsyncExitStack,
         makers_until: float,
         role: _Role,
-        search: Callable[[], Awaitable[None]],
+        before_storing: Callable[[], Awaitable[None]],
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
-        Any but the round's maker looks before it stores the spare. For an old round it also awaits `search` first,
-        since the spare may have been collected, and storing it again would hide that.
+        Any but the round's maker looks before it stores the spare. It also checks the anchor first, since the spare
+        may vouch for that, or have been collected, which storing it again would hide.
         """
         client, store_id = self._client, self._replica.store_id
         gap_s, may_have_stored, throttles = _LOOK_GAP_S, False, 0
-        may_store = is_absent = role is _Role.MAKER
+        may_store = is_absent = role.is_maker
+        if role is _Role.VOUCHING_MAKER:
+            await before_storing()
 
         async def attempt() -> bool | Unknown | None:
             """False if the spare seems to be another round's. None if it seems absent, and may not be stored yet."""
@@ -356,8 +371,8 @@ class Confirmer:
                 is_ours = await client.until_answered(Action.WRITE, f"store {key}", attempt, longest_pause_s=1.0)
             if is_ours is not None:
                 rival = b"" if is_ours else await read_rival(client, key, store_id, frame)
-            if rival is None and role is not _Role.MAKER and self._is_old(frame):
-                await search()
+            if rival is None and not role.is_maker:
+                await before_storing()
             may_store = is_absent = True
         if may_have_stored and not rival:
             check = asyncio.create_task(take_back_if_erased(client, key, [frame]))

@@ -1,23 +1,21 @@
 """Two cheaper ways for a writer to learn that another's round is confirmed. If neither works, it makes the full check.
 
-In a calm log it asks for the next spare, and for the anchor, beside its polls, so they take no trip of their own. In a
-busy log it asks for neither, and polls until the next round. journal/asking-ahead.md has the argument.
+In a calm log it asks for the next spare beside its polls, so that takes no trip of its own. In a busy log it asks for
+nothing, and polls until the next round. journal/asking-ahead.md has the argument.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Final, NamedTuple
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint
-from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.frames import Frame
-from bucketlog.replica.mirror_trust import NEVER
 from bucketlog.replica.replica import Replica
-from bucketlog.stored_log.anchor import ANCHOR_BYTES, EARLY_READ_S, decode_anchor
+from bucketlog.stored_log.anchor import ANCHOR_BYTES, decode_anchor
 from bucketlog.stored_log.spares import START_BYTES
 from bucketlog.tasks import Children, Flag
 
@@ -41,8 +39,7 @@ class _Replies:
     def __init__(self, client: BucketClient) -> None:
         self.bucket = client.bucket
         self.spare = "", b""  # the last that was found: its name, and its first bytes
-        self.anchor = NEVER, 0  # when it was asked for, and its round
-        self.anchor_asked_at = -math.inf
+        self.anchored = b""  # the chain of the last round that a later read of the anchor did not pass
         self.is_refused = False  # so asking again would only add to the load
 
 
@@ -55,26 +52,24 @@ class Shortcuts:
         replica.changed.relays.append(self._heard)
 
     def ask(self, spare: str) -> None:
-        if self._replies.bucket is not self._client.bucket:
-            self._replies = _Replies(self._client)
-        replies, now = self._replies, self._env.now()
-        if replies.spare[0] != spare:
-            self._start(spare, replies)
-        if now > replies.anchor_asked_at + max(_ASKING_GAP_S, EARLY_READ_S / 2 - self._client.distance_s / 2):
-            replies.anchor_asked_at = now
-            self._start(names.ANCHOR, replies)
+        if (replies := self._current_replies()).spare[0] != spare:
+            self._start(spare, self._read_spare(spare, replies))
 
-    async def is_secured(self, frame: Frame, makers_until: float) -> bool:
+    async def is_secured(self, frame: Frame, makers_until: float, spare_vouches: bool) -> bool:
         """Or has a successor. It goes on asking while the round's maker may be storing the spare."""
         spare, distance_s = names.spare(frame.lineage, frame.round, frame.previous), self._client.distance_s
-        ask_at, self._replies.is_refused = -math.inf, False
+        ask_at, (replies := self._current_replies()).is_refused = -math.inf, False
         give_up_at = max(makers_until, self._env.now()) + distance_s + _REPLY_S
+        if spare_vouches:
+            replies.anchored = frame.chain
+        else:
+            self._start(names.ANCHOR, self._read_anchor(frame, replies))
         while not (self._shows_secured(frame, spare) or self._replica.has_seen_successor(frame)):
             now = self._env.now()
-            if ask_at <= min(now, makers_until) and not self._replies.is_refused:
+            if ask_at <= min(now, makers_until) and not replies.is_refused:
                 self.ask(spare)
                 ask_at = now + max(_ASKING_GAP_S, distance_s / 4)
-            will_ask = ask_at <= makers_until and not self._replies.is_refused
+            will_ask = ask_at <= makers_until and not replies.is_refused
             if now >= give_up_at or not (will_ask or spare in self._flying or names.ANCHOR in self._flying):
                 return False
             self._heard.clear()
@@ -96,33 +91,38 @@ class Shortcuts:
     async def close(self) -> None:
         await self._children.close()
 
+    def _current_replies(self) -> _Replies:
+        if self._replies.bucket is not self._client.bucket:
+            self._replies = _Replies(self._client)
+        return self._replies
+
     def _shows_secured(self, frame: Frame, spare: str) -> bool:
-        (key, start), (asked, reached) = self._replies.spare, self._replies.anchor
-        is_current = self._replies.bucket is self._client.bucket and self._env.age_s(asked) < EARLY_READ_S
-        return is_current and key == spare and frame.chain in start and reached <= frame.round
+        key, start = (replies := self._current_replies()).spare
+        return key == spare and frame.chain in start and replies.anchored == frame.chain
 
-    def _start(self, key: str, replies: _Replies) -> None:
-        self._flying.append(key)
-        self._children.start(self._read(key, replies))
-
-    async def _read(self, key: str, replies: _Replies) -> None:
-        try:
-            if replies.bucket is not self._client.bucket:
-                return
-            asked, is_anchor = self._env.moment(), key == names.ANCHOR
-            reply = await self._client.get_start(key, ANCHOR_BYTES if is_anchor else START_BYTES)
-            if isinstance(reply, Fetched) and is_anchor:
-                self._note_anchor(replies, asked, reply.body)
-            elif isinstance(reply, Fetched):
-                replies.spare = max(replies.spare, (key, reply.body), key=lambda it: names.round_of(it[0]) or 0)
-            elif reply.hint is Hint.THROTTLED:
-                replies.is_refused = True
-            elif is_anchor:
-                replies.anchor_asked_at = -math.inf
-        finally:
+    def _start(self, key: str, reading: Coroutine[None, None, None]) -> None:
+        def note_end(_: object) -> None:
             self._flying.remove(key)
             self._heard.set()
 
-    def _note_anchor(self, replies: _Replies, asked: Moment, data: bytes) -> None:
+        self._flying.append(key)
+        self._children.start(reading).add_done_callback(note_end)
+
+    async def _read_spare(self, key: str, replies: _Replies) -> None:
+        if start := await self._read_start(key, START_BYTES, replies):
+            replies.spare = max(replies.spare, (key, start), key=lambda it: names.round_of(it[0]) or 0)
+
+    async def _read_anchor(self, frame: Frame, replies: _Replies) -> None:
         with suppress(Corrupt):
-            replies.anchor = max(replies.anchor, (asked, decode_anchor(data, self._replica.store_id).round))
+            start = await self._read_start(names.ANCHOR, ANCHOR_BYTES, replies)
+            if start and decode_anchor(start, self._replica.store_id).round <= frame.round:
+                replies.anchored = frame.chain
+
+    async def _read_start(self, key: str, length: int, replies: _Replies) -> bytes:
+        """Empty if it fails."""
+        if replies.bucket is not self._client.bucket:
+            return b""
+        if isinstance(reply := await self._client.get_start(key, length), Fetched):
+            return reply.body
+        replies.is_refused |= reply.hint is Hint.THROTTLED
+        return b""

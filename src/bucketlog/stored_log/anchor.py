@@ -25,9 +25,6 @@ from bucketlog.tasks import stop
 # MinIO gives a 503 for an object that has rotted. But the search that follows would prolong a real throttling.
 THROTTLES_TO_SUSPECT_ROT: Final = 4
 
-EARLY_READ_S: Final = 0.8  # a read counts for a round that is seen this much later,
-RAISING_WAIT_S: Final = 1.25 * EARLY_READ_S  # since nobody relies on a raise for this long. Clocks differ in rate
-
 ANCHOR_BYTES: Final = 128
 _KEYS_TO_SKIP: Final = 900  # a page with fewer is probably the last
 _FAILURES_TO_SUSPECT_ROT: Final = 3
@@ -59,13 +56,8 @@ async def raise_anchor(
     store_id: bytes,
     least: Reached,
     current: Callable[[], Awaitable[Head]] | None = None,
-    *,
-    waits: bool = True,
 ) -> None:
-    """One that cannot be read may say more. So where the store is open, the `current` head's round replaces that.
-
-    If it `waits`, it returns only once no read that may have missed it still counts.
-    """
+    """One that cannot be read may say more. So where the store is open, the `current` head's round replaces that."""
     was_cleared = False
     replaces: str | None = await _anchor_version(client)
     while replaces:  # each read follows the storing of the version that it replaces, so the anchor never falls
@@ -79,9 +71,6 @@ async def raise_anchor(
                 raise
             await client.swap(names.ANCHOR, CLEARED_ANCHOR, WHATEVER)  # MinIO tests no condition on a rotted object
             replaces, was_cleared = await _anchor_version(client), True
-    until = client.env.now() + RAISING_WAIT_S * waits
-    while (left_s := until - client.env.now()) > 0:
-        await asyncio.sleep(max(left_s, 0.001))
 
 
 async def _anchor_version(client: BucketClient) -> str:

@@ -421,6 +421,8 @@ class Writer:
         self._pending.ready((header := cast(HeadHeader, known.header)).position)
         if not (writes := [write for write in writes if write.may_be_sent]):
             return
+        for write in writes:
+            write.anchor_first &= ahead is None and self._lookout.wants_anchor_first
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None, self.machine.is_staying(self._env.now())
         inbox, endpoints = self._inbox_for(writes, header.combining), self._replica.residence.endpoints

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Final
 
 from bucketlog.bucket.client import BucketClient
+from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.replica.log import Log
 from bucketlog.replica.shortcuts import Looks
 from bucketlog.writer.timing import FAR_S, KEEP_ALIVE_S, ROUND_S, SPARE_S, is_calm
@@ -26,12 +27,23 @@ class Lookout:
     def _shares_checks(self) -> bool:
         return (bulletin := self._replica.bulletin) is not None and bulletin.has_neighbours
 
+    @property
+    def _has_reads_to_spare(self) -> bool:
+        crowd = (known := self._replica.known).combining.crowd  # a new combiner has counted none, and may have a burst
+        return bool(crowd) and is_calm(crowd) and self._schedule.slowdown == 1 and not known.is_tight
+
+    @property
+    def wants_anchor_first(self) -> bool:
+        """That trades a far GET for a near one, which in a busy log would delay the next round too."""
+        info, client = self._replica.known.combining, self._client
+        is_near_combiner = info.distance_ms < 1000 * FAR_S <= 1000 * client.distance_s
+        is_worth_it = is_near_combiner and info.crowd < _BUSY_CROWD and not may_swap_twice(client.bucket)
+        return is_worth_it and self._has_reads_to_spare
+
     def note_look(self) -> None:
-        known, self._asked_after = self._replica.known, None
-        is_worth_it = self._client.distance_s >= FAR_S or not self._shares_checks
-        is_counted_calm = known.combining.crowd and is_calm(known.combining.crowd)  # a new combiner may have a burst
-        if is_worth_it and is_counted_calm and self._schedule.slowdown == 1 and not known.is_tight:
-            self._asked_after = known.round
+        self._asked_after = None
+        if (self._client.distance_s >= FAR_S or not self._shares_checks) and self._has_reads_to_spare:
+            self._asked_after = self._replica.known.round
             self._log.confirmer.ask_ahead()
 
     def note_wait(self, is_for_verdict: bool) -> None:

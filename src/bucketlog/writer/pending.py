@@ -60,6 +60,7 @@ class Write(WriteState, WaitingWrite):
     stands_at: bytes | None = None  # but for those that `refusal_stands` excepts
     is_held = False  # it has no write ahead that it could name
     began = NEVER  # before its ids were drawn, if this process draws them
+    anchor_first = True  # every proposal of it has asked for that
     is_last = False  # it has a verdict after which its call writes nothing
     _link: "tuple[Write, Proposal] | None" = None  # the write that its last proposal named, and that proposal
 
@@ -239,10 +240,11 @@ class PendingWrites:
         if not self._log.confirmer.must_wait_for(frame):
             return
         write = next((w for w in self.waiting() if w.may_land and frame.decision_on(w.id, False)), None)
-        if write and write.seen:
+        if write and write.seen and (decision := frame.decision_on(write.id, False)):
+            asked = write.anchor_first and decision.verdict is not Verdict.CANCELLED  # anyone may cancel it
             lineage_before = write.seen.lineage if frame.is_reset else frame.lineage
             looks = self._looks() if len(self._writes) == 1 else None  # nothing is posted meanwhile
-            await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, looks)
+            await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, looks, anchor_first=asked)
 
     async def read_decisions(self, through: Position) -> list[Write]:
         """Gives the writes that were behind that position, or were waiting for a round to be confirmed."""
@@ -321,6 +323,7 @@ class PendingWrites:
         seen = write.seen or at  # a writer that is behind can vouch for no more
         proposal = Proposal(write.id, seen.round, seen.chain, self._author, write.request)
         write.link(proposal)
+        proposal.anchor_first = write.anchor_first
         return proposal
 
     def posted(self, write: Write, at: Position) -> Proposal:

@@ -1,6 +1,7 @@
 """The PUT of `head`: makes one round of this process's writes and others' proposals."""
 
 from contextlib import AsyncExitStack
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -98,6 +99,8 @@ class Rounds:
         writes, syncs_aside = self._pending.ready(at), self._is_disk_slow and bool(posted or head.combining.combiner)
         if syncs_aside:
             writes = self._already_synced(writes)
+        for write in writes:
+            write.anchor_first = False
         agenda, large_write = self._agenda(head, writes, posted)
         if view.position != at or (agenda.large and agenda.large.at != at):  # another process has moved the copy on
             return SwapResult(RequestResult.OUTDATED)
@@ -129,7 +132,8 @@ class Rounds:
             is_fresh = self._env.age_s(built) < self._env.tuning.proposal_lifetime_s
             return is_fresh and self._client.time() < expires and send_guard.may_send()
 
-        confirm: ConfirmSwap = self._log.confirmer.confirm_swap
+        anchor_first = any(proposal.anchor_first for proposal in agenda.proposals)
+        confirm: ConfirmSwap = partial(self._log.confirmer.confirm_swap, anchor_first=anchor_first)
         if mirror := self._log.mirror.current():
             confirm = mirror.copying_with(confirm)
         reply = await self._replica.swap(new_head, etag, attachments, may_send, confirm)
