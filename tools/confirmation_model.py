@@ -3,10 +3,9 @@
     python tools/confirmation_model.py
 
 A log is a tuple of rounds, and also stands for the ETag of its `head`. Each request is one step, so any process may
-pause or die anywhere. `head` may be lost, or put back to any version. Time appears only as the waits of a recovery and a
-collection: a moment in `head` from before a wait began has expired when it ends. What must hold is that all reported
-rounds, and a recovery that opened, lie on one chain.
-journal/asking-ahead.md has the argument, and what is left out.
+pause or die anywhere. `head` may be lost, or put back to any version. Time appears only as two waits: a moment in
+`head` from before a wait began has expired when it ends. What must hold is that all reported rounds, and a recovery
+that opened, lie on one chain. journal/asking-ahead.md has the argument, and what is left out.
 """
 
 import sys

@@ -17,7 +17,7 @@ from upkeep_helpers import (
     spares_in,
 )
 
-from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable
+from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable, aio
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -650,3 +650,22 @@ async def test_a_recovery_that_failed_at_its_swap_lets_no_saved_write_be_dropped
         world.bucket.delete("head")
         await recover_to(stale, None)
         assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_round_that_a_neighbour_applies_during_a_recovery_is_not_left_out():
+    with World() as world:
+        neighbour, writer = await idle(world, "a", "b")
+        await writer.db.put("saved", 1)
+        head = world.bucket.read("head")
+        world.bucket.delete("head")
+        node = neighbour.machine.new_node()
+        listing = world.bucket.inject("hold", "LIST", "lineages/", client=node.name)
+        recovering = node.spawn(aio.recover(node.machine.path, environment=node.env, bucket=node.bucket))
+        await listing.reached()
+        world.bucket.write("head", head)  # stands for a reply that was on its way
+        await neighbour.db.sync()
+        world.bucket.delete("head")
+        world.bucket.heal()
+        await recovering
+        assert set(await joined_records(world)) == {"saved"}

@@ -354,6 +354,8 @@ class RecoverySurvey:
             raise unread_versions
         salvage.require_nothing_unread()
         held = self.held = checkout.position
+        if salvage.ancestry.has(held.round, held.chain) is None:  # another process has moved the copy on
+            salvage.ancestry.add(held, checkout.local.recent_frames())
         salvage.ancestry.add_forks(noted_in(checkout.local.view()))
         for place, head in heads.items():
             await self._judge_head(place, head, places)
