@@ -1,5 +1,6 @@
 """Searches of seeds. They are limited by CPU time, so that a busy machine cannot decide them."""
 
+import os
 import time
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 MOST_CPU_S = 1200  # for one plant. The simulation limits each seed's
 
 searches_seeds = pytest.mark.timeout(0)
+before_a_release = pytest.mark.skipif(not os.environ.get("PLANTS"), reason="`.ci/release` searches for planted bugs")
 
 
 def require_caught(plant, most_seeds):

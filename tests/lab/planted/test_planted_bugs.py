@@ -2,11 +2,12 @@
 
 import pytest
 from lab.planted.plants import PLANTS
-from lab.planted.search import require_caught, searches_seeds
+from lab.planted.search import before_a_release, require_caught, searches_seeds
 
 MOST_SEEDS = 100  # any change of timing reshuffles them, so aim each plant until one seed in six or more catches it
 
 
+@before_a_release
 @searches_seeds
 @pytest.mark.parametrize("name", PLANTS)
 def test_the_simulation_catches(name):
