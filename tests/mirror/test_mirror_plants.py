@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 from lab.planted.plants import Plant
-from lab.planted.search import require_caught, searches_seeds
+from lab.planted.search import before_a_release, require_caught, searches_seeds
 from mirror import test_mirror_polls as polls
 from mirror import test_mirror_safety as safety
 from msgspec.structs import replace
@@ -81,6 +81,7 @@ FOUND_BY_SEEDS = {
 
 
 @searches_seeds
+@before_a_release
 @pytest.mark.parametrize("name", FOUND_BY_SEEDS)
 def test_the_simulation_catches(name):
     require_caught(FOUND_BY_SEEDS[name], MOST_SEEDS)

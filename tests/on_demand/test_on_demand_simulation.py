@@ -6,7 +6,7 @@ from itertools import islice
 
 import pytest
 from lab.planted.plants import Plant
-from lab.planted.search import require_caught, searches_seeds
+from lab.planted.search import before_a_release, require_caught, searches_seeds
 from msgspec.structs import replace
 
 from bucketlog import Unavailable
@@ -160,6 +160,7 @@ def test_no_seed_breaks_a_promise():
     assert {result.seed: result.violations for result in results if result.violations} == {}
 
 
+@before_a_release
 @pytest.mark.parametrize("name", PLANTS)
 def test_the_simulation_catches(name):
     require_caught(PLANTS[name], MOST_SEEDS)

@@ -12,3 +12,9 @@ MOST_SEEDS = 100  # any change of timing reshuffles them, so aim each plant unti
 @pytest.mark.parametrize("name", PLANTS)
 def test_the_simulation_catches(name):
     require_caught(PLANTS[name], MOST_SEEDS)
+
+
+def test_every_plant_still_has_its_place():
+    for plant in PLANTS.values():
+        with plant.planted():
+            assert plant.breaks
