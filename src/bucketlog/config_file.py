@@ -8,7 +8,9 @@ from bucketlog.errors import InvalidInput
 
 CONFIG_NAME: Final = "bucketlog.toml"
 MAX_CONFIG_BYTES: Final = 16 << 20
+_MOST_PREFIXES: Final = 1000
 
+PrefixSetting = Literal["keep", "schema"]
 Section = Literal["store", "jobs", "triggers", "indexes", "prefixes", "channels"]
 
 
@@ -28,6 +30,24 @@ def read_tables(path: Path, section: Section, parse_float: Callable[[str], float
                 f'[channels.NAME] and [prefixes."PREFIX"]. Check {name!r}.'
             )
     return dict(document.get(section, {}))
+
+
+def read_prefix_setting(path: Path, setting: PrefixSetting) -> dict[str, tuple[str, Any]]:
+    """For each prefix that has it: how to name its table in a message, and its value."""
+    import json
+
+    if len(tables := read_tables(path, "prefixes")) > _MOST_PREFIXES:
+        raise InvalidInput(f"{path} has rules for {len(tables):,} prefixes; the limit is {_MOST_PREFIXES:,}.")
+    found = {}
+    for prefix, table in tables.items():
+        place = f"{path}, [prefixes.{json.dumps(prefix, ensure_ascii=False)}]"
+        if not (isinstance(table, dict) and table and set(table) <= set(get_args(PrefixSetting))):
+            raise InvalidInput(
+                f'{place}: Its settings are `keep` and `schema`, as in `keep = "30d"`. Put the prefix in quotes.'
+            )
+        if setting in table:
+            found[prefix] = place, table[setting]
+    return found
 
 
 def read_text(path: Path, max_bytes: int) -> str:

@@ -39,6 +39,22 @@ class Conflict(Error):
         self.keys = keys or ([] if key is None else [key])  # a revert names every one that stopped it
 
 
+class Forbidden(Error):
+    """The write breaks one of the store's rules. Nothing was written."""
+
+    exit_code = 14
+
+    def __init__(self, problem: str, key: str, rule: str, field: str | None = None, *, advice: str = "") -> None:
+        super().__init__(problem, advice=advice)
+        self.key, self.rule, self.field = key, rule, field
+
+
+class Frozen(Forbidden):
+    """A freeze covers the write. Nothing was written."""
+
+    exit_code = 15
+
+
 class LeaseHeld(Error):
     """Someone else holds the lease."""
 

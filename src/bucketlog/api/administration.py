@@ -123,6 +123,24 @@ class AsyncAdministration(AsyncWrites):
         return Saved.of(cast(Decision, await self._checkout.update(plan, ambient_fences(self._checkout))))
 
     @ordered
+    async def freeze(self, prefix: str = "", *, author: str | None = None, message: str = "") -> Saved:
+        """Refuse every later write to the records under the prefix, or only an `author`'s, until `unfreeze`.
+
+        An author is named by the whole name, user or host. Leases and jobs go on, but jobs' results wait.
+        """
+        from bucketlog.maintenance.freezes import freeze
+
+        return Saved.of(await freeze(self._checkout, prefix, author, message, ambient_fences(self._checkout)))
+
+    @ordered
+    async def unfreeze(self, prefix: str = "", *, author: str | None = None, message: str = "") -> Saved | None:
+        """End the freeze that has just this prefix and author. None if there is none."""
+        from bucketlog.maintenance.freezes import unfreeze
+
+        decision = await unfreeze(self._checkout, prefix, author, message, ambient_fences(self._checkout))
+        return Saved.of(decision) if decision else None
+
+    @ordered
     async def set_mirror(self, url: str, *, copies: int = 1) -> Saved:
         """Commit that every checkout is to poll a copy of the newest commits in that directory bucket of S3 Express.
 
@@ -153,10 +171,10 @@ class AsyncAdministration(AsyncWrites):
         return await (verify_bucket(checkout, progress, inspect_outputs) if bucket else verify_checkout(checkout))
 
     @ordered
-    async def rewind(self, to: int, *, message: str = "") -> Saved:
+    async def rewind(self, to: int, *, force: bool = False, message: str = "") -> Saved:
         """Commit the records as they were at commit `to`, as a new lineage. Leases and jobs are not rewound.
 
-        Jobs that were submitted with the undone records are cancelled.
+        Jobs that were submitted with the undone records are cancelled. `force` passes freezes and schemas.
         """
         from bucketlog.jobs.ledger.manage import UndoneJobs
         from bucketlog.resets.rewind import rewind
@@ -165,7 +183,9 @@ class AsyncAdministration(AsyncWrites):
         message = require_message(message)
         checkout = self._checkout
         return Saved.of(
-            await rewind(checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.clock.latest))
+            await rewind(
+                checkout, to, message, ambient_fences(checkout), UndoneJobs(checkout.clock.latest), bool(force)
+            )
         )
 
     async def backup(

@@ -233,6 +233,8 @@ class _StoreWrites(_Blocking):
     revert = _blocking(AsyncDatabase.revert)
     rewind = _blocking(AsyncDatabase.rewind)
     import_file = _blocking(AsyncDatabase.import_file)
+    freeze = _blocking(AsyncDatabase.freeze)
+    unfreeze = _blocking(AsyncDatabase.unfreeze)
     set_poll_budget = _blocking(AsyncDatabase.set_poll_budget)
     set_mirror = _blocking(AsyncDatabase.set_mirror)
     remove_mirror = _blocking(AsyncDatabase.remove_mirror)

@@ -421,6 +421,7 @@ class AsyncDatabase(AsyncAdministration):
         prefix: str = "",
         by_field: bool = False,
         skip_changed: bool = False,
+        force: bool = False,
         dry_run: bool = False,
         message: str = "",
     ) -> Reverted:
@@ -430,7 +431,7 @@ class AsyncDatabase(AsyncAdministration):
         `skip_changed` leaves them as they are. What is too much for one commit takes several.
 
         With `author` or `by_field` such keys are always skipped, and `prefix` may narrow it. `by_field` puts back the
-        fields that nobody has changed since, even in records that someone has.
+        fields that nobody has changed since, even in records that someone has. `force` passes freezes and schemas.
         """
         from bucketlog.history.revert import Revert
         from bucketlog.history.revert_many import RevertMany
@@ -446,9 +447,10 @@ class AsyncDatabase(AsyncAdministration):
             raise InvalidInput("Give either a commit, or an author's name with the time to start from (--since).")
         with naming_writes():
             if commit is not None and not by_field:
-                return await Revert(checkout, commit, skip_changed, *self._signed(message)).run(dry_run, submitted_in)
+                one = Revert(checkout, commit, skip_changed, *self._signed(message), bool(force))
+                return await one.run(dry_run, submitted_in)
             message = message or f"revert the commits of {author!s:.500}"
-            revert = RevertMany(checkout, key_range(prefix), by_field, *self._signed(message))
+            revert = RevertMany(checkout, key_range(prefix), by_field, *self._signed(message), bool(force))
             if not dry_run:
                 await checkout.settle_abandoned_writes()
             if commit is not None:
@@ -598,6 +600,7 @@ class AsyncDatabase(AsyncAdministration):
         from bucketlog.jobs.triggers.triggers import read_triggers
         from bucketlog.maintenance.channels import read_channels
         from bucketlog.maintenance.expiry.rules import read_rules
+        from bucketlog.maintenance.schemas import read_schemas
         from bucketlog.places.configured import warn_of_another_url
 
         places = self._checkout.folder.parent, self._opened_at, config
@@ -606,7 +609,16 @@ class AsyncDatabase(AsyncAdministration):
         warn_of_another_url(path, self._checkout.url)
         triggers = read_triggers(path, definitions) if path else {}
         return await apply(
-            self._checkout, definitions, rules, channels, triggers, prune, dry_run, allow_expiry, allow_removal
+            self._checkout,
+            definitions,
+            rules,
+            channels,
+            triggers,
+            prune,
+            dry_run,
+            allow_expiry,
+            allow_removal,
+            read_schemas(path),
         )
 
     async def work(
@@ -742,6 +754,8 @@ class AsyncDatabaseHandle(AsyncWriteHandle):
     revert = tracked(AsyncDatabase.revert)
     rewind = tracked(AsyncDatabase.rewind)
     import_file = tracked(AsyncDatabase.import_file)
+    freeze = tracked(AsyncDatabase.freeze)
+    unfreeze = tracked(AsyncDatabase.unfreeze)
     set_poll_budget = tracked(AsyncDatabase.set_poll_budget)
     set_mirror = tracked(AsyncDatabase.set_mirror, is_in_steps=True)
     remove_mirror = tracked(AsyncDatabase.remove_mirror, is_in_steps=True)

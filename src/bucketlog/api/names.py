@@ -24,6 +24,8 @@ from bucketlog.errors import Corrupt as Corrupt
 from bucketlog.errors import DiskError as DiskError
 from bucketlog.errors import Diverged as Diverged
 from bucketlog.errors import Error as Error
+from bucketlog.errors import Forbidden as Forbidden
+from bucketlog.errors import Frozen as Frozen
 from bucketlog.errors import HistoryGone as HistoryGone
 from bucketlog.errors import InvalidInput as InvalidInput
 from bucketlog.errors import JoinRefused as JoinRefused

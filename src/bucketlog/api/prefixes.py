@@ -37,7 +37,7 @@ async def delete_in_steps(
     await checkout.reach_front(checkout.hold_line(Holds.UNTIL_RETURN))
     try:
         while keys := await checkout.read(next_step, 0):
-            saved = await save(Request(Writes(keys, [None] * len(keys)), message=whole.message))
+            saved = await save(replace(whole, writes=Writes(keys, [None] * len(keys)), prefixes=[]))
             start, deleted = keys[-1] + b"\0", deleted + len(keys)
             if on_step:
                 on_step(replace(saved, deleted=deleted))

@@ -22,8 +22,10 @@ from bucketlog.jobs.model import DEFAULT_QUEUE, Aside
 from bucketlog.jobs.triggers.backlog import list_triggers
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.chores import due_chores
+from bucketlog.maintenance.freezes import ending_command
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.records import Row, prefix_end
+from bucketlog.protocol.write_rules import Freeze, WriteRules
 from bucketlog.wording import counted, duration
 
 _MANY_JOBS: Final = 1000
@@ -49,7 +51,8 @@ async def with_problems(checkout: Checkout, status: Status, head: Head | None, l
         found = await checkout.repairing(partial(of_jobs, False))
     if head:
         found += await _of_triggers(checkout)
-    status = replace(status, problems=[*found, *_of_upkeep(checkout, status, head)])
+    rules = await checkout.read_as_is(lambda view: WriteRules.of(checkout.local.shown_view() or view))
+    status = replace(status, problems=[*map(_of_freeze, rules.freezes), *found, *_of_upkeep(checkout, status, head)])
     return out_of_reach(status, status.state, status.problem) if status.problem else status
 
 
@@ -73,6 +76,12 @@ async def _of_triggers(checkout: Checkout) -> list[Problem]:
             message = f"A change under {it.prefix!r} has waited {duration(late_s)} for the trigger {it.name!r}."
             found.append(Problem("overdue trigger", it.name, message, advice))
     return found
+
+
+def _of_freeze(it: Freeze) -> Problem:
+    return Problem(
+        "freeze", it.prefix or it.author, f"{it.origin.removesuffix('.')}.", f"`{ending_command(it)}` ends that."
+    )
 
 
 def _of_upkeep(checkout: Checkout, status: Status, head: Head | None) -> Iterator[Problem]:

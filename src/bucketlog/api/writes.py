@@ -62,19 +62,21 @@ class AsyncWrites:
         expect = _expect(key, 0 if if_absent else if_version)
         return await self.commit(put={key: value}, expect=expect, message=message)
 
-    async def delete(self, key: str, *, if_version: int | None = None, message: str = "") -> Saved:
-        """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`."""
-        return await self.commit(delete=[key], expect=_expect(key, if_version), message=message)
+    @ordered_as(Holds.UNTIL_VERDICT)
+    async def delete(self, key: str, *, if_version: int | None = None, force: bool = False, message: str = "") -> Saved:
+        """Delete a record, if there is one. Raises `Conflict` unless it has `if_version`. `force` passes a freeze."""
+        request = build_request(expect=_expect(key, if_version), delete=[key], message=message)
+        return await self._save(replace(request, is_forced=bool(force)))
 
     @ordered_as(Holds.UNTIL_VERDICT)
     async def delete_prefix(
-        self, prefix: str, *, message: str = "", on_step: Callable[[Saved], object] | None = None
+        self, prefix: str, *, force: bool = False, message: str = "", on_step: Callable[[Saved], object] | None = None
     ) -> Saved:
         """Delete every record under the prefix: in one commit if that can hold them, and otherwise in several.
 
         `on_step` is given each commit but the last, with the count so far. After `Unfinished`, call it again.
         """
-        whole = build_request(delete_prefix=[prefix], message=message)
+        whole = replace(build_request(delete_prefix=[prefix], message=message), is_forced=bool(force))
         with naming_writes():
             return await delete_in_steps(self._checkout, self._save, whole, on_step)
 

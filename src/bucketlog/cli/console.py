@@ -25,9 +25,12 @@ class ReaderLeft(Exception):
     """Standard output was closed, as by `head`."""
 
 
+_DETAILS = "id", "key", "line", "rule", "field"
+
+
 def error_document(error: Error) -> dict[str, Any]:
     kind = next(kind for kind in type(error).__mro__ if kind.__module__ == Error.__module__)
-    details = {name: value for name in ("id", "key", "line") if (value := getattr(error, name, None)) is not None}
+    details = {name: value for name in _DETAILS if (value := getattr(error, name, None)) is not None}
     return {"error": kind.__name__, "message": str(error), "exit_code": error.exit_code, **details}
 
 

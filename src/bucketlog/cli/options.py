@@ -166,6 +166,7 @@ FIELDS = Option(
 )
 TTL = Option("--ttl SECONDS", "how long the lease outlives a holder that vanishes; 30", type=seconds, default=30.0)
 YES = Option("-y --yes", "do not ask first")
+PASS_RULES = Option("--force", "pass freezes and schemas")
 DRY_RUN = Option("--dry-run", "say what would be done, and change nothing")
 
 

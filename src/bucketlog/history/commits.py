@@ -31,7 +31,7 @@ from bucketlog.protocol.frames import Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.outlines import FIRST_KEYS
 from bucketlog.protocol.places import HOME_KEY
-from bucketlog.protocol.records import SYSTEM, Changes, show_key
+from bucketlog.protocol.records import SYSTEM, WRITE_RULES_KEY, Changes, show_key
 
 _LISTED_IMPORTS = 10_000
 # The log shows their commits that have a message.
@@ -157,7 +157,9 @@ class CommitLog(reading.Resumable[list[Commit]]):
                 if key >= SYSTEM and not key.startswith((_JOB_QUEUE, REVERTS))
             ]
             count = len(users) + unlisted
-            is_setting = note.message and (all(map(_is_setting, own.keys)) or RULES_KEY in own.keys)
+            is_setting = note.message and (
+                all(map(_is_setting, own.keys)) or RULES_KEY in own.keys or WRITE_RULES_KEY in own.keys
+            )
             is_for_users = max(own.keys, default=b"") < SYSTEM or is_setting
             if count or (not wanted.is_narrow and (query.system or is_for_users)):
                 message, job = message_and_job(note.message)

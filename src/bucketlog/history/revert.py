@@ -54,14 +54,22 @@ class Revert:
 
     _later: LaterWrites  # to the batch that is being planned
 
-    def __init__(self, checkout: Checkout, commit: int, skip_changed: bool, message: str, fences: Sequence[Fence]):
+    def __init__(
+        self,
+        checkout: Checkout,
+        commit: int,
+        skip_changed: bool,
+        message: str,
+        fences: Sequence[Fence],
+        force: bool = False,
+    ):
         self._checkout = checkout
         self._archive = Archive(checkout)
         self._commit = commit
         self._marker = REVERTS + b"%d" % commit
         self._skip_changed = skip_changed
         self._message = message or f"revert commit {commit}"
-        self._fences = fences
+        self._fences, self._force = fences, force
         self._done = _Tally()
         self._planned_at = 0
         self._saved: list[Decision] = []
@@ -150,7 +158,9 @@ class Revert:
             self._require_unchanged([key.decode() for key in plan.changed])
             try:
                 if plan.request.expect:
-                    request = replace(plan.request, expect=[*plan.request.expect, plan.no_erasure])
+                    request = replace(
+                        plan.request, expect=[*plan.request.expect, plan.no_erasure], is_forced=self._force
+                    )
                     self._saved.append(await checkout.commit(request, self._fences, large=plan.revived))
             except Conflict:
                 plan, conflicts = await plan_piece(), conflicts + 1

@@ -38,10 +38,17 @@ class RevertMany:
     """Call `choose_commit` or `choose_by_author`, and then `run`."""
 
     def __init__(
-        self, checkout: Checkout, keys: tuple[bytes, bytes], by_field: bool, message: str, fences: Sequence[Fence]
+        self,
+        checkout: Checkout,
+        keys: tuple[bytes, bytes],
+        by_field: bool,
+        message: str,
+        fences: Sequence[Fence],
+        force: bool = False,
     ) -> None:
         self._checkout, self._archive = checkout, Archive(checkout)
         self._range, self._by_field, self._message, self._fences = keys, by_field, message, fences
+        self._force = force
         self._commits: set[int] = set()
         self._authors: set[str] = set()
         self._keys: set[bytes] = set()
@@ -174,7 +181,9 @@ class RevertMany:
         at, values = self._archive.head.position, [self._values[key] for key in keys]
         versions = [(key, it.version) for key, it in zip(keys, values, strict=True)]
         writes = Writes(keys, [it.wanted for it in values])
-        request = Request(writes, [*versions, no_erasure], message=self._message, lineage=at.lineage)
+        request = Request(
+            writes, [*versions, no_erasure], message=self._message, lineage=at.lineage, is_forced=self._force
+        )
         absent = frozenset(key for key, version in versions if not version)
         return await self._checkout.commit(request, self._fences, large=Untouched(absent, at) if absent else None)
 

@@ -58,6 +58,8 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     on_failure: str | None = None  # the name of a job to submit whenever one of these ends as failed or lost
     env: dict[str, str] = {}  # variables for its process, over the runner's own
     fresh_folder: bool = False  # each attempt runs in an empty temporary folder, and not in the workspace
+    writes: list[str] | None = None  # the only prefixes that it may write. Then it may change no setting,
+    submits: list[str] = []  # and submit only jobs of these names
 
     def __post_init__(self) -> None:
         if (self.command is None) == (self.function is None):
@@ -80,6 +82,7 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
         if self.on_failure is not None:
             require_label(self.on_failure, "job name in `on_failure`")
         _require_variables(self.env)
+        _require_leave(self.writes, self.submits)
         if callable(self.function) and (self.env or self.fresh_folder):
             raise InvalidInput('`env` and `fresh_folder` need a process: give a command, or "module:name".')
         if self.timeout is not None:
@@ -105,6 +108,17 @@ class JobDefinition(msgspec.Struct, frozen=True, kw_only=True):
     def retry_delay_s(self, failures: int) -> float:
         """The wait after that many failures. It doubles with each, up to a limit."""
         return min(self.backoff * 2.0 ** (failures - 1), max(self.backoff, LONGEST_BACKOFF_S))
+
+
+def _require_leave(writes: object, submits: object) -> None:
+    if not isinstance(writes, list | tuple | None) or not isinstance(submits, list | tuple):
+        raise InvalidInput('`writes` must be a list of prefixes, such as ["tests/"], and `submits` of jobs\' names.')
+    if submits and writes is None:
+        raise InvalidInput("`submits` needs `writes`, without which a job may do anything. For none, `writes = []`.")
+    for prefix in writes or ():
+        encode_text(prefix, "prefix in `writes`")
+    for name in submits:
+        require_label(name, "job name in `submits`")
 
 
 def _require_variables(env: object) -> None:

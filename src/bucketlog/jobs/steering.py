@@ -1,6 +1,6 @@
 """What definitions may change in the store, which holds each name's schedule, limit, queue and hook.
 
-`apply` may change all four, the triggers, how long records are kept, and the channels. A runner may be on any branch,
+`apply` may change all four, the triggers, the store's rules, and the channels. A runner may be on any branch,
 so it only tightens a limit, and gives a queue to a name that has none.
 """
 
@@ -27,13 +27,15 @@ from bucketlog.local.view import LocalView
 from bucketlog.maintenance.channels import setting_channels
 from bucketlog.maintenance.expiry.expired import Expired, wait_out_rounding
 from bucketlog.maintenance.expiry.rules import needs_agreement, setting_rules, spell_keep
+from bucketlog.maintenance.schemas import Schemas, count_misfits, spell_schema
 from bucketlog.protocol.channels import Channel, Channels
 from bucketlog.protocol.expiry import Rules, keep_of, rules_in
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end
+from bucketlog.protocol.write_rules import Leave, WriteRules
 
 Definitions = Mapping[str, JobDefinition]
-Setting = Literal["schedule", "limit", "queue", "on_failure", "trigger", "keep", "channel"]
+Setting = Literal["schedule", "limit", "queue", "on_failure", "trigger", "keep", "channel", "schema", "writes"]
 
 
 class Limit(Struct, frozen=True):
@@ -48,7 +50,7 @@ class SettingChange(Struct, frozen=True, omit_defaults=True):
     """What `apply` did to one setting of one name, or would do. "kept" is for a name that the definitions lack.
 
     `before` and `after` are each a `Schedule`, a `Limit`, a `TriggerTerms`, a queue's or a hook's name,
-    a prefix's `keep` or a channel's prefixes, or None.
+    a prefix's `keep` or schema, a channel's prefixes, a job's `writes` and `submits`, or None.
     """
 
     name: str
@@ -57,6 +59,7 @@ class SettingChange(Struct, frozen=True, omit_defaults=True):
     before: Any
     after: Any
     expiring: int | None = None  # for a new or shorter `keep`: how many records are past it now
+    misfits: int | None = None  # for a new or changed schema: how many records break it now
 
 
 _Planned = tuple[SettingChange | None, Request | None]
@@ -72,12 +75,14 @@ async def apply(
     dry_run: bool,
     allow_expiry: bool | list[SettingChange],
     allow_removal: Agreed,
+    schemas: Schemas,
 ) -> list[SettingChange]:
     """All in one commit. Names with no limit, no schedule and the default queue are left out of the answer."""
     await submit.learn_time(checkout)
     changes: list[SettingChange] = []
     await checkout.settle_abandoned_writes()
     expiring = await _count_expiring(checkout, rules, prune)
+    misfits = await count_misfits(checkout, schemas, prune)
 
     def plan(view: LocalView) -> Request | None:
         planned = [
@@ -88,6 +93,7 @@ async def apply(
             *_applying_triggers(view, terms, prune),
             *_applying_rules(view, rules, prune, expiring, checkout.clock.time()),
             *_applying_channels(view, channels, prune),
+            *_applying_write_rules(view, jobs, schemas, prune, misfits),
         ]
         changes[:] = sorted((change for change, _ in planned if change), key=lambda change: change.name)
         require_agreed(removals_in(changes), dry_run or allow_removal)
@@ -136,11 +142,13 @@ def _removal(change: SettingChange) -> str:
             return f"remove the {change.setting} of {name!r}"
         case "keep":  # a longer one saves records, and may be urgent
             return ""
-        case "on_failure":
+        case "on_failure" | "schema":
             return ""
         case "trigger":
             is_as_wide = before.prefix.startswith(after.prefix)
             return "" if is_as_wide else f"stop the trigger {name!r} watching {before.prefix!r}"
+        case "writes":
+            return f"widen the writes of {name!r}" * (not before.covers(after))
         case "limit":
             return f"loosen the limit of {name!r} to {after.most:,}" * (not _is_as_tight(after, before))
 
@@ -200,10 +208,12 @@ async def introduce(checkout: Checkout, jobs: Definitions, served: Collection[st
         return ledger.in_one_commit(requests, "introduce a runner's definitions")
 
     def differences(view: LocalView) -> list[str]:
+        leaves = WriteRules.of(view).leaves
         differing = {
             "limit": [name for name, job in jobs.items() if _limit_in(job) != limit_of(view, name)],
             "queue": [name for name, job in jobs.items() if routes.queue_of(view, name) not in (None, job.queue)],
             "`on_failure`": [name for name, job in jobs.items() if hooks.hook_of(view, name) != job.on_failure],
+            "`writes`": [name for name, job in jobs.items() if leaves.get(name) != _leave_in(job)],
         }
         return [difference_warning(setting, names) for setting, names in differing.items() if names]
 
@@ -278,6 +288,26 @@ def _applying_channels(view: LocalView, channels: Mapping[str, Channel], prune: 
         old, new = (list(each[name].prefixes) if name in each else None for each in (before, after))
         yield _change(name, "channel", old, new, channels), None
     yield None, setting_channels(view, after)
+
+
+def _applying_write_rules(
+    view: LocalView, jobs: Definitions, schemas: Schemas, prune: bool, misfits: dict[str, int]
+) -> Iterator[_Planned]:
+    before = WriteRules.of(view)
+    refs = schemas.refs if prune else before.schemas | schemas.refs
+    leaves = {name: leave for name, leave in before.leaves.items() if not (prune or name in jobs)}
+    leaves |= {name: leave for name, job in jobs.items() if (leave := _leave_in(job))}
+    for prefix in before.schemas | refs:
+        old, new = (spell_schema(each.get(prefix)) for each in (before.schemas, refs))
+        yield replace(_change(prefix, "schema", old, new, schemas.refs), misfits=misfits.get(prefix)), None
+    for name in before.leaves | leaves:
+        yield _change(name, "writes", before.leaves.get(name), leaves.get(name), jobs), None
+    if (after := WriteRules(refs, leaves, before.freezes)) != before:
+        yield None, after.replacing(view, schemas.texts)
+
+
+def _leave_in(job: JobDefinition) -> Leave | None:
+    return None if job.writes is None else Leave(tuple(job.writes), tuple(job.submits))
 
 
 def _change(name: str, setting: Setting, before: object, after: object, given: Collection[str]) -> SettingChange:

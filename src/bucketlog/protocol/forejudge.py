@@ -19,7 +19,17 @@ from bucketlog.protocol.judge import Judge, Prefixes, Refusal, Remainder, Settle
 from bucketlog.protocol.outlines import AttachmentOutline
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import KEYED_TERMS, PRECONDITIONS, TERMS, Request, is_met
-from bucketlog.protocol.records import END, Entry, State, Writes, content_hash, digest_bytes, prefix_end, record_hash
+from bucketlog.protocol.records import (
+    END,
+    WRITE_RULES_KEY,
+    Entry,
+    State,
+    Writes,
+    content_hash,
+    digest_bytes,
+    prefix_end,
+    record_hash,
+)
 
 GetMany = Callable[[list[bytes]], list[Entry | None]]  # of sorted keys
 
@@ -40,6 +50,7 @@ class Findings(Struct, array_like=True):
     content_sum: bytes  # of the hashes of the contents that those keys get
     doomed: int  # how many keys its attachment deletes only for being under a prefix
     named: list[bytes]  # the other keys under its prefixes that its attachment deletes
+    rules: bytes = b""  # the fingerprint of those that admitted all but its open keys
 
     def encode(self) -> bytes:
         return compress(pack(self))
@@ -62,6 +73,7 @@ def forejudge(
     get_many: GetMany,
     at: Position,
     untouched: Iterable[bytes] = (),
+    author: str = "",
 ) -> Findings:
     """Slow. Its attachment has the `attached` writes, and deletes `doomed`: every other key now under its prefixes.
 
@@ -79,12 +91,13 @@ def forejudge(
     broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
     lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
     results.update(derived)
+    rules, refused = _admitting(results, derived, state, author, request)
     replaced = [record_hash(key, *found[key]) if key in found else 0 for key in keys if key in results]
     deletions = (key for key, value in zip(attached.keys, attached.values, strict=True) if value is None)
     return Findings(
         terms=Request(**{name: getattr(request, name) for name in TERMS}),
         untouched=sorted(untouched),
-        open=sorted({*unmet, *(key for _, key in failures if key), *request.writes.keys}),
+        open=sorted({*unmet, *refused, *(key for _, key in failures if key), *request.writes.keys}),
         refusal=(Verdict.CONFLICT, broken.start) if broken else lasting,
         derived=Writes(list(derived), list(derived.values())),
         replaced=b"".join([digest_bytes(term) if term else _NO_RECORD for term in replaced]),
@@ -92,7 +105,25 @@ def forejudge(
         content_sum=digest_bytes(_content_sum(results.items())),
         doomed=len(doomed),
         named=[key for key in deletions if prefixes.over(key) is not None] if request.prefixes else [],
+        rules=rules,
     )
+
+
+def _admitting(
+    results: dict[bytes, bytes | None], derived: Collection[bytes], state: State, author: str, request: Request
+) -> tuple[bytes, list[bytes]]:
+    """The rules' fingerprint, and the keys that they refuse, up to the first that no change of a record can mend."""
+    if not state.get(WRITE_RULES_KEY):
+        return b"", []
+    from bucketlog.protocol.admission import admission_at
+
+    admission, refused = admission_at(state, author, request), []
+    for key, value in results.items():
+        if breach := admission.admit(key, value):
+            refused.append(key)
+            if breach.rule != "schema" or key not in derived:
+                break
+    return admission.fingerprint, refused
 
 
 class Forejudgement:
@@ -175,7 +206,7 @@ class Forejudgement:
         )
         rest = replace(request, writes=Writes(list(inline), list(inline.values())), ranges=[], prefixes=[], **terms)
         refusal = self._refusal or self._conflict_with(changed)
-        return Remainder(rest, Writes(attached, [results[key] for key in attached]), refusal, settled)
+        return Remainder(rest, Writes(attached, [results[key] for key in attached]), refusal, settled, findings.rules)
 
     def _concerning(self, keys: Collection[bytes]) -> set[bytes]:
         """Those that it read or writes."""

@@ -76,6 +76,9 @@ class Verdict(enum.IntEnum):
     LACKS_FEATURE = 14  # its writer lacks one that the store lists
     UNMET = 15  # one of its conditions on that key's value
     NOT_A_LIST = 16
+    FORBIDDEN = 17  # by a schema or a job's `writes`. In place of a key, its note has a `Breach`
+    FROZEN = 18  # likewise
+    RULES_CHANGED = 19  # since it was judged ahead
 
 
 class Note(Struct, array_like=True, gc=False, omit_defaults=True):

@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from itertools import islice, repeat
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
@@ -29,6 +29,7 @@ from bucketlog.protocol.proposals import (
 from bucketlog.protocol.records import (
     END,
     MAX_VALUE_BYTES,
+    WRITE_RULES_KEY,
     Entry,
     Row,
     State,
@@ -37,6 +38,9 @@ from bucketlog.protocol.records import (
     prefix_end,
     record_hash,
 )
+
+if TYPE_CHECKING:
+    from bucketlog.protocol.admission import Admission, Admissions
 
 Refusal = tuple[Verdict, bytes | None]
 
@@ -202,6 +206,7 @@ class Remainder(NamedTuple):
     attached: Writes
     refusal: Refusal | None
     settled: Settled
+    rules: bytes  # the fingerprint of those that admitted what is settled
 
 
 # Takes the request, the keys that the round has written before it, and the records after those writes.
@@ -229,6 +234,8 @@ class Judge:
         self._unlisted: tuple[Settled, int] | None = None  # a million would take long to list, and for nobody
         self._expected: dict[bytes, Entry | None] = {}  # most are written next, or expected by others too
         self._sorted_written: list[bytes] = []  # as of the last scan
+        self._rules: Entry | None = None  # their record before the round
+        self._admissions: Admissions | None = None
         self._digest = int.from_bytes(position.digest)
         self._reads = self._bytes = 0  # what the round has cost,
         self._most_reads, self._most_bytes = UNLIMITED  # and where the request in hand must stop
@@ -269,7 +276,7 @@ class Judge:
         waiting: set[bytes] = set()  # writers
         (round_reads, round_bytes), write, cheap_write = self._budget
         half_reads, half_bytes, round = round_reads / 2, round_bytes / 2, self._position.round + 1
-        features = index.features
+        features, self._rules = index.features, self._state.get(WRITE_RULES_KEY)
         for proposal in proposals:
             id, reads, size = proposal.id, self._reads, self._bytes
             if (is_open := windows.get(stamp := id[:_WINDOW_BYTES])) is None:
@@ -330,6 +337,8 @@ class Judge:
             return edited or index
         elif request.attachment and not names.named_from(request.attachment, index.floor):
             draft.decide(proposal.id, Verdict.COLLECTED, Note())
+        elif remainder and remainder.rules != (it.fingerprint if (it := self._admission(proposal, request)) else b""):
+            draft.decide(proposal.id, Verdict.RULES_CHANGED, Note())
         elif remainder:
             self._spend(remainder.settled.inline.size())
             index = self._commit_listing(draft, proposal, request, {request.attachment: remainder.attached}, index)
@@ -392,6 +401,9 @@ class Judge:
         all_keys, all_values, size, commit = keys, values, len(proposal.author) + len(request.message), draft.commit + 1
         if uploaded:
             all_keys, all_values, size = uploaded.keys + keys, uploaded.values + values, size - uploaded.size()
+        admission = self._admission(proposal, request) if self._rules or WRITE_RULES_KEY in self.written else None
+        if admission and (breach := admission.first_breach(all_keys, all_values, request.submits)):
+            return self._refuse(draft, proposal, *breach.refusal())
         if not self._apply(all_keys, all_values, commit, size):
             return self._refuse(draft, proposal, Verdict.MALFORMED, None)
         note = Note(proposal.author, request.message, request.attachment, rewritten=rewritten)
@@ -400,6 +412,16 @@ class Judge:
             draft.attached_changes += len(uploaded.keys)
         draft.decide(proposal.id, Verdict.COMMITTED, note)
         draft.changes.extend(keys, values, [commit] * len(keys))
+
+    def _admission(self, proposal: Proposal, request: Request) -> "Admission | None":
+        """By the rules at its place in the round. None if there are none."""
+        if (entry := self.written.get(WRITE_RULES_KEY, self._rules)) is None:
+            return None
+        if self._admissions is None or self._admissions.record is not entry[0]:
+            from bucketlog.protocol.admission import Admissions
+
+            self._admissions = Admissions(entry[0], self._get, self._spend)
+        return self._admissions.of(proposal.author, request)
 
     def _keys_under(self, prefixes: list[bytes]) -> Iterator[bytes]:
         for prefix in prefixes:

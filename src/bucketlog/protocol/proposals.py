@@ -30,7 +30,8 @@ KEYED_TERMS: Final = *PRECONDITIONS, "adds", "patches", "at_least", "at_most"  #
 TERMS: Final = *KEYED_TERMS, "ranges", "prefixes"  # its lists that make a judge read records, fences apart
 
 _CONFLICTS: Final = Verdict.CONFLICT, Verdict.UNMET, Verdict.NOT_A_NUMBER, Verdict.NOT_A_LIST
-JUDGED: Final = *_CONFLICTS, Verdict.MALFORMED, Verdict.TOO_LATE  # refusals that stand
+BREACHES: Final = Verdict.FORBIDDEN, Verdict.FROZEN
+JUDGED: Final = *_CONFLICTS, *BREACHES, Verdict.MALFORMED, Verdict.TOO_LATE  # refusals that stand
 ENDED: Final = Verdict.LEASE_LOST, Verdict.OLD_LINEAGE  # which stand for the same fences and lineage
 TAG_BYTES: Final = 5
 LONGEST_WAIT_MS: Final = 20_000
@@ -84,6 +85,8 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     uses: list[str] = []  # features. The commit lists those that the store does not yet
     later_terms: dict[str, Any] | None = None  # where a later release of this format adds its own, by name
     conditions: list[tuple[bytes, bytes]] = []  # a key, and what its value must meet. See `conditions.py`
+    is_forced: bool = False  # it passes freezes and schemas
+    submits: list[str] = []  # the names of the jobs that its caller submits
 
     def changes(self) -> list[bytes]:
         """The keys that it changes, apart from its attachment's and those under its prefixes."""

@@ -13,6 +13,7 @@ END: Final = b"\xff\xff"  # above every key
 # The system records of jobs, leases and turns, which come and go all the time. The others are the store's settings.
 _WORK: Final = b"jobs/ lease-waiters/ leases/ right-of-way/ sweeper-beacon turn-renewals/ turns/"
 WORK_RECORDS: Final = tuple(SYSTEM + prefix for prefix in _WORK.split())
+WRITE_RULES_KEY: Final = SYSTEM + b"write-rules"  # absent unless the store has some. See `write_rules.py`
 DIGEST_MODULUS: Final = 1 << 128
 MAX_VALUE_BYTES: Final = 4 << 20
 MAX_NUMBER_BYTES: Final = 4300  # msgspec reads no longer integer, and counts its sign

@@ -64,6 +64,7 @@ class Replacement:
         self.at = at
         self.went_back_to = went_back_to  # set for a rewind, which only leases and jobs cross
         self.carried_bytes = 0
+        self.undone: dict[bytes, bytes | None] = {}  # what a rewind puts back over the writes made since it was built
         self._tables = Tables(parts)
         self._folded_round = at.round
         self._carried: _Entries = {}
@@ -82,6 +83,7 @@ class Replacement:
         for key, value, version in zip(changes.keys, changes.values, changes.versions, strict=True):
             old: Entry | tuple[bytes | None, int] | None = self._carried.get(key) or self._tables.get(key, blocks)
             if self.went_back_to is not None and key < SYSTEM:
+                self.undone[key] = old[0] if old else None
                 self._undo(key, *(old or (None, version)))
             elif not old or old[1]:  # an imported record has no version yet, and its commit will come after this change
                 self._moved += _hash(key, value, version) - (_hash(key, *old) if old else 0)

@@ -4,6 +4,7 @@ Its tables are built from the records at one position. What others change after 
 so that round is as quick as any other.
 """
 
+import threading
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -15,7 +16,10 @@ from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_wr
 from bucketlog.errors import Error, Unavailable
 from bucketlog.history.erasures import is_erased, require_unerased
 from bucketlog.history.reading import replanning
+from bucketlog.local.merge import Stream
 from bucketlog.local.view import LocalView
+from bucketlog.local.workers import until
+from bucketlog.protocol.admission import admission_at
 from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
@@ -46,12 +50,16 @@ class _Stale(Unavailable):
 
 
 class Reset(LargeWrite):
-    """One replacement of the records, from the upload of its parts to its round."""
+    """One replacement of the records, from the upload of its parts to its round.
+
+    `changes` gives what it does to the records from which it was built, for the store's rules to admit.
+    """
 
     def __init__(
         self,
         checkout: Checkout,
         records: Replacement,
+        changes: Callable[[], Stream],
         message: str,
         progress: Progress | None = None,
         uploaded_keys: dict[bytes, str] | None = None,
@@ -60,20 +68,24 @@ class Reset(LargeWrite):
         self._checkout = checkout
         self._env = checkout.env
         self._records = records
+        self._changes, self._admitted_by = changes, b""
         self._message = message
         self._uploader = Uploader(checkout.client, progress, uploaded_keys)
         self._uploaded: Uploaded | None = None
 
-    async def commit(self, fences: Sequence[Fence], lenders: Sequence[SnapshotRef] = ()) -> Decision:
+    async def commit(
+        self, fences: Sequence[Fence], lenders: Sequence[SnapshotRef] = (), force: bool = False
+    ) -> Decision:
         """Saved once, or it raises. `lenders` are older snapshots that may hold some of the parts."""
-        checkout = self._checkout
+        checkout, request = self._checkout, Request(lineage=self.at.lineage, is_forced=force)
         with naming_writes():
             while True:
+                await self._admit(replace(request, fences=[(fence.key, fence.generation) for fence in fences]))
                 await replanning(checkout, partial(self._upload, lenders))
                 if self._uploaded and self._records.needs_download:
                     self.download = self._uploaded.key, self._uploader.bytes
                 with suppress(_Stale):
-                    decision = await checkout.commit(Request(lineage=self.at.lineage), fences, large=self)
+                    decision = await checkout.commit(request, fences, large=self)
                     break
             try:
                 await checkout.sync()  # while the parts are still here to be adopted
@@ -82,6 +94,20 @@ class Reset(LargeWrite):
                 if self._records.went_back_to is not None:
                     await outlast_doubt()
         return decision
+
+    async def _admit(self, request: Request) -> None:
+        """Ahead of its round, which sees to it that the rules are still the same."""
+        checkout = self._checkout
+        admission = await checkout.read(partial(admission_at, author=self._env.author(), request=request), None)
+
+        def require_admitted(stop: threading.Event) -> None:
+            for batch in until(stop, self._changes()):
+                if breach := admission.first_breach(batch.keys, batch.values):
+                    raise breach.error()
+
+        if admission.fingerprint not in (b"", self._admitted_by):
+            await in_thread(checkout, require_admitted)
+            self._admitted_by = admission.fingerprint
 
     async def _upload(self, lenders: Sequence[SnapshotRef], head: Head) -> None:
         checkout, records, refolds = self._checkout, self._records, 0
@@ -113,8 +139,10 @@ class Reset(LargeWrite):
         at, records, uploaded = self.at, self._records, self._uploaded
         if proposal.request is None or Judge(view, at).refusal(proposal.request):
             return Judge(view, at).build([proposal], recent, index, {})
+        admission = admission_at(view, proposal.author, proposal.request)
         if (
             uploaded is None
+            or admission.fingerprint not in (b"", self._admitted_by)
             or not uploaded.is_safe_from_collection(index)
             or records.carried_bytes > _MOST_CARRIED_BYTES
             or records.may_hold_erased(index)
@@ -126,7 +154,10 @@ class Reset(LargeWrite):
             lineage = self._env.random.randbytes(8)
             started = Lineage(lineage, at, "rewind", commit, records.went_back_to)
             index = replace(index, lineages=[*index.lineages, started])
-            records = records.with_writes(noting(index.lineages), commit)
+            noted, undone = noting(index.lineages), records.undone
+            if breach := admission.first_breach([*undone, *noted.keys], [*undone.values(), *noted.values]):
+                raise breach.error()
+            records = records.with_writes(noted, commit)
         if records.dependents:
             records = records.with_writes(records.dependents.endings(view), commit)
         draft = Draft(lineage, at.commit, records.digest(commit), carried=records.carried())

@@ -1,7 +1,7 @@
 """Takes the users' records back to an earlier commit, as a new lineage. Leases and jobs are not taken back."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import aclosing
 from functools import partial
 
@@ -10,7 +10,7 @@ from bucketlog.errors import HistoryGone
 from bucketlog.history.past import parts_at, snapshot_for
 from bucketlog.history.reading import changes_in, replanning, require_made, round_before
 from bucketlog.local.fold import with_tail_as_run
-from bucketlog.local.merge import select
+from bucketlog.local.merge import Stream, select
 from bucketlog.local.table import Table
 from bucketlog.local.table_writer import write_parts
 from bucketlog.local.view import Level, LocalView
@@ -30,29 +30,37 @@ from bucketlog.stored_log.rounds import read_rounds
 
 
 async def rewind(
-    checkout: Checkout, to: int, message: str, fences: Sequence[Fence], dependents: Dependents | None = None
+    checkout: Checkout,
+    to: int,
+    message: str,
+    fences: Sequence[Fence],
+    dependents: Dependents | None = None,
+    force: bool = False,
 ) -> Decision:
-    async def prepare(view: LocalView, head: Head) -> tuple[Replacement, list[SnapshotRef]]:
+    async def prepare(view: LocalView, head: Head) -> tuple[Reset, list[SnapshotRef]]:
         lenders = [snapshot_for(head, to)]
         now = await checkout.env.offload(partial(with_tail_as_run, checkout.local.scratch(), view))
         if dependents:
             await _note_undone(checkout, dependents, to, head)
         restored = RestoredVersions(rules_in(view), now, view.position.commit, dependents)
         if (layer := await Undoing(checkout, head, now, view.position).layer_back_to(to)) is not None:
-            await restored.note_changes(checkout, Level(layer).stream)
-            return LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=restored), lenders
-        users = [part for part in await parts_at(checkout, head, to) if part.ref.first < SYSTEM]
-        system = await in_thread(checkout, partial(_system_parts, checkout, view))
-        await restored.note_changes(checkout, partial(differences, now, Level(users)))
-        return Replacement([*users, *system], view.position, went_back_to=to, dependents=restored), lenders
+            within: Callable[[bytes, bytes], Stream] = Level(layer).stream
+            records: Replacement = LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=restored)
+        else:
+            users = [part for part in await parts_at(checkout, head, to) if part.ref.first < SYSTEM]
+            system = await in_thread(checkout, partial(_system_parts, checkout, view))
+            within = partial(differences, now, Level(users))
+            records = Replacement([*users, *system], view.position, went_back_to=to, dependents=restored)
+        await restored.note_changes(checkout, within)
+        return Reset(checkout, records, partial(within, b"", SYSTEM), message), lenders
 
     async def attempt() -> Decision:
         head, view = await current_in_full(checkout)
         if view.position.lineage != await checkout.current_lineage():
             raise lineage_ended()
         require_made(head, to)
-        records, lenders = await replanning(checkout, partial(prepare, view))
-        return await Reset(checkout, records, message).commit(fences, lenders)
+        reset, lenders = await replanning(checkout, partial(prepare, view))
+        return await reset.commit(fences, lenders, force)
 
     return await until_not_overtaken(checkout, attempt)
 

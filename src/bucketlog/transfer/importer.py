@@ -10,7 +10,7 @@ from math import isqrt
 from typing import Final, TypeVar
 
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import DiskError, InvalidInput
+from bucketlog.errors import DiskError, Forbidden, Frozen, InvalidInput
 from bucketlog.local.disk import require_room
 from bucketlog.local.imports import sweep_workspaces
 from bucketlog.local.merge import concatenate, merge
@@ -63,8 +63,8 @@ class Importer:
             decision = await self._commit(workspace, runs, message, fences) if runs else None
             is_over = True
             return decision
-        except (InvalidInput, DiskError):
-            is_over = True
+        except (InvalidInput, DiskError, Forbidden) as error:
+            is_over = not isinstance(error, Frozen)
             raise
         finally:
             if self._workspace:

@@ -12,6 +12,7 @@ from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict, DiskError
 from bucketlog.local.fold import with_tail_as_run
 from bucketlog.local.imported_layer import imported_layer
+from bucketlog.local.merge import Stream, merge
 from bucketlog.local.table import Table
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
@@ -19,6 +20,7 @@ from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import END
 from bucketlog.resets.replacement import LayeredReplacement, Replacement
 from bucketlog.resets.reset import Reset, until_not_overtaken
 from bucketlog.snapshots.folding import current_in_full, in_thread, parts_of
@@ -67,11 +69,15 @@ class Landing:
                 records = None if builds else await self._env.offload(partial(self._recall_parts, view.position))
                 builds += 1
                 records = records or await self._build(view, head.index)
-                return await Reset(checkout, records, message, self._note_progress, self._uploads.keys).commit(fences)
+                reset = Reset(checkout, records, self._changes, message, self._note_progress, self._uploads.keys)
+                return await reset.commit(fences)
             finally:
                 self._note_uploads()
 
         return await until_not_overtaken(checkout, attempt)
+
+    def _changes(self) -> Stream:
+        return merge(run.stream(b"", END) for run in self._runs)
 
     async def _build(self, view: LocalView, index: Index) -> Replacement:
         tuning, size = self._env.tuning, sum(run.ref.size for run in self._runs)

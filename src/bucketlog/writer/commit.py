@@ -47,6 +47,7 @@ _LONGEST_LOOK_S = 1.5  # at the log, by a write that can do without it
 _MOST_UNDER_WAY, _MOST_LARGE_UNDER_WAY = 2000, 4
 _PREPARATIONS = 4
 _MOST_WAIT = 0.6  # of a write's timeout, since the log's rate varies, and the last part goes to withdrawing it
+_GO_AGAIN = Verdict.COLLECTED, Verdict.RULES_CHANGED, Verdict.CANCELLED  # the last as by a copy of this checkout
 
 BEHIND_EARLIER = "finish an earlier write, which must not land after this one"
 
@@ -304,7 +305,7 @@ class Committer:
                 continue
             elif decision.verdict is Verdict.COMMITTED and write.written and (request.adds or request.prefixes):
                 return with_effects(decision, request, write.written())
-            elif decision.verdict not in (Verdict.COLLECTED, Verdict.CANCELLED):  # as by a copy of this checkout
+            elif decision.verdict not in _GO_AGAIN:
                 return decision
 
     async def _found_in_collected_round(

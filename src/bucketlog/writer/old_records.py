@@ -13,7 +13,7 @@ from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.budget import Budget
 from bucketlog.protocol.proposals import Request
-from bucketlog.protocol.records import prefix_end
+from bucketlog.protocol.records import WRITE_RULES_KEY, prefix_end
 from bucketlog.replica.fetcher import Fetcher
 from bucketlog.tasks import Children, Flag, Signal
 
@@ -39,6 +39,10 @@ class OldRecords:
 
     def are_held(self, view: LocalView, request: Request, more_keys: Collection[bytes] = ()) -> bool:
         """If not, it starts to fetch them."""
+        if request.fences and view.get(WRITE_RULES_KEY):
+            from bucketlog.protocol.admission import records_needed
+
+            more_keys = [*more_keys, *records_needed(view, request)]
         keys = sorted(request.reads().union(more_keys))
         ranges: list[tuple[bytes, bytes, float]] = [
             (check.start, check.end, check.count + 1) for check in request.ranges

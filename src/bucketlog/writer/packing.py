@@ -89,7 +89,7 @@ class Packer:
         if doomed or writes.size() >= tuning.attachment_bytes or len(writes.keys) > tuning.large_keys:
             attached, request = writes, replace(request, writes=Writes())
         uploaded = Writes(attached.keys + doomed, attached.values + [None] * len(doomed))
-        judge = partial(forejudge, request, attached, doomed, view, view.get_many, view.position, watched)
+        judge = partial(forejudge, request, attached, doomed, view, view.get_many, view.position, watched, env.author())
         uploading = start_lazily(self._attach_and_announce(request, uploaded, at))
         judging = start_lazily(self._judge(judge, view, at, is_shared))
         await run_all([uploading, judging])

@@ -45,6 +45,10 @@ def _error_for(decision: Decision, request: Request) -> Error:
             return Conflict(f"{key!r} holds something other than a list in that field, so nothing was written.", key)
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
+        case Verdict.FORBIDDEN | Verdict.FROZEN:
+            from bucketlog.protocol.admission import Breach
+
+            return Breach.decode(decision.key or b"").error()
         case Verdict.UNLISTED:
             return NotLive(
                 "This checkout's endpoint is no longer among the store's, so nothing was written",

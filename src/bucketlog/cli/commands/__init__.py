@@ -89,6 +89,8 @@ GROUPS = {
         Command("mirror set", "mirror.set_mirror", "Have every checkout poll a copy of the log in S3 Express"),
         Command("mirror remove", "mirror.remove", "Stop using the mirror, and empty it"),
         Command("verify", "upkeep.verify", "Check the local copy against the log, and repair it"),
+        Command("freeze", "freezes.freeze", "Refuse writes to records, under a prefix or by an author"),
+        Command("unfreeze", "freezes.unfreeze", "End a freeze"),
         Command("rewind", "upkeep.rewind", "Put every record back as it was at a commit, for everyone"),
         Command("backup", "copies.backup", "Copy the store, with its history and jobs, to a place that takes no write"),
         Command("move", "copies.move", "Move the store to another place, and close this one"),

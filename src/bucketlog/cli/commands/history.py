@@ -9,7 +9,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.events import print_feed
-from bucketlog.cli.options import DRY_RUN, MESSAGE, PREFIX, YES, Option, dated, moment, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, MESSAGE, PASS_RULES, PREFIX, YES, Option, dated, moment, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import Conflict, InvalidInput
 from bucketlog.history.events import Change, Commit, Difference, Reverted
@@ -102,6 +102,7 @@ async def show(session: Session) -> None:
     Option("--prefix PREFIX", "with --author or --by-field, only the keys that start with this", default=""),
     Option("--by-field", "put back the fields that nobody has changed since, even in records that someone has"),
     Option("--skip-changed", "leave the keys that have been changed since, instead of stopping"),
+    PASS_RULES,
     DRY_RUN,
     YES,
     MESSAGE,
@@ -118,6 +119,7 @@ async def revert(session: Session) -> int:
             args.commit,
             by_field=args.by_field,
             skip_changed=args.skip_changed,
+            force=args.force,
             message=args.message,
             **chosen,
         )

@@ -18,10 +18,17 @@ from bucketlog.jobs.triggers.backlog import Trigger
 from bucketlog.jobs.triggers.triggers import TriggerTerms, read_triggers
 from bucketlog.maintenance.channels import read_channels
 from bucketlog.maintenance.expiry.rules import read_rules
+from bucketlog.maintenance.schemas import read_schemas
 from bucketlog.places.configured import warn_of_another_url
+from bucketlog.protocol.write_rules import Leave
 
 _SCHEDULE = Option("NAME", "the scheduled job's name")
-_LACKING = {"keep": "have this rule", "channel": "have this channel", "trigger": "have this trigger"}
+_LACKING = {
+    "keep": "have this rule",
+    "schema": "have this rule",
+    "channel": "have this channel",
+    "trigger": "have this trigger",
+}
 _ALLOW_REMOVAL = Option("--allow-removal", "remove or loosen settings without asking, which --yes does not imply")
 
 
@@ -39,13 +46,14 @@ async def apply_all(session: Session) -> None:
         jobs, path = find_definitions(*places, None), find_config(*places, is_needed=True)
         rules, channels = (read_rules(path), read_channels(path)) if path else ({}, {})
         triggers = read_triggers(path, jobs) if path else {}
+        schemas = read_schemas(path)
         warn_of_another_url(path, checkout_of(db).url)
         checkout, expiry, removal = checkout_of(db), args.yes, args.allow_removal
 
         async def run(dry_run: bool) -> list[SettingChange]:
             with as_one_call(checkout.folder, checkout.begin_lineage()):
                 return await steering.apply(
-                    checkout, jobs, rules, channels, triggers, args.prune, dry_run, expiry, removal
+                    checkout, jobs, rules, channels, triggers, args.prune, dry_run, expiry, removal, schemas
                 )
 
         if session.would_ask:
@@ -128,7 +136,9 @@ def _report(session: Session, changes: Sequence[ScheduleChange | SettingChange])
         setting = f"{change.setting} " if isinstance(change, SettingChange) else ""
         count = change.expiring if isinstance(change, SettingChange) else None
         expiring = "" if count is None else f"; that removes {text.counted(count, 'record')} now"
-        session.console.done(change, f"{change.name}: {setting}{_describe(change)}{expiring}")
+        count = change.misfits if isinstance(change, SettingChange) else None
+        misfits = "" if count is None else f"; it refuses {text.counted(count, 'record')} that the store has now"
+        session.console.done(change, f"{change.name}: {setting}{_describe(change)}{expiring}{misfits}")
     if session.args.dry_run:
         session.console.note("This was a dry run, so nothing was changed.")
 
@@ -150,9 +160,11 @@ def _describe(change: ScheduleChange | SettingChange) -> str:
     return "paused" if change.action == "paused" else f"{change.action}{terms}; it is {after.state}"
 
 
-def _terms(terms: Schedule | Limit | TriggerTerms | str | list[str]) -> str:
+def _terms(terms: Schedule | Limit | Leave | TriggerTerms | str | list[str]) -> str:
     if isinstance(terms, TriggerTerms):
         return f"{terms.job!r} for {terms.prefix!r}"
+    if isinstance(terms, Leave):
+        return repr(list(terms.writes)) + f", submitting {list(terms.submits)!r}" * bool(terms.submits)
     if isinstance(terms, str | list):
         return repr(terms)
     if isinstance(terms, Limit):

@@ -4,7 +4,7 @@ import re
 
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli import text
-from bucketlog.cli.options import DRY_RUN, MESSAGE, YES, Option, span, takes, whole_number
+from bucketlog.cli.options import DRY_RUN, MESSAGE, PASS_RULES, YES, Option, span, takes, whole_number
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 from bucketlog.history.second_passes import last_due_at
@@ -116,7 +116,13 @@ async def verify(session: Session) -> None:
         session.console.done(result, summary)
 
 
-@takes(Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True), DRY_RUN, MESSAGE, YES)
+@takes(
+    Option("--to COMMIT", "the commit to go back to", type=whole_number, required=True),
+    PASS_RULES,
+    DRY_RUN,
+    MESSAGE,
+    YES,
+)
 async def rewind(session: Session) -> None:
     args = session.args
     async with session.open() as db:
@@ -136,7 +142,7 @@ async def rewind(session: Session) -> None:
                 session.console.result(undone, explanation)
                 return
             session.require_consent("Rewind", explanation)
-        saved = await db.rewind(args.to, message=args.message)
+        saved = await db.rewind(args.to, force=args.force, message=args.message)
         session.console.done(
             saved, f"Rewound to commit {args.to}, as commit {saved.commit} of lineage {saved.lineage}."
         )

@@ -99,6 +99,7 @@ async def add(session: Session) -> None:
     KEY,
     _IF_VERSION,
     Option("--prefix", "delete every key that starts with KEY; past a million, in steps", excludes="condition"),
+    Option("--force", "pass a freeze"),
     DRY_RUN,
     YES,
     MESSAGE,
@@ -111,7 +112,9 @@ async def delete(session: Session) -> None:
         if args.prefix:
             await _delete_prefix(session, db, args.key)
         else:
-            _report(session, await db.delete(args.key, if_version=args.if_version, message=args.message))
+            _report(
+                session, await db.delete(args.key, if_version=args.if_version, force=args.force, message=args.message)
+            )
 
 
 async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> None:
@@ -135,7 +138,7 @@ async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> No
             console.note(progress := f"Deleted {step.deleted:,} records so far, as of commit {step.commit}.", step)
             session.advice = f"{progress} Run it again to finish."
 
-        saved = await db.delete_prefix(prefix, message=args.message, on_step=report)
+        saved = await db.delete_prefix(prefix, force=args.force, message=args.message, on_step=report)
         result |= {"commit": saved.commit, "lineage": saved.lineage, "deleted": saved.deleted}
         commits = f"{len(steps) + 1} commits, ending with" if steps else "commit"
         console.done(result, f"Deleted {text.counted(saved.deleted or 0, 'record')} in {commits} {saved.commit}.")

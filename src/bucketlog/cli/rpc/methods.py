@@ -258,7 +258,7 @@ METHODS: Final = {
     "ls": Method(Kind.READ, _ls),
     **_of_database(Kind.WRITE, "put", "patch", "delete", "delete_prefix", "commit", is_fenceable=True),
     "add": Method(Kind.WRITE, _add, is_fenceable=True),
-    **_of_database(Kind.WRITE, "outcome"),
+    **_of_database(Kind.WRITE, "outcome", "freeze", "unfreeze"),
     **_of_database(Kind.WAIT, "watch"),
     "cancel": Method(Kind.URGENT, lambda cancel, id: cancel(id), "cancel"),
     "lease": Method(Kind.WAIT, ClientLeases.acquire, "leases"),

@@ -298,7 +298,7 @@ def joined(*requests: Request) -> Request:
     def every(field: str) -> list[Any]:
         return [item for each in requests for item in attrgetter(field)(each)]
 
-    lists = {field: every(field) for field in (*TERMS, "uses")}
+    lists = {field: every(field) for field in (*TERMS, "uses", "submits")}
     message = next((each.message for each in requests if each.message), "")
     return replace(requests[0], writes=Writes(every("writes.keys"), every("writes.values")), message=message, **lists)
 

@@ -102,6 +102,8 @@ def add_to(edit: HoldsEdit, view: LocalView, jobs: NewJobs) -> None:
                 "pruned. Submit it first, or in the same commit."
             )
     groups.supersede(edit, view, jobs, sequences)
+    if sequences:
+        edit.include(Request(submits=sorted({jobs[id].name for id in sequences})))
     for id in [*(id for id in sequences if id not in needs), *filter(needs.__contains__, in_order)]:
         edit.add(id, jobs[id], sequences[id])
 

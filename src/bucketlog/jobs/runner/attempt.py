@@ -24,6 +24,7 @@ from bucketlog.errors import (
     Corrupt,
     DiskError,
     Error,
+    Forbidden,
     InvalidInput,
     LeaseLost,
     NotFetched,
@@ -517,7 +518,7 @@ class LiveAttempt:
             self._custody.note_finished(verdict.result and verdict.result[0])
         try:
             return await self._close(*verdict)
-        except (Conflict, InvalidInput) as refusal:
+        except (Conflict, Forbidden, InvalidInput) as refusal:
             return await self._close("failed", self._ending.refusal(refusal))
         except RunnerFenced:
             return await self._close("stopped", "The job or lease that its runner ran under has ended.")

@@ -1,13 +1,16 @@
 """What an attempt's end makes of its job, and the commit that says so."""
 
-from typing import Any, NamedTuple
+import asyncio
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
+from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Conflict
+from bucketlog.errors import Conflict, Frozen
 from bucketlog.history.messages import naming_job
-from bucketlog.jobs.ledger import hooks, ledger, submit
+from bucketlog.jobs.ledger import hooks, keys, ledger, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
@@ -15,10 +18,15 @@ from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome
 from bucketlog.jobs.output.masking import Secrets
 from bucketlog.jobs.output.result_file import split_result
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.admission import admission_at
 from bucketlog.protocol.documents import build_request, require_commit_size
 from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import version_of
 
 Result = tuple[Request, submit.NewJobs]
+
+_FROZEN_LOOK_S: Final = 0.5
+_FROZEN_STALENESS_S: Final = 10.0  # a runner follows the log, so this costs it no request
 
 
 class Verdict(NamedTuple):
@@ -90,6 +98,22 @@ def is_refusal(conflict: Conflict, completion: Request, last_refused: Request | 
     """Whether the result is at fault, and not a `cancel` or another's submission that came in between."""
     may_pass = conflict.ends_call or is_contention(conflict, completion)
     return last_refused is not None and last_refused.expect == completion.expect and not may_pass
+
+
+async def outlast_freeze(
+    checkout: Checkout, entry: JobEntry, frozen: Frozen, is_lost: Callable[[], bool] = bool
+) -> None:
+    """Returns once the key has thawed or the job has changed. To keep trying would fill the log with refusals."""
+
+    def must_wait(view: LocalView) -> bool:
+        is_same = version_of(view, keys.job_key(entry.id)) == entry.version
+        is_held = version_of(view, keys.grant_key(entry.id)) == entry.generation and not is_lost()
+        admission = admission_at(view, checkout.env.author(), Request())
+        return is_same and is_held and admission.admit(frozen.key.encode(), None) is not None
+
+    logger.warning("The result of the job %r waits. %s.", entry.id, frozen.problem)
+    while await checkout.read(must_wait, _FROZEN_STALENESS_S):
+        await asyncio.sleep(_FROZEN_LOOK_S)
 
 
 def short(text: str) -> str:

@@ -17,12 +17,22 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Retry, logger
 from bucketlog.checkout import Checkout, Fence
-from bucketlog.errors import Conflict, Corrupt, DiskError, Error, HistoryGone, LeaseLost, OutcomeUnknown, Unavailable
+from bucketlog.errors import (
+    Conflict,
+    Corrupt,
+    DiskError,
+    Error,
+    Frozen,
+    HistoryGone,
+    LeaseLost,
+    OutcomeUnknown,
+    Unavailable,
+)
 from bucketlog.jobs.ledger import holds, keys, ledger
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Attempt
-from bucketlog.jobs.runner.completion import is_refusal
+from bucketlog.jobs.runner.completion import is_refusal, outlast_freeze
 from bucketlog.jobs.runner.giving_up import give_up_openly
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
@@ -171,7 +181,8 @@ class Custody:
     ) -> JobRecord | None:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
-        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`, or `RunnerFenced`.
+        Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`, `Forbidden` or
+        `RunnerFenced`. It waits out a freeze.
         """
         refused: Request | None = None
 
@@ -197,6 +208,9 @@ class Custody:
                     raise
                 refused = None if conflict.ends_call else request  # a rewind is no fault of the result
                 raise _TryAgain from conflict
+            except Frozen as frozen:
+                await outlast_freeze(self._checkout, job.entry, frozen, lambda: lease.is_lost)
+                raise _TryAgain from frozen
             return stored
 
         saying = self._say_finished(after_s=min(_UNMARKED_S, self._ttl_s / 3))

@@ -8,7 +8,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Conflict, Error, InvalidInput
+from bucketlog.errors import Conflict, Error, Forbidden, Frozen, InvalidInput
 from bucketlog.jobs.ledger import hooks, keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit
 from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry
@@ -16,7 +16,16 @@ from bucketlog.jobs.ledger.stragglers import StragglerMark
 from bucketlog.jobs.output.result_file import ResultFile
 from bucketlog.jobs.output.transcript import Transcript
 from bucketlog.jobs.runner.block_watch import Call, Child
-from bucketlog.jobs.runner.completion import Verdict, consequences, is_refusal, named, record_after, short, verdict_on
+from bucketlog.jobs.runner.completion import (
+    Verdict,
+    consequences,
+    is_refusal,
+    named,
+    outlast_freeze,
+    record_after,
+    short,
+    verdict_on,
+)
 from bucketlog.jobs.runner.execution import Ending, take_result
 from bucketlog.leases.fences import inherited_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
@@ -80,7 +89,7 @@ async def save_end(checkout: Checkout, child: Child) -> None:
         return
     try:
         await _complete(checkout, child, ending, verdict)
-    except (Conflict, InvalidInput) as refusal:
+    except (Conflict, Forbidden, InvalidInput) as refusal:
         await _complete(checkout, child, ending, Verdict("failed", ending.refusal(refusal)))
     result_file.exit.unlink(missing_ok=True)  # or the renewer would start this again
 
@@ -120,6 +129,8 @@ async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: V
             if is_refusal(conflict, request, refused):
                 raise
             refused = None if conflict.ends_call else request
+        except Frozen as frozen:
+            await outlast_freeze(checkout, entry, frozen)
 
 
 def _held(view: LocalView, job: Call | Child) -> tuple[JobEntry, JobClaim, Grant] | None:

@@ -6,7 +6,7 @@ from typing import Final
 
 from msgspec import json
 
-from bucketlog.config_file import read_tables
+from bucketlog.config_file import read_prefix_setting
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_text
 from bucketlog.protocol.expiry import DUE, RULES_KEY, Rules, keep_of, rules_in, timed_rules
@@ -16,19 +16,13 @@ from bucketlog.snapshots.reports import read_span, spell_span
 
 _FOREVER: Final = "forever"
 _SHORTEST_S: Final = 10
-_MOST_RULES: Final = 1000
 
 
 def read_rules(path: Path) -> Rules:
-    if len(tables := read_tables(path, "prefixes")) > _MOST_RULES:
-        raise InvalidInput(f"{path} has rules for {len(tables):,} prefixes; the limit is {_MOST_RULES:,}.")
     rules: Rules = {}
-    for prefix, table in tables.items():
+    for prefix, (place, keep) in read_prefix_setting(path, "keep").items():
         encode_text(prefix, "prefix")
-        place = f"{path}, [prefixes.{json.encode(prefix).decode()}]"
-        if not isinstance(table, dict) or set(table) != {"keep"}:
-            raise InvalidInput(f'{place}: Its one setting is `keep`, as in `keep = "30d"`. Put the prefix in quotes.')
-        rules[prefix] = keep_s = read_span(keep := table["keep"])
+        rules[prefix] = keep_s = read_span(keep)
         if keep != _FOREVER and (keep_s or 0) < _SHORTEST_S:
             raise InvalidInput(
                 f'{place}: `keep` must be "{_FOREVER}", or a time from "{_SHORTEST_S}s" up, such as "90m", "12h" or '

@@ -8,6 +8,7 @@ import asyncio
 import math
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import Conflict
@@ -15,6 +16,7 @@ from bucketlog.local.view import LocalView
 from bucketlog.maintenance.expiry.due import CLAIM_S, interval_s
 from bucketlog.maintenance.expiry.expired import Expired
 from bucketlog.maintenance.snapshots import take_snapshot
+from bucketlog.protocol.admission import admission_at
 from bucketlog.protocol.expiry import DUE, EXPIRING, RULES_KEY, rules_in, timed_rules
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import Writes, version_of
@@ -73,6 +75,7 @@ class Sweep:
             if self.deleted >= self._compacted_at + _TAILS_BETWEEN_COMPACTIONS * checkout.env.tuning.tail_changes:
                 await self._compact()
             found, after = await expired.batch_from(start, most)
+            found = await checkout.read(partial(_unfrozen, found), None)
             try:
                 if found:
                     await self._commit(deleting(found, version, lineage, message), is_last=after is None)
@@ -118,6 +121,12 @@ class Sweep:
 def deleting(found: list[Expectation], rules_version: int, lineage: bytes, message: str) -> Request:
     writes = Writes([key for key, _ in found], [None] * len(found))
     return Request(writes, [(RULES_KEY, rules_version), *found], message=message, lineage=lineage)
+
+
+def _unfrozen(found: list[Expectation], view: LocalView) -> list[Expectation]:
+    """The others wait for a later sweep. A freeze of this sweep's author stops it, and so leaves the work to others."""
+    admission = admission_at(view, "", Request())
+    return [it for it in found if not admission.admit(it[0], None)] if admission.fingerprint else found
 
 
 def _terms(view: LocalView) -> tuple[bytes, int]:
