@@ -1,0 +1,168 @@
+"""A prefix's schema holds at the commit's place in the order, whichever way the commit takes."""
+
+import asyncio
+
+import pytest
+from narrow.narrow_stores import OWN, busy_store, is_on
+from rule_helpers import BAD, ISSUE, OPEN, SMALL, WAYS, contents, others, overtaken, set_schemas
+
+from bucketlog import Forbidden, Frozen, InvalidInput
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.records import WRITE_RULES_KEY, prefix_end
+from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.world import World
+
+
+@pytest.mark.parametrize("on_demand", [False, True])
+@pytest.mark.parametrize("way", WAYS)
+@virtual
+async def test_a_refusal_names_the_key_the_rule_and_the_field_and_writes_nothing(way, on_demand):
+    with World(tuning=SMALL) as world:
+        admin = await world.start("admin")
+        await admin.db.put("issues/7", OPEN)
+        await set_schemas(admin, {"issues/": ISSUE})
+        await admin.db.snapshot()
+        if on_demand and way != "large import":
+            await world.machine("writer").new_node().join(on_demand=True)
+        db = (await world.start("writer")).db
+        with pytest.raises(Forbidden, match=r"'issues/7' would break the schema of 'issues/' \(0.json\)") as refusal:
+            await WAYS[way](db, BAD)
+        assert (refusal.value.key, refusal.value.rule, refusal.value.field) == ("issues/7", "schema", "status")
+        assert "hunter2" not in str(refusal.value)
+        assert await contents(admin.db) == {"issues/7": OPEN}
+        await WAYS[way](db, {"status": "closed"})
+        assert (await contents(admin.db))["issues/7"]["status"] == "closed"
+
+
+@pytest.mark.parametrize("way", WAYS)
+@virtual
+async def test_it_holds_against_a_write_that_was_sent_before_it_landed(way):
+    with World(tuning=SMALL) as world:
+        admin, writer = await world.start("admin"), await world.start("writer")
+        with pytest.raises(Forbidden):
+            await overtaken(world, writer, WAYS[way](writer.db, BAD), set_schemas(admin, {"issues/": ISSUE}))
+        assert await contents(admin.db) == {}
+
+
+@pytest.mark.parametrize("way", WAYS)
+@virtual
+async def test_a_sound_write_that_a_new_rule_overtakes_lands_once(way):
+    with World(tuning=SMALL) as world:
+        admin, writer = await world.start("admin"), await world.start("writer")
+        await overtaken(world, writer, WAYS[way](writer.db, OPEN), set_schemas(admin, {"issues/": ISSUE}))
+        assert (await admin.db.sync()).commit == (await admin.db.get("issues/7")).version == 2
+
+
+@pytest.mark.parametrize("count", [0, 12], ids=["in the round", "judged ahead"])
+@pytest.mark.parametrize("labels", [[], ["ci"]], ids=["mended meanwhile", "broken meanwhile"])
+@virtual
+async def test_it_is_the_value_at_its_place_that_counts(count, labels):
+    with World(tuning=SMALL) as world:
+        admin, writer = await world.start("admin"), await world.start("writer")
+        await set_schemas(admin, {"issues/": ISSUE})
+        await admin.db.put("issues/7", OPEN | {"labels": [] if labels else ["ci"]})
+        labelling = writer.db.commit(patch=others(count), append={"issues/7": {"labels": "bug"}})
+        landing = overtaken(world, writer, labelling, admin.db.patch("issues/7", {"labels": labels}))
+        [outcome] = await asyncio.gather(landing, return_exceptions=True)
+        assert isinstance(outcome, Forbidden) == bool(labels)
+        assert (await contents(admin.db))["issues/7"]["labels"] == (labels or ["bug"])
+
+
+@virtual
+async def test_in_a_crowd_each_write_is_refused_alone_and_its_line_goes_on():
+    with World(bucket=VirtualBucket(0, profile="s3")) as world:
+        nodes = [await world.start(f"writer{n}") for n in range(8)]
+        await set_schemas(nodes[0], {"n": {"maximum": 20}, "n/free/": True})
+        adds = [node.spawn(node.db.add(key, 1)) for node in nodes for _ in range(5) for key in ("n", "n/free/all")]
+        outcomes = await asyncio.gather(*adds, return_exceptions=True)
+        assert sum(isinstance(it, Forbidden) for it in outcomes) == 20
+        assert await contents(nodes[0].db) == {"n": 20, "n/free/all": 40}
+
+
+@virtual
+async def test_a_narrow_writer_hears_why_and_stays_narrow():
+    async with busy_store() as store:
+        node = await store.laptop(max_staleness=None)
+        await store.call(set_schemas(store.full, {f"{OWN}issues/": ISSUE}))
+        await store.call(store.full.db.freeze("flags/", message="incident 42"))
+        with pytest.raises(Forbidden, match="at 'status'"):
+            await node.run(node.db.put(f"{OWN}issues/7", BAD))
+        with pytest.raises(Frozen, match="incident 42"):
+            await node.run(node.db.put("flags/a", 1))
+        await asyncio.sleep(3)
+        assert "freeze" in [it.kind for it in (await node.run(node.db.status(offline=True))).problems]
+        assert is_on(node)
+
+
+@virtual
+async def test_apply_counts_the_records_that_break_it_which_may_be_mended_or_deleted():
+    with World() as world:
+        db = (node := await world.start("admin")).db
+        await db.commit(put={"issues/1": BAD, "issues/2": 7, "issues/3": OPEN, "issues/count": 3, "else": BAD})
+        schemas = {"issues/": ISSUE, "issues/count": {"type": "integer"}}
+        assert [it.misfits for it in await set_schemas(node, schemas, dry_run=True)] == [2, 0]
+        await db.put("issues/4", BAD)
+        assert [it.misfits for it in await set_schemas(node, schemas)] == [3, 0]
+        assert [(it.action, it.misfits) for it in await set_schemas(node, schemas)] == [("unchanged", None)] * 2
+        with pytest.raises(Forbidden):
+            await db.patch("issues/1", {"title": "still bad"})
+        await db.commit(patch={"issues/1": OPEN}, delete=["issues/2"], add={"issues/count": 1})
+
+
+@virtual
+async def test_removing_it_needs_agreement_and_leaves_nothing_behind():
+    with World() as world:
+        await set_schemas(node := await world.start("admin"), {"issues/": ISSUE})
+        await set_schemas(node, {"issues/": ISSUE | {"title": "another text"}})
+        assert [it.action for it in await set_schemas(node, {})] == ["kept"]
+        with pytest.raises(InvalidInput, match="remove the schema of 'issues/'"):
+            await set_schemas(node, {}, prune=True)
+        await set_schemas(node, {}, prune=True, allow_removal=True)
+        await node.db.put("issues/7", BAD)
+        assert not list(checkout_of(node.db).local.view().scan(WRITE_RULES_KEY, prefix_end(WRITE_RULES_KEY)))
+
+
+@pytest.mark.parametrize(
+    "schema", [[], {"type": "objekt"}, {"pattern": "(?=a)"}, {"pattern": r"(a)\1"}, {"$ref": "#/no"}, "beside it"]
+)
+@virtual
+async def test_a_schema_that_cannot_be_used_is_not_applied(schema):
+    with World() as world:
+        (beside := (node := await world.start("admin")).machine.path / "beside.json").write_text("{}")
+        with pytest.raises(InvalidInput, match=r"0\.json is not a JSON Schema"):
+            await set_schemas(node, {"a/": {"$ref": beside.as_uri()} if schema == "beside it" else schema})
+        assert (await node.db.sync()).commit == 0
+
+
+@virtual
+async def test_values_that_would_stall_or_break_a_validator_are_refused():
+    deep = []
+    for _ in range(190):
+        deep = [deep]
+    with World() as world:
+        await set_schemas(node := await world.start("admin"), {"": {"pattern": "^(a+)+$", "items": {"$ref": "#"}}})
+        for value in "a" * 100 + "!", "a" * 3_000_000 + "!", deep:
+            with pytest.raises(Forbidden):
+                await node.db.put("a", value)
+        await node.db.put("a", "a" * 3_000_000)
+        verdicts = [verdict for frame in (await checkout_of(node.db).head()).frames for verdict in frame.verdicts()]
+        assert verdicts[-2:] == [Verdict.TOO_COSTLY, Verdict.COMMITTED]  # so its writer checked it, and no round did
+
+
+@pytest.mark.parametrize("undo", ["rewind", "revert"])
+@virtual
+async def test_old_values_that_break_it_come_back_only_by_force_and_it_outlasts_them(undo):
+    with World() as world:
+        db = (node := await world.start("admin")).db
+        await db.put("issues/7", BAD)
+        await db.put("issues/7", OPEN)
+        await set_schemas(node, {"issues/": ISSUE})
+        undoing = getattr(db, undo)
+        with pytest.raises(Forbidden, match="issues/7"):
+            await undoing(1 + (undo == "revert"))
+        assert await contents(db) == {"issues/7": OPEN}
+        await undoing(1 + (undo == "revert"), force=True)
+        assert await contents(db) == {"issues/7": BAD}
+        with pytest.raises(Forbidden):
+            await db.put("issues/8", BAD)
