@@ -26,6 +26,8 @@ export interface Failure {
   message: string;
   exit_code: number;
   key?: string;
+  rule?: "schema" | "writes" | "freeze";
+  field?: string;
   /** After `OutcomeUnknown`, give this to `outcome`. */
   id?: string;
 }

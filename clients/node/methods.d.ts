@@ -123,6 +123,7 @@ export interface Methods {
     params: {
       key: string;
       if_version?: number | null;
+      force?: boolean;
       message?: string;
       lease?: string;
       generation?: number;
@@ -132,6 +133,7 @@ export interface Methods {
   "delete_prefix": {
     params: {
       prefix: string;
+      force?: boolean;
       message?: string;
       lease?: string;
       generation?: number;
@@ -176,6 +178,22 @@ export interface Methods {
       id: string;
     };
     result: Outcome;
+  };
+  "freeze": {
+    params: {
+      prefix?: string;
+      author?: string | null;
+      message?: string;
+    };
+    result: Saved;
+  };
+  "unfreeze": {
+    params: {
+      prefix?: string;
+      author?: string | null;
+      message?: string;
+    };
+    result: Saved | null;
   };
   "watch": {
     params: {

@@ -93,7 +93,7 @@ def test_the_worked_pipeline(url):
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
-@pytest.mark.parametrize("topic", ["import-export", "jobs", "leases", "mirror", "questions", "schedules"])
+@pytest.mark.parametrize("topic", ["import-export", "jobs", "leases", "mirror", "questions", "rules", "schedules"])
 def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
     run_page(f"docs/{topic}.md")
@@ -185,11 +185,43 @@ def test_the_recipe_for_being_on_call(db, url):
 
 
 def test_the_recipes_for_a_tracker_and_for_bad_data(db, url):
-    assert '"assignee":"ann","labels":["bug"]}' in run_shell(recipe("A tracker", url))
-    run_shell("""BUCKETLOG_AUTHOR=ci@runner-7 bucketlog patch issues/7 '{"status": "nonsense"}'""")
+    printed = run_shell(recipe("A tracker", url))
+    [winner] = re.findall(r"(editor-\d+) won", printed)
+    assert f'"assignee":"{winner}","labels":["bug"]}}' in printed and printed.count("does not meet") == 11
+    assert "refused with 14" in printed
+    nonsense = """BUCKETLOG_AUTHOR=ci@runner-7 bucketlog patch issues/7 '{"status": "closed"}'"""
+    run_shell(nonsense)
     db.patch("issues/7", {"priority": 2})
     run_shell(recipe("Bad data", url))
     assert [db.get("issues/7").value[field] for field in ("status", "priority")] == ["open", 2]
+    assert run_shell(f"{nonsense} || echo exit $?").endswith("exit 15\n")
+    run_shell(f"bucketlog unfreeze --author runner-7; {nonsense}")
+
+
+def test_the_recipe_for_a_leaked_key(db, url):
+    section = text_of("docs/recipes.md").partition("## A leaked key\n")[2].partition("\n## ")[0]
+    looking, undoing = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+    for _ in range(17):
+        db.add("n")
+    db.commit(put={"n": "stolen", "planted": 1}, submit=[{"name": "miner"}])
+    db.apply({"miner": bucketlog.JobDefinition(command=["true"], schedule="@daily")})
+    Path("bucketlog.toml").write_text("")
+    assert "planted" in run_shell(looking)
+    with pytest.raises(bucketlog.Frozen):
+        db.add("m")
+    run_shell(undoing)
+    assert (db.add("n"), db.get("planted"), db.schedules.list(), db.status().problems) == (18, None, [], [])
+    assert [job.state for job in db.jobs.list()] == ["cancelled"]
+
+
+@pytest.mark.parametrize(("key", "state"), [("reports/1", "done"), ("flags/a", "failed")])
+def test_the_recipe_for_code_that_is_not_trusted(db, url, monkeypatch, key, state):
+    """With a stand-in for Docker."""
+    Path("docker").write_text(f"""#!/bin/sh\necho '{{"{key}": 1}}'\n""")
+    Path("docker").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{Path.cwd()}{os.pathsep}{os.environ['PATH']}")
+    run_shell(recipe("Code that is not trusted", url))
+    assert ([job.state for job in db.jobs.list()], bool(db.get(key))) == ([state], state == "done")
 
 
 def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):

@@ -43,6 +43,7 @@ from bucketlog.protocol import (
     proposals,
     records,
     segments,
+    write_rules,
 )
 from bucketlog.protocol.pages import Pages
 from bucketlog.protocol.position import Position, genesis
@@ -165,6 +166,11 @@ IN_JSON = {
         keep_until=6.5,
     ),
     "claim": ledger.JobClaim(runner="r", capabilities="s", started_at=1.5, attempts=2, keep_days=3.5),
+    "rules 4": write_rules.WriteRules(
+        {"p": write_rules.SchemaRef("f", "h")},
+        {"n": write_rules.Leave(("w",), ("s",))},
+        [write_rules.Freeze("p", "a", "b", "m")],
+    ),
     "what a runner can do": Capabilities(jobs={"n": "q"}, queues=["u"]),
     "store.json": Membership(url="u", store_id="0a", is_joining=True),
     "inherited lease": parents.ParentLease(store_id="s", name="n", generation=1, deadline_file="d"),
@@ -193,7 +199,9 @@ def exact_bytes():
         "kinds": bytes([*kinds, kind.CENSUS, kind.LOCAL_STATE]),
         "verdicts": bytes([*verdicts, verdict.UNLISTED]),
         "verdicts 4": bytes([verdict.UNKNOWN_TERM, verdict.LACKS_FEATURE, verdict.UNMET]),
-        "last verdict 4": bytes([verdict.NOT_A_LIST, len(verdict)]),
+        "last verdict 4": bytes([verdict.NOT_A_LIST, verdict.FORBIDDEN]),
+        "verdicts of rules 4": bytes([verdict.FROZEN, verdict.RULES_CHANGED, len(verdict)]),
+        "keys of rules 4": lines(records.WRITE_RULES_KEY, write_rules.SchemaRef.of("f", b"{}").key),
         "features 4": lines(features.FEATURES_KEY, features.Features(("r",), ("w",)).encode()),
         "edits": lines(*sorted(edit.__struct_config__.tag for edit in get_args(index.Edit))),
         "job states": lines(*sorted(get_args(model.JobState))),
