@@ -210,7 +210,7 @@ def test_the_recipe_for_a_leaked_key(db, url):
     with pytest.raises(bucketlog.Frozen):
         db.add("m")
     run_shell(undoing)
-    assert (db.add("n"), db.get("planted"), db.schedules.list(), db.status().problems) == (18, None, [], [])
+    assert (db.add("n"), db.get("planted").exists, db.schedules.list(), db.status().problems) == (18, False, [], [])
     assert [job.state for job in db.jobs.list()] == ["cancelled"]
 
 
