@@ -107,6 +107,7 @@ class Logged(_Event):
     closed: list[str] = []
     jobs: dict[str, str] = {}  # the state that it stored for each job that it changed, if known
     hooks: dict[str, str] = {}  # of those, each that is a hook, with the job that it is about
+    rules: dict[str, Any] | None = None  # the store's from then on, if it is known to have set them
     rewound_to: int | None = None
     recovered_from: int | None = None  # the commits between that one and this are lost
 

@@ -13,12 +13,13 @@ from bucketlog_lab.checker.leases import check_leases
 from bucketlog_lab.checker.model import Model
 from bucketlog_lab.checker.pipelines import check_pipelines
 from bucketlog_lab.checker.reads import check_reads
+from bucketlog_lab.checker.rules import check_rules
 from bucketlog_lab.checker.writes import check_writes
 
 __all__ = ["Report", "Violation", "check"]
 
 # True answers about the store, which a healthy one gives too.
-_ANSWERS = ("Conflict", "LeaseHeld", "HistoryGone")
+_ANSWERS = ("Conflict", "LeaseHeld", "HistoryGone", "Forbidden", "Frozen")
 _SHOWN_VIOLATIONS = 10
 
 
@@ -57,6 +58,7 @@ def check(events: Iterable[Event], *, clock_error_s: float = 0.0, knows_troubles
     check_writes(history, model)
     check_reads(history, model)
     check_expiry(history, model)
+    check_rules(history, model)
     check_leases(history)
     check_jobs(history, jobs := Jobs(history))
     check_causes(history, jobs, knows_troubles)

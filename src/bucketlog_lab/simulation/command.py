@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--mirror", action="store_true", help="give each store a mirror, with faults of its own")
     parser.add_argument("--on-demand", action="store_true", help="have some or all checkouts fetch records on demand")
     parser.add_argument("--channels", action="store_true", help="give each store channels, and check every section")
+    parser.add_argument("--rules", action="store_true", help="keep changing each store's schemas, freezes and `writes`")
     parser.add_argument("--disasters", action="store_true", help="in place of faults, chains of losses and recoveries")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
@@ -49,6 +50,7 @@ def simulate_all(
 def run(args: argparse.Namespace) -> int:
     options = {"is_mixed": not args.plain, "has_mirror": args.mirror, "has_on_demand": args.on_demand}
     options["has_channels"] = args.channels
+    options["has_rules"] = args.rules
     story: Callable[..., Result] = simulate_chain if args.disasters else partial(simulate, **options)
     if args.seed is not None:
         result = story(args.seed, verbose=args.verbose)
@@ -81,6 +83,6 @@ def run(args: argparse.Namespace) -> int:
     print(f"{len(args.seeds):,} seeds in {time.monotonic() - began:.0f} s, {len(failed):,} failed")
     if failed:
         flags = " --plain" * args.plain + " --mirror" * args.mirror + " --on-demand" * args.on_demand
-        flags += " --channels" * args.channels + " --disasters" * args.disasters
+        flags += " --channels" * args.channels + " --rules" * args.rules + " --disasters" * args.disasters
         print(f"Replay one with: bucketlog-lab simulate{flags} --seed {min(failed)} --verbose")
     return 1 if failed else 0

@@ -149,6 +149,7 @@ class Plan:
     keeps: Sequence[tuple[str, ...] | None] = (None,)  # of the members in turn. None is a full checkout
     has_channels: bool = False
     has_lasting_sections: bool = False
+    has_rules: bool = False  # schemas, freezes and `writes`, which keep changing
     laptops: int = 0  # the last members, which mostly read what they keep
     is_like_minio: bool = False
     expiring: tuple[str, ...] = ()  # prefixes

@@ -43,6 +43,7 @@ from bucketlog_lab.simulation.loop import Stuck, run, running_loop, true_time
 from bucketlog_lab.simulation.plan import KEEP_S, Plan
 from bucketlog_lab.simulation.probes import counting
 from bucketlog_lab.simulation.relocation import Relocator
+from bucketlog_lab.simulation.rules import change_rules
 from bucketlog_lab.simulation.throwaways import run_throwaways
 from bucketlog_lab.simulation.witness import Witness
 from bucketlog_lab.simulation.world import Node, World
@@ -148,6 +149,8 @@ async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
         working.append(asyncio.create_task(Relocator(stage, plan, fleet).run()))
     if plan.has_throwaways:
         working.append(asyncio.create_task(run_throwaways(stage, plan, fleet)))
+    if plan.has_rules:
+        working.append(asyncio.create_task(change_rules(stage, working.copy())))
     await FaultPhase(stage, plan, fleet).run(FAULTS | mirror.FAULTS | on_demand.FAULTS)
     stage.is_fault_phase = False
     stage.note("the fault phase is over")

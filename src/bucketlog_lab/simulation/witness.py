@@ -19,7 +19,7 @@ from bucketlog.protocol.frames import Frame, Verdict, attachment_payload
 from bucketlog.protocol.head import Head, HeadBytes
 from bucketlog.protocol.manifest import decode_manifest
 from bucketlog.protocol.places import OVERTAKEN, RECOVERING_NOTICE, STOP_NOTICE, Forward, forward_in, handover_in
-from bucketlog.protocol.records import SYSTEM
+from bucketlog.protocol.records import SYSTEM, WRITE_RULES_KEY
 from bucketlog.stored_log.recovery_claims import claim_of
 from bucketlog_lab.checker.events import Logged, Troubled
 from bucketlog_lab.checker.history import EXPIRY
@@ -27,6 +27,7 @@ from bucketlog_lab.simulation.bucket import VirtualBucket
 from bucketlog_lab.simulation.client import SECRET, Stage
 from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.relocation import BACKUP, COPY, FOREIGN, PLACES
+from bucketlog_lab.simulation.rules import for_the_checker
 from bucketlog_lab.simulation.sections import check_sections
 from bucketlog_lab.simulation.snapshot_audit import SnapshotAudit
 
@@ -235,6 +236,7 @@ class Witness:
         cause = "import" if frame.lineage == before.position.lineage else lineage.cause
         self._stage.reached[f"log: {cause}"] += 1
         entry = Logged(at=true_time(), commit=commit, lineage=frame.lineage.hex(), message=note.message)
+        entry.author = note.author
         if cause == "rewind":
             entry.rewound_to = lineage.went_back_to
         elif cause == "recover":
@@ -279,6 +281,8 @@ class Witness:
                 jobs={id: json.loads(value).get("state", "pending") for id, value in jobs.items() if value},
                 hooks={id: json.loads(it)["args"]["id"] for id, it in jobs.items() if it and b'"is_hook"' in it},
             )
+            if WRITE_RULES_KEY in written:
+                entry.rules = for_the_checker(written[WRITE_RULES_KEY])
             self._stage.events.append(entry)
             if entry.delete and note.message.startswith(EXPIRY):
                 self._stage.reached["log: records expired"] += 1

@@ -701,6 +701,18 @@ def a_judgement_ahead_overlooks_its_own_round(remainder, judgement, request, wri
     return remainder(judgement, request, (), get)
 
 
+@plant(Judge, "_admission", breaks=["rule broken"], needs=["burst", "put many"], has_rules=True, large_keys=2)
+def rules_that_land_after_a_judgement_ahead_are_overlooked(admission, judge, proposal, request):
+    return Unruly(found) if (found := admission(judge, proposal, request)) else None
+
+
+class Unruly:
+    """Its fingerprint is any other's."""
+
+    def __init__(self, admission):
+        self.first_breach, self.fingerprint = admission.first_breach, mock.ANY
+
+
 @plant(Judge, "_list_settled", breaks=["wrong sum", "bound ignored"], needs=["burst", "transfer"], large_keys=2)
 def a_round_overlooks_what_was_judged_ahead(list_settled, judge):
     pass

@@ -13,6 +13,7 @@ from bucketlog_lab.simulation.scenario import simulate
 SEEDS = range(1000 if os.environ.get("CI") == "true" else 60)
 MIXED_SEEDS = range(100 if os.environ.get("CI") == "true" else 20)
 CHANNEL_SEEDS = range(24 if os.environ.get("CI") == "true" else 8)
+RULE_SEEDS = range(10)
 MIXTURE = "log: records expired", "mirror: copied", "on demand: fetched", "throw-away runner finished"
 UPHEAVALS = "log: rewind", "log: recover", "moved", "log: history dropped"
 
@@ -43,6 +44,13 @@ def test_every_entry_of_every_section_is_right():
     reached = sum((result.reached for result in results), Counter())
     assert all(reached[f"section: {path}"] for path in ("changes", "attachment", "left in the frame", "lacking"))
     assert reached["narrow: read"]
+
+
+def test_no_write_passes_a_rule():
+    results = list(simulate_all(RULE_SEEDS, len(os.sched_getaffinity(0)), is_mixed=True, has_rules=True))
+    assert [explain(result, "--verbose --rules") for result in results if result.violations] == []
+    reached = sum((result.reached for result in results), Counter())
+    assert all(reached[f"verdict: {verdict}"] for verdict in ("forbidden", "frozen", "rules_changed"))
 
 
 def test_a_seed_replays_exactly_whatever_the_hash_seed_and_whatever_ran_before():
