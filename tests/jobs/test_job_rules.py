@@ -44,6 +44,9 @@ async def test_a_result_outside_it_fails_the_job_and_its_hook_still_runs(world, 
 async def test_it_binds_every_write_under_the_lease_even_if_it_came_after_the_start(world, combiner):
     ann, started, applied, refusals = await world.start("ann"), asyncio.Event(), asyncio.Event(), []
     await ann.db.put("kept", 1)
+    (trigger := world.folder / "trigger.toml").write_text(
+        '[jobs.x]\ncommand = ["true"]\n[triggers.x]\nprefix = "a"\njob = "x"'
+    )
 
     async def job(_):
         db = runner.db
@@ -57,6 +60,9 @@ async def test_it_binds_every_write_under_the_lease_even_if_it_came_after_the_st
             lambda: db.set_poll_budget(5),
             lambda: db.queues.pause("default"),
             lambda: db.apply(limited(writes=[""]), allow_removal=True),
+            lambda: db.apply(config=trigger),
+            lambda: db.apply(limited(job, limit=1)),
+            lambda: db.schedules.apply(limited(job, schedule="@daily")),
             lambda: db.jobs.submit("deploy"),
             lambda: db.transact(lambda tx: tx.submit("deploy")),
         ):
@@ -84,7 +90,7 @@ async def test_it_binds_every_write_under_the_lease_even_if_it_came_after_the_st
 
         laptop.spawn(keep_writing())
     applied.set()
-    assert outcomes(await ann.db.jobs.wait("a", 120)) == ["done"] and refusals == ["writes"] * 9
+    assert outcomes(await ann.db.jobs.wait("a", 120)) == ["done"] and refusals == ["writes"] * 12
 
 
 @virtual

@@ -20,8 +20,8 @@ Get = Callable[[bytes], Entry | None]
 
 _JOB_GRANTS: Final = SYSTEM + b"leases/job/"
 _ANY_JOBS_WORK: Final = *WORK_RECORDS, SYSTEM + b"reverts/"
-# Among those: schedules, queues and hooks; limits; and orders to runners.
-_JOB_SETTINGS: Final = tuple(SYSTEM + b"jobs/" + it for it in (b"mark/", b"hold/limit/", b"hold/order/"))
+# Among those: schedules, queues and hooks; triggers; limits; and orders to runners.
+_JOB_SETTINGS: Final = tuple(SYSTEM + b"jobs/" + it for it in (b"mark/", b"trigger/", b"hold/limit/", b"hold/order/"))
 _ADVICE: Final = {
     "schema": "Mend the value, or change the schema and run `bucketlog apply`.",
     "writes": "Change the job and run `bucketlog apply`. If this is no part of its work, use `db.unfenced()`.",
