@@ -152,9 +152,24 @@ async def test_runners_that_are_busy_with_other_work_are_no_sign_that_a_job_is_s
     db, fleet = await director(world), Fleet(world, 1000)
     await fleet.start_all("a", "b")
     await submit(db, 2, "lint", "lint")
-    await fleet.start_all("c")
+    await fleet.start_all("c", "d")
     await submit(db, 20, args="bad")
-    await until(lambda: len(fleet.on("c")) == 20, 20)
+    await until(lambda: len(fleet.on("c") + fleet.on("d")) == 20, 20)
+
+
+@pytest.mark.parametrize(("machine", "args", "most_failed"), [("broken", None, 5), ("sound", "bad", 40)])
+@virtual
+async def test_the_only_one_to_fail_waits_for_those_that_are_busy_with_other_names(world, machine, args, most_failed):
+    db, fleet = await director(world), Fleet(world, 170)
+    await fleet.start_all("a", "b")
+    await submit(db, 2, "lint", "lint")
+    await fleet.start_all(machine)
+    await submit(db, 40, args=args)
+    await asyncio.sleep(30)
+    fleet.seconds = 1
+    assert len(fleet.on(machine)) == 3 and [it.machine for it in await db.runners.aside()] == [machine]
+    assert sum(job.state == "failed" for job in await ended(db, 170)) <= most_failed
+    assert bool(await db.runners.aside()) == (machine == "broken")
 
 
 @virtual

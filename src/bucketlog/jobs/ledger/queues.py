@@ -128,7 +128,7 @@ class Survey:
         """Of that machine, or of all.
 
         One that keeps failing stands aside only if as many machines are sound as are failing. So jobs that fail
-        everywhere bench nobody.
+        everywhere bench nobody. If it is the only one, it also waits for the verdict of any that is busy elsewhere.
         """
         halts = ((key.decode(), ledger.decode(value, Halt)) for key, value, _ in self._under(keys.HALTS))
         found = [
@@ -138,24 +138,31 @@ class Survey:
         ]
         evidence = cache(self._evidence)
         for (work, suspect), streak in self._tracks.suspects(self._now, machine).items():
-            (failing, last_failures), since = evidence(work), began_at(streak)
-            unspoilt = {other for other, failed_at in last_failures.items() if failed_at < since}
-            sound = (self._tracks.succeeded(work, self._now, since) | unspoilt) - failing - {suspect}
+            (failing, at_hand, last_failures), since = evidence(work), began_at(streak)
+            unspoilt = {other for other, failed_at in last_failures.items() if failed_at < since} - {suspect}
+            sound = (self._tracks.succeeded(work, self._now, since) | (unspoilt & at_hand)) - failing - {suspect}
             if len(sound) >= len(failing) + (suspect not in failing):
                 reason = f"Its last {STREAK} failed, and other machines' do not. It tries one now and then."
-                found.append(Aside(suspect, work[0], reason, streak[0], next_try_at(streak)))
+            elif unspoilt and failing <= {suspect}:
+                reason = f"Its last {STREAK} failed, and busy machines have yet to try. It tries one now and then."
+            else:
+                continue
+            found.append(Aside(suspect, work[0], reason, streak[0], next_try_at(streak)))
         return sorted(found, key=lambda it: (it.machine, it.job or ""))
 
-    def _evidence(self, work: Work) -> tuple[set[str], dict[str, int]]:
-        """The machines that keep failing at it; and the last failure of each other that is doing it or free to."""
+    def _evidence(self, work: Work) -> tuple[set[str], set[str], dict[str, int]]:
+        """The machines that keep failing at it, those doing it or free to, and each other able one's last failure."""
         failing = self._tracks.failing(work, self._now)
         able = {hash for hash, it in self.capabilities.items() if it.can_do((*work, None))}
         free = [runner for runner, hash in self._idle.items() if hash in able]
         claims = ((id, keys.machine_of(it.runner)) for id, it in self.claims.items() if it.queue == work[1])
         ids = (id for id, machine in claims if machine not in failing)
         busy = [it.claim.runner for it in ledger.load_all(self._view, ids) if it.claim and it.stored.name == work[0]]
-        others = set(map(keys.machine_of, free + busy)) - failing
-        return failing, {it: max(self._tracks.streak(work, it, self._now), default=0) for it in others}
+        at_hand = set(map(keys.machine_of, free + busy))
+        others = (
+            at_hand | {keys.machine_of(runner) for runner, hash in self.runners.items() if hash in able}
+        ) - failing
+        return failing, at_hand, {it: max(self._tracks.streak(work, it, self._now), default=0) for it in others}
 
     def _reason(self, job: Job) -> str:
         view, lane = self._view, (job.name, job.queue, job.priority)
