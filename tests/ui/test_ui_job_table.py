@@ -1,6 +1,7 @@
 """The page's table of jobs follows the ledger, and its totals and plots add up."""
 
 import asyncio
+import math
 import random
 from collections import Counter
 
@@ -9,6 +10,10 @@ import pytest
 from bucketlog import JobDefinition
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import Conflict
+from bucketlog.jobs.ledger import keys
+from bucketlog.local.view import LocalView
+from bucketlog.questions import parallel
+from bucketlog.tuning import Tuning
 from bucketlog.ui import job_table
 from bucketlog.ui.job_counts import Selection
 from bucketlog.ui.job_table import FAILURES, STATES, JobTable
@@ -64,3 +69,32 @@ async def test_it_agrees_with_the_ledger_through_every_change(on_demand, monkeyp
             assert sum(series[-1] for series in chosen.depth().values()) == pending.total()
             seen |= {job.state for job in listed}
         assert seen >= {"pending", "running", "done", "failed", "cancelled"}
+
+
+@virtual
+async def test_workers_read_it_and_a_wait_counts_from_the_last_attempt_or_retry(monkeypatch):
+    with World(tuning=Tuning(shared_pass_records=0, block_records=4)) as world:
+        db, functions = (await world.start("admin")).db, {"a": JobDefinition(function=work, retries=1, backoff=7)}
+        await db.jobs.submit("a", "é", {"seconds": 20, "fails": True})
+        await db.work(functions, until_idle=True)
+        await asyncio.sleep(100)
+        await db.jobs.retry("é")
+        await db.commit(submit=[{"name": "b", "id": f"j{number:03}"} for number in range(600)])
+        await db.snapshot(full=True)
+        await asyncio.sleep(50)
+        await db.jobs.cancel("j007")
+        monkeypatch.setattr(parallel, "worker_count", lambda: 2)
+        monkeypatch.setattr(LocalView, "batches", without_jobs(LocalView.batches))
+        table = await JobTable(checkout_of((await world.start("viewer")).db)).current()
+        assert table.ids == [f"j{number:03}" for number in range(600)] + ["é"] * 3
+        began, ended = (table.columns[name][[7, -3, -2, -1]] for name in ("waited_from", "waited_to"))
+        assert (ended - began)[:3] == pytest.approx([50, 0, 9], abs=3) and ended[3] == math.inf
+        assert began[3] - ended[2] == pytest.approx(120, abs=3)
+
+
+def without_jobs(batches):
+    def refusing(view, start, *rest):
+        assert not start.startswith(keys.JOB), "A worker failed, and left its share to this process."
+        return batches(view, start, *rest)
+
+    return refusing

@@ -5,7 +5,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from bucketlog.ui.job_table import FAILURES, STATES, Column, Jobs
+from bucketlog.ui.job_rows import Column
+from bucketlog.ui.job_table import FAILURES, STATES, Jobs
 
 BARS: Final = 60
 _SERIES: Final = 4  # in a plot, beside the rest

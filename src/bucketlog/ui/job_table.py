@@ -4,37 +4,38 @@ It is read whole once, and from then on only where the log says that it has chan
 """
 
 import asyncio
-import math
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable
 from contextlib import aclosing, suppress
+from functools import partial
 from itertools import count
-from typing import Any, Final, NamedTuple, get_args
+from typing import Final, NamedTuple, get_args
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import HistoryGone
 from bucketlog.history.reading import changes_in
 from bucketlog.jobs.ledger import keys, ledger
-from bucketlog.jobs.ledger.ledger import JobEntry, JobRecord
+from bucketlog.jobs.ledger.ledger import JobEntry
 from bucketlog.jobs.ledger.queues import Survey
-from bucketlog.jobs.model import DEFAULT_QUEUE, JobState
+from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, DEFAULT_QUEUE, JobState
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end
-
-Column = NDArray[Any]
+from bucketlog.questions.filters import Filter
+from bucketlog.questions.passes import pass_over
+from bucketlog.tuning import Tuning
+from bucketlog.ui.job_rows import LABELS, Column, Rows, rows_of
 
 STATES: Final = get_args(JobState)
 FAILURES: Final = "failed", "timeout", "lost"
 _PREFIXES: Final = keys.JOB, keys.RUNNING, keys.GRANTS
 _MOST_OUTDATED_ROWS: Final = 1_000_000
-# A row is one wait of one job, with the attempt that followed, if any. A time that has not come is infinite.
-_ROW: Final = np.dtype(
-    [(label, "i4") for label in ("name", "queue", "submitter", "state", "runner", "outcome")]
-    + [("last_row", "i4"), ("waited_from", "f8"), ("waited_to", "f8"), ("ended", "f8"), ("is_current", "?")]
-)
+_FILTERS_IN_A_ROW: Final = 4  # a row is about as much work as filtering so many records, so workers pay sooner
+_LEDGER: Final = keys.JOB, prefix_end(keys.JOB)
+_ROWS_OF: Final = partial(rows_of, len(keys.JOB), DEFAULT_KEEP_DAYS)
 
 
 class Jobs(NamedTuple):
@@ -55,13 +56,13 @@ class JobTable:
 
     def __init__(self, checkout: Checkout) -> None:
         self._checkout, self._lock = checkout, asyncio.Lock()
-        self._rows = _Rows()
+        self._rows = _Table()
         self._jobs: Jobs | None = None
 
     @property
     def loaded_so_far(self) -> int | None:
         """None unless it is reading the whole ledger."""
-        return len(self._rows.first_rows) if self._lock.locked() and self._jobs is None else None
+        return self._rows.loaded if self._lock.locked() and self._jobs is None else None
 
     async def current(self) -> Jobs:
         async with self._lock:
@@ -71,12 +72,13 @@ class JobTable:
         view, now = await self._checkout.read(lambda view: view, None), self._checkout.clock.time()
         changed = await self._changed_since(self._jobs.view, view) if self._jobs else None
         if changed is None:
-            self._rows, self._jobs = _Rows(), None
-            entries = _every_job(view)
+            self._rows, self._jobs = _Table(), None
+            reading = partial(self._rows.load, view, self._checkout.env.tuning, now)
         else:
-            entries = iter(await self._checkout.env.offload(lambda: [*ledger.load_all(view, changed)]))
+            entries = await self._checkout.env.offload(lambda: [*ledger.load_all(view, changed)])
+            reading = partial(self._rows.update, view, changed, entries, now)
         try:
-            self._jobs = await self._checkout.env.offload(lambda: self._rows.update(view, changed or (), entries, now))
+            self._jobs = await self._checkout.env.offload(reading)
         except BaseException:
             self._rows.is_abandoned, self._jobs = True, None
             raise
@@ -102,34 +104,66 @@ class JobTable:
         return ids if at.chain == new.position.chain else None
 
 
-def _every_job(view: LocalView) -> Iterator[JobEntry]:
-    claimed = Survey(view, 0).claims
-    for key, value, version in view.scan(keys.JOB, prefix_end(keys.JOB)):
-        id, stored = key[len(keys.JOB) :].decode(), ledger.decode(value, JobRecord)
-        yield ledger.entry_of(view, id, stored, version) if id in claimed else JobEntry(id, stored, version)
+def _rows_as_shown(entries: Iterable[JobEntry], now: float) -> Rows:
+    """With what their claims add to their records."""
+    names, records = [], []
+    for entry in entries:
+        job = entry.settled(now)
+        if entry.claim and entry.is_held:
+            state: JobState = "running" if job.state == "pending" else job.state
+            job = replace(job, state=state, attempts=[*job.attempts, entry.claim.attempt("running", None)])
+        names.append(keys.job_key(entry.id))
+        records.append(ledger.encode(job))
+    return _ROWS_OF((names, records, []))
 
 
-class _Rows:
-    """A job that changes gets new rows at the end, and its old ones stop being current."""
+class _Table:
+    """First the stored records, in the order of ids. A job that changes gets new rows, which outdate its old ones."""
 
     def __init__(self) -> None:
-        self.first_rows: dict[str, int] = {}
-        self.outdated = 0
+        self.loaded = self.outdated = 0
         self.is_abandoned = False  # tells a thread that is loading to stop
         self._ids: list[str] = []
+        self._sorted_rows = 0
+        self._later_rows: dict[str, int] = {}  # the first of each job
         self._codes: dict[str, int] = defaultdict(count(1).__next__, {"": 0})
-        self._columns: dict[str, Column] = {name: np.zeros(0, _ROW[name]) for name in _ROW.names or ()}
+        self._columns = _ROWS_OF(([], [], [])).columns
 
-    def update(self, view: LocalView, changed: Iterable[str], entries: Iterator[JobEntry], now: float) -> Jobs:
-        replaced = [self.first_rows.pop(id) for id in changed if id in self.first_rows]
-        added = np.fromiter((row for entry in entries for row in self._rows_of(entry, now)), _ROW)
-        if replaced or added.size:
-            self._columns = {name: np.concatenate([old, added[name]]) for name, old in self._columns.items()}
-        for first in replaced:
-            end = self._columns["last_row"][first] + 1
-            self._columns["is_current"][first:end] = False
-            self.outdated += int(end) - first
+    def load(self, view: LocalView, tuning: Tuning, now: float) -> Jobs:
+        tuning = replace(tuning, shared_pass_records=tuning.shared_pass_records // _FILTERS_IN_A_ROW)
+        self._add(pass_over(view, _LEDGER, False, Filter([]), _ROWS_OF, tuning, False))
+        self._sorted_rows = len(self._ids)
+        claimed = Survey(view, 0).claims
+        return self.update(view, claimed, list(ledger.load_all(view, claimed)), now)
+
+    def update(self, view: LocalView, changed: Collection[str], entries: list[JobEntry], now: float) -> Jobs:
+        if changed:
+            replaced, end = list(map(self._first_row, changed)), len(self._ids)
+            self._add([_rows_as_shown(entries, now)])  # which copies the columns that earlier `Jobs` hold
+            self._later_rows |= {self._ids[row]: row for row in reversed(range(end, len(self._ids)))}
+            for first in replaced:
+                if first is not None and self._columns["is_current"][first]:
+                    end = int(self._columns["last_row"][first]) + 1
+                    self._columns["is_current"][first:end] = False
+                    self.outdated += end - first
         return Jobs(view, self._columns | {"queue": self._queues(view)}, self._ids, self._codes)
+
+    def _first_row(self, id: str) -> int | None:
+        row = bisect_left(self._ids, id, hi=self._sorted_rows)
+        return self._later_rows.get(id, row if row < self._sorted_rows and self._ids[row] == id else None)
+
+    def _add(self, batches: Iterable[Rows]) -> None:
+        added = [self._columns]
+        for rows in batches:
+            if self.is_abandoned:
+                raise InterruptedError
+            if rows.job_count:
+                codes = np.fromiter(map(self._codes.__getitem__, rows.texts), "i4")
+                moved = {"last_row": rows.columns["last_row"] + len(self._ids)}
+                added.append(rows.columns | moved | {label: codes[rows.columns[label]] for label in LABELS})
+                self._ids += rows.ids.split("\n")
+                self.loaded += rows.job_count
+        self._columns = {name: np.concatenate([each[name] for each in added]) for name in self._columns}
 
     def _queues(self, view: LocalView) -> Column:
         """A job that was given none has its name's, which can change while it waits."""
@@ -138,33 +172,3 @@ class _Rows:
         for name in np.flatnonzero(np.bincount(names)):
             routes[name] = self._codes[survey.route_of(texts[name]) or DEFAULT_QUEUE]
         return np.where(queues, queues, routes[names])
-
-    def _rows_of(self, entry: JobEntry, now: float) -> list[tuple[object, ...]]:
-        if self.is_abandoned:
-            raise InterruptedError
-        job, codes, first = entry.settled(now), self._codes, len(self._ids)
-        state, attempts = job.state, job.attempts
-        if entry.claim and entry.is_held:
-            state, attempts = (
-                "running" if state == "pending" else state,
-                [*attempts, entry.claim.attempt("running", None)],
-            )
-        is_waiting = state == "pending" or not attempts
-        size = len(attempts) + is_waiting
-        queue = job.queue or (None if is_waiting else attempts[-1].queue)
-        labels = codes[job.name], codes[queue or ""], codes[job.submitted_by or ""], codes[state]
-        rows: list[tuple[object, ...]] = []
-        since = job.submitted_at
-        for attempt in attempts:
-            ended, ran = (
-                attempt.ended_at or math.inf,
-                (codes[keys.machine_of(attempt.runner) or attempt.runner], codes[attempt.outcome]),
-            )
-            rows.append((*labels, *ran, first + size - 1, since, attempt.started_at, ended, True))
-            since = (job.ready_at or ended) if len(rows) == job.excused else ended
-        if is_waiting:
-            ended = job.keep_until - job.keep_days * ledger.DAY_S if job.keep_until else math.inf
-            rows.append((*labels, 0, 0, first + size - 1, since, ended, ended, True))
-        self.first_rows[entry.id] = first
-        self._ids += [entry.id] * size
-        return rows

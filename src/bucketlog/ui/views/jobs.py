@@ -13,7 +13,8 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_QUEUE, Job, require_id
 from bucketlog.local.view import LocalView
 from bucketlog.ui.job_counts import Selection, Share
-from bucketlog.ui.job_table import Column, Jobs
+from bucketlog.ui.job_rows import Column
+from bucketlog.ui.job_table import Jobs
 from bucketlog.ui.look import Context, Look
 
 WINDOWS: Final = {"15m": 900, "1h": 3600, "6h": 21_600, "1d": 86_400, "7d": 604_800}
