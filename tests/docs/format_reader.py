@@ -134,8 +134,8 @@ def section_id(prefixes, slots, name):
 def section_bodies(head, id):
     """Each round that the section has, newest first, with its body."""
     [offset] = [row[1] for row in decode(payload(DIRECTORY, head[343:])) if row[0] == id]
-    checksum, found_id, _, _, count, moved_to, size = struct.unpack_from("<8s8sQIIIH", head, offset)
-    at = offset + 38 + size
+    checksum, found_id, _, _, count, moved_to, _, _, size = struct.unpack_from("<8s8sQIIIIQH", head, offset)
+    at = offset + 50 + size
     assert (found_id, moved_to, checksum) == (id, 0, xxh3_64_digest(head[offset + 8 : at], seed=4))
     assert head[at - size : at] == payload(FRONT, head) and head[offset - 96 : offset] == bytes(96)
     (_, _, last, _, mark, *_), *_, end = decode(payload(FRONT, head))

@@ -47,6 +47,36 @@ async def test_it_moves_to_a_newer_snapshot_once_the_hashes_no_longer_reach_its_
 
 
 @virtual
+async def test_a_later_read_takes_one_request_for_the_hashes_even_if_they_have_moved():
+    async with busy_store(section_moved_s=0.1) as store:
+        await store.commit(put={"other/k": 1})
+        node = await store.laptop(max_staleness=None)
+        await require_right(store, node, "other/k")
+        await asyncio.sleep(30)
+        await node.run(node.db.sync())
+        before = store.bucket.count(client=node.name)
+        await node.run(node.db.get("other/k"))
+        assert store.bucket.count(client=node.name) == before + 1
+
+
+@virtual
+async def test_one_view_looks_up_many_keys_at_once():
+    async with busy_store() as store:
+        node = await store.laptop()
+        keys = [f"other/{number}" for number in range(8)]
+        for key in keys:
+            await store.commit(put={key: 1})
+        await node.run(node.db.sync())
+
+        async def read():
+            async with node.db.view() as view:
+                await asyncio.gather(*(view.fetch(key) for key in keys))
+                return [view.get(key).value for key in keys]
+
+        assert await node.run(read()) == [1] * 8
+
+
+@virtual
 async def test_a_key_that_an_attachment_may_have_changed_takes_the_whole_log():
     async with busy_store() as store:
         node = await store.laptop(max_staleness=0)

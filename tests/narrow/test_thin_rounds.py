@@ -12,9 +12,10 @@ from bucketlog import Diverged, NotFetched, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.local.folder import kept_copies
+from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.sections import read_directory
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 
 
 def noise(store, size):
@@ -172,6 +173,28 @@ async def test_a_gap_is_filled_once_even_if_that_outlasts_what_a_section_keeps()
         assert store.full.db.position.commit - node.db.position.commit < 30
         await asyncio.sleep(10)
         assert copy_round(node) == round and is_on(node)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+@virtual
+async def test_on_a_link_that_is_slower_than_the_log_it_waits_for_the_next_layer(has_written):
+    async with busy_store(section_keep_s=2, layer_log_bytes=30_000, inline_max_bytes=30_000) as store:
+        node = await store.laptop(max_staleness=None)
+        if has_written:
+            store.bucket.inject("missing", "GET", names.HEAD, client=node.name)
+            await node.run(node.db.put(f"{OWN}own", 1))
+        node.pause()
+        await store.commit(delete=[f"{OWN}0"], put={f"{OWN}missed": 1})
+        await asyncio.sleep(20)
+        store.bucket.heal()
+        link = store.link(node, 20_000)
+        node.resume()
+        await asyncio.sleep(8)
+        await store.call(store.full.db.snapshot())
+        began_at = true_time()
+        await store.require_right(node)
+        assert true_time() - began_at < 30 and is_on(node)
+        assert link.carried_bytes < checkout_of(node.db).shown_position.log_bytes / 3
 
 
 @pytest.mark.parametrize(("prefix", "stays_narrow"), [(OWN, True), (OTHERS, True), ("teams/", False)])

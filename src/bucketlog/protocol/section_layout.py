@@ -174,11 +174,12 @@ class Layout(NamedTuple):
         notes = _Notes(self.busy_at, list(self.ticks), [(it.room, it.filled_at, it.former) for it in self.sections])
         put(HEADER_ROOM, wrap(Kind.DIRECTORY, *ids, pack(rows)))
         put(HEADER_ROOM + directory_bytes(len(rows)), wrap(Kind.PLACES, *ids, pack(notes)))
+        rest = self.sections[-1].offset, self.sections[-1].totals[-1], header
         for each in self.sections:
-            own = SectionHeader(each.id, each.totals[-1], len(each.entries), len(each.totals) - 1, 0, header)
+            own = SectionHeader(each.id, each.totals[-1], len(each.entries), len(each.totals) - 1, 0, *rest)
             put(each.offset, own.encode(packed) + each.entries)
             for offset, _ in each.former:
-                put(offset, SectionHeader(each.id, each.totals[-1], 0, 0, each.offset, header).encode(packed))
+                put(offset, SectionHeader(each.id, each.totals[-1], 0, 0, each.offset, *rest).encode(packed))
         return bytes(memoryview(data)[HEADER_ROOM:-SECTIONS_CHECKSUM_BYTES])
 
 

@@ -41,7 +41,7 @@ LABEL_BYTES: Final = 96  # before each header, for a mirror's copier: 18 ids of 
 MARK_BYTES: Final = 8  # of a chain
 _CHECKSUM_BYTES: Final = 8
 _HASH_BYTES: Final = 3
-_FIELDS: Final = struct.Struct("<8sQIIIH")  # id, channel bytes, size, rounds, moved to, size of the front
+_FIELDS: Final = struct.Struct("<8sQIIIIQH")  # those of `SectionHeader`, with the size of the front
 SECTION_HEADER_ROOM: Final = _CHECKSUM_BYTES + _FIELDS.size + HEADER_ROOM - ENVELOPE_BYTES
 _SIZE_AT: Final = _CHECKSUM_BYTES + MARK_BYTES  # in an entry
 _LONG: Final = 255  # as an entry's size: four more bytes give it
@@ -118,6 +118,8 @@ class SectionHeader(NamedTuple):
     size: int  # of those that it has
     rounds: int  # and their number
     moved_to: int  # the offset of its header, if it is no longer here
+    keys_at: int  # hints that save a request: the offset of the recent keys,
+    keys_bytes: int  # and their `channel_bytes`
     head: HeadHeader
 
     def encode(self, packed_head: bytes) -> bytes:
@@ -191,11 +193,13 @@ def read_section(data: bytes, id: bytes, held: Position, held_bytes: int | None 
             mark, end = previous, end + size
     except Corrupt:
         return Lacking.SECTION
-    if len(rounds) < count:
-        hinted, whole = start + header.channel_bytes - (held_bytes or 0), start + header.size
-        return Short(hinted if len(data) < hinted < whole else whole, header) if len(data) < whole else Lacking.SECTION
+    hinted, whole = start + header.channel_bytes - (held_bytes or 0), start + header.size
+    if len(rounds) < count and len(data) >= whole:
+        return Lacking.SECTION
     if held.round + count < at.round:
         return Gap(header, rounds[::-1])
+    if len(rounds) < count:
+        return Short(hinted if len(data) < hinted < whole else whole, header)
     return Verified(header, rounds[::-1], end) if held.chain.startswith(mark) else Lacking.HEAD
 
 
@@ -203,14 +207,17 @@ def _header_in(data: bytes, id: bytes) -> tuple[SectionHeader, int] | Short | No
     """With the offset of its entries."""
     if len(data) < (front_at := _CHECKSUM_BYTES + _FIELDS.size):
         return None
-    found_id, channel_bytes, size, rounds, moved_to, front_bytes = _FIELDS.unpack_from(data, _CHECKSUM_BYTES)
+    found_id, channel_bytes, size, rounds, moved_to, keys_at, keys_bytes, front_bytes = _FIELDS.unpack_from(
+        data, _CHECKSUM_BYTES
+    )
     if found_id != id or (end := front_at + front_bytes) > SECTION_HEADER_ROOM:
         return None
     if len(data) < end:
         return Short(SECTION_HEADER_ROOM)
     if xxh3_64_digest(data[_CHECKSUM_BYTES:end], FORMAT_VERSION) != data[:_CHECKSUM_BYTES]:
         return None
-    return SectionHeader(id, channel_bytes, size, rounds, moved_to, unpack(data[front_at:end], HeadHeader)), end
+    front = unpack(data[front_at:end], HeadHeader)
+    return SectionHeader(id, channel_bytes, size, rounds, moved_to, keys_at, keys_bytes, front), end
 
 
 def stored_section(data: bytes, id: bytes) -> tuple[SectionHeader, bytes]:

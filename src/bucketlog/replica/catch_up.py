@@ -13,13 +13,14 @@ from bucketlog.errors import Corrupt, Diverged, HistoryGone
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.local.footprints import note_leap
 from bucketlog.local.holding import Keep
+from bucketlog.local.owed import Owed
 from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.replica.routes import Routes
 from bucketlog.stored_log.lost_snapshots import LostSnapshots
-from bucketlog.stored_log.rounds import read_attachments, read_rounds, split_after_attachments
+from bucketlog.stored_log.rounds import list_rounds, read_attachments, read_rounds, split_after_attachments
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.stored_log.stamps import is_stamped
 from bucketlog.tasks import Progress
@@ -129,16 +130,36 @@ class CatchUp:
 
     async def move_by_thin(self, head: Head) -> None:
         """To its newest snapshot, if thin rounds lead there. It needs only the index, and is no fresher afterwards."""
+        await self._move_to_newest(head, only_by_thin=True)
+
+    async def leap_to_newest(self, head: Head) -> bool:
+        """Like `move_by_thin`, but by layers. One of its segments must hold the round after the last that was shown."""
+        shown, newest = self._local.shown_position(), head.index.snapshots[-1]
+        if newest.reset_commit or head.position.lineage != shown.lineage or shown.round >= newest.position.round:
+            return False
+        return await self._is_in_history(self._client, shown, head) and await self._move_to_newest(head, False)
+
+    async def _move_to_newest(self, head: Head, only_by_thin: bool) -> bool:
         from bucketlog.replica.on_demand import restore_on_demand
 
         held, at = self._local.status(), head.index.snapshots[-1].position
         may_pass = (owed := self._local.owed.highest()).round > at.round or self._local.shows(owed)
-        if held and held.keep is not None and held.confirmed_at is not None and may_pass:
-            stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
-            options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None
-            await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=True)
-            if self._local.files.state().position == at:
-                note_leap(self._local.folder, held.position, at)
+        if not (may_pass or only_by_thin):
+            may_pass = await self._has_saved_round(head, owed)
+        if not (held and held.keep is not None and held.confirmed_at is not None and may_pass):
+            return False
+        stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
+        options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None
+        await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=only_by_thin)
+        if has_moved := self._local.files.state().position == at:
+            note_leap(self._local.folder, held.position, at)
+        return has_moved
+
+    async def _has_saved_round(self, head: Head, owed: Owed) -> bool:
+        with suppress(HistoryGone):
+            frames = await list_rounds(self._objects, head, owed.round - 1, owed.round)
+            return bool(frames) and not owed.is_contradicted_by(frames[0].chain)
+        return False
 
     async def _restore_on_demand(
         self, head: Head, confirmation: Confirmation | None, keep: Keep, repair: bool = False

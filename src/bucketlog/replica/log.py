@@ -50,7 +50,7 @@ class Log:
             client, local, self.replica, self.poller.poll, self.confirmer.confirm_last, self.poller.narrowing.follower
         )
         self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
-        self.poller.mirror = self.mirror.current
+        self.poller.mirror, self.poller.narrowing.index_by = self.mirror.current, self._index_by
         self._index_bytes = 0  # when it was last read by itself
         self._finders, self._reading_trail = 0, asyncio.Lock()
         self._receipts: tuple[int, dict[int, Receipt]] | None = None  # with the floor at which they were read
@@ -68,7 +68,7 @@ class Log:
     def _recent_keys(self) -> "RecentKeys":
         from bucketlog.replica.recent_keys import RecentKeys  # most checkouts are never narrow
 
-        return RecentKeys(self._client, self.replica, self.fetcher, self.index_of_head)
+        return RecentKeys(self._client, self.replica, self.fetcher, self.index_of_head, self.poller.narrowing)
 
     async def fetch_outside(self, miss: Outside) -> None:
         view = cast("ThinView", miss.view)

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from bucketlog.local.thin import Place
     from bucketlog.protocol.channels import Channels
     from bucketlog.replica.narrow_follower import SectionFollower
+    from bucketlog.replica.narrow_gap import IndexBy
 
 MOST_SECTIONS: Final = 4  # each costs a request at every poll
 _POLL_BYTES: Final = 600  # that a section's header and the guess add to its entries
@@ -39,6 +40,8 @@ _UNTRIED: Final = "no process has followed the log for long enough"
 
 
 class Narrowing:
+    index_by: "IndexBy"  # which its `Log` sets
+
     def __init__(self, client: BucketClient, local: LocalCopy, replica: Replica, interval_s: float | None) -> None:
         self._client, self._env = client, client.env
         self._local, self._replica = local, replica
@@ -217,7 +220,9 @@ class Narrowing:
         from bucketlog.replica.narrow_reader import SectionReader
 
         reader = SectionReader(self._replica.requests, places, len(self._channels().scopes))
-        self._follower = SectionFollower(self._client, self._local, self._replica, reader, self._prefixes)
+        self._follower = SectionFollower(
+            self._client, self._local, self._replica, reader, self._prefixes, self.index_by
+        )
         self._bucket, self._sample, self._refusal = self._client.bucket, None, ""
 
     def _has_follower(self) -> bool:

@@ -24,6 +24,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import prefix_end
 from bucketlog.protocol.sections import MARK_BYTES, Attached, InFrame, Lacking, Listed, ThinRound, listed_in
 from bucketlog.replica.mirror_trust import MirrorTrust
+from bucketlog.replica.narrow_gap import Aside, IndexBy
 from bucketlog.replica.narrow_reader import Heard, SectionReader, Source, fetch_frames
 from bucketlog.replica.replica import Replica
 from bucketlog.tasks import run_each, stop
@@ -43,11 +44,12 @@ class SectionFollower:
         replica: Replica,
         reader: SectionReader,
         prefixes: Callable[[], Sequence[bytes]],
+        index_by: IndexBy,
     ) -> None:
         """`prefixes` gives those that are kept or watched. Attachments that reach none of them are not fetched."""
         self._client, self._local, self._replica = client, local, replica
         self.reader = reader
-        self._prefixes = prefixes
+        self._prefixes, self._index_by = prefixes, index_by
         self.is_lost = False  # `head` no longer has its sections, or it should not follow them
 
     async def poll(self) -> bool:
@@ -97,32 +99,39 @@ class SectionFollower:
             await self._take(heard, heard.rounds or [], trust)
 
     async def _cross_gap(self, held: Position, gap: Heard) -> bool:
-        """It goes on reading the sections meanwhile. On a slow link, each filling would otherwise leave a new gap."""
-        aside: list[Heard] = []
-        holding = asyncio.create_task(self._hold_aside(gap.header.position, aside))
+        aside = Aside(self._client, self.reader, self._index_by, gap.header)
+        holding = asyncio.create_task(aside.keep_reading())
         try:
             try:
                 await self._take(gap, await self._rounds_from_log(held, gap.header))
             except _NeedsHead:
                 self.reader.received_bytes += self._client.env.tuning.layer_log_bytes
-                if not await self._replica.read_head(whole=False):
+                if not await self._move_copy(aside):
                     return False
+            await stop(holding)
             with suppress(_NeedsHead):  # the next poll meets it again
-                for heard in aside:
+                for heard in aside.heard:
                     await self._take(heard, heard.rounds or [])
         finally:
             await stop(holding)
         return True
 
-    async def _hold_aside(self, at: Position, aside: list[Heard]) -> None:
-        tuning = self._client.env.tuning
-        while True:
-            await asyncio.sleep(max(tuning.quickest_poll_s, tuning.section_keep_s / 3))
-            if isinstance(heard := await self.reader.read(at), Heard) and heard.rounds is not None:
-                aside.append(heard)
-                at = heard.header.position
-            elif not isinstance(heard, Unknown):
-                return
+    async def _move_copy(self, aside: Aside) -> bool:
+        """In the ordinary way if that is quick. On a link that is slower than the log, it might never end."""
+        replica = self._replica
+        reading = asyncio.create_task(replica.read_head(whole=False))
+        try:
+            await asyncio.wait([reading], timeout=self._client.env.tuning.section_keep_s / 2)
+            if reading.done() or not await aside.is_layer_worth_a_wait() or reading.done():
+                return await reading
+        finally:
+            await stop(reading)
+        if head := await aside.next_layer(self._local.shown_position()):
+            with suppress(Missing, DamagedObject, Diverged):  # only `head` can fault the checkout
+                is_filled = self._local.shown_position().round >= head.index.snapshots[-1].position.round  # by another
+                if is_filled or await replica.catch_up.leap_to_newest(head):
+                    return True
+        return await replica.read_head(whole=False)
 
     async def _rounds_from_log(self, held: Position, header: HeadHeader) -> list[ThinRound]:
         size = header.position.log_bytes - held.log_bytes

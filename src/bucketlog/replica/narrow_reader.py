@@ -101,6 +101,10 @@ class SectionReader:
     def places(self) -> list[Place]:
         return [(each.scope, each.offset) for each in self._cursors]
 
+    @property
+    def last_header(self) -> SectionHeader | None:
+        return last[0] if (last := self._cursors[0].last) else None
+
     async def read(self, held: Position, source: Source | None = None) -> Heard | Lacking | Unknown:
         """As a rule it takes one request for each section. `held` must have been shown before this call."""
         results: list[tuple[Verified | Gap, Sent] | Lacking | Unknown] = []

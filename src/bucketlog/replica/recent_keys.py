@@ -1,5 +1,6 @@
 """Lets a narrow checkout read a key outside its channel, by the section that has a hash of every changed key."""
 
+import asyncio
 from contextlib import suppress
 from functools import partial
 from typing import Final
@@ -11,7 +12,6 @@ from bucketlog.local.thin_view import Elsewhere, ThinView
 from bucketlog.protocol.channels import Channels
 from bucketlog.protocol.encoding import ENVELOPE_BYTES, PAYLOAD_AT
 from bucketlog.protocol.frames import Frame, decode_frame
-from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.sections import (
     RECENT_KEYS,
@@ -19,7 +19,7 @@ from bucketlog.protocol.sections import (
     Hashed,
     Lacking,
     Moved,
-    Row,
+    SectionHeader,
     Short,
     ThinRound,
     Verified,
@@ -27,6 +27,7 @@ from bucketlog.protocol.sections import (
 )
 from bucketlog.protocol.segments import SegmentRef
 from bucketlog.replica.fetcher import Fetcher, ReadHead
+from bucketlog.replica.narrow import Narrowing
 from bucketlog.replica.narrow_reader import fetch_directory, fetch_frames
 from bucketlog.replica.reader import OUT_OF_RANGE
 from bucketlog.replica.replica import Replica
@@ -34,82 +35,99 @@ from bucketlog.stored_log.rounds import read_segment
 
 _MOST_TRIES: Final = 5
 _SPARE_SHARE, _SPARE_S = 1.25, 2.0  # of a request, beyond what the section's rate suggests
+_LEAST_S: Final = 0.1  # over which a rate is taken
 _PAUSE_S: Final = 0.5
 
 
 class RecentKeys:
     """It keeps what it has read, so that a process fetches each hash once. The caller sets the time limit."""
 
-    def __init__(self, client: BucketClient, replica: Replica, fetcher: Fetcher, index_of_head: ReadHead) -> None:
+    def __init__(
+        self, client: BucketClient, replica: Replica, fetcher: Fetcher, index_of_head: ReadHead, narrowing: Narrowing
+    ) -> None:
         self._client, self._replica = client, replica
-        self._fetcher, self._index_of_head = fetcher, index_of_head
-        self._row: Row | None = None
-        self._read: tuple[list[ThinRound], HeadHeader] | None = None  # consecutive, up to that header's round
+        self._fetcher, self._index_of_head, self._narrowing = fetcher, index_of_head, narrowing
+        self._read: tuple[list[ThinRound], SectionHeader] | None = None  # consecutive, up to that header's round
         self._segments: list[SegmentRef] = []
+        self._reading = asyncio.Lock()
 
     async def look_up(self, view: ThinView, key: bytes) -> bool:
         """Give the view what it needs next for that key. False if only the whole log will do."""
-        if view.elsewhere is None:
-            count, under = len(Channels.of(view).scopes), view.under
-            if (rounds := await self._rounds(under.position, view.position, count)) is None:
-                under = await self._fetcher.view_to_widen(view)
-                if under is view.under or (rounds := await self._rounds(under.position, view.position, count)) is None:
-                    return False
-            view.elsewhere = Elsewhere(under, rounds, view.position)
-        if isinstance(wanted := view.elsewhere.find(key), ThinRound):
+        async with self._reading:  # or a second look-up would fetch the same hashes, and drop the first one's frames
+            if (elsewhere := view.elsewhere or await self._elsewhere(view)) is None:
+                return False
+            view.elsewhere = elsewhere
+        if isinstance(wanted := elsewhere.find(key), ThinRound):
             if (frame := await self._frame(wanted)) is None:
                 return False
-            view.elsewhere.frames[frame.round] = frame
+            elsewhere.frames[frame.round] = frame
         return wanted is not Lacking.HEAD
+
+    async def _elsewhere(self, view: ThinView) -> Elsewhere | None:
+        count, under = len(Channels.of(view).scopes), view.under
+        if (rounds := await self._rounds(under.position, view.position, count)) is None:
+            under = await self._fetcher.view_to_widen(view)
+            if under is view.under or (rounds := await self._rounds(under.position, view.position, count)) is None:
+                return None
+        return Elsewhere(under, rounds, view.position)
 
     async def _rounds(self, after: Position, through: Position, scope_count: int) -> list[ThinRound] | None:
         """They reach from the one to the other, and `Elsewhere` checks that they are of their log."""
         (rounds, header), self._read = self._read or ([], None), None
-        is_of_use = header and header.position.lineage == after.lineage
-        if not (is_of_use and header and header.position.round - len(rounds) <= after.round <= header.position.round):
+        at = header and header.head.position
+        if not (at and at.lineage == after.lineage and at.round - len(rounds) <= after.round <= at.round):
             rounds, header = [], None
-        if header is None or header.position.round < through.round:
-            if (reading := await self._since(header.position if header else after, through, scope_count)) is None:
+        if header is None or header.head.position.round < through.round:
+            if (reading := await self._since(after, header, through, scope_count)) is None:
                 return None
-            rounds, header = rounds + reading.rounds, reading.header.head
+            rounds, header = rounds + reading.rounds, reading.header
         rounds = [each for each in rounds if each.round > after.round]
         self._read = rounds, header
         return rounds
 
-    async def _since(self, held: Position, through: Position, scope_count: int) -> Verified | None:
-        requests, retry, tries, length = self._replica.requests, Retry(self._client.env), 0, 0
+    async def _since(
+        self, after: Position, last: SectionHeader | None, through: Position, scope_count: int
+    ) -> Verified | None:
+        """From `last`, if it has read them before. As a rule, that takes one request."""
+        requests, retry, tries = self._replica.requests, Retry(self._client.env), 0
+        held, held_bytes = (last.head.position, last.channel_bytes) if last else (after, None)
+        offset, length = self._hinted(last)
         while tries < _MOST_TRIES:
-            if (row := self._row) is None:
+            if not offset:
                 if isinstance(rows := await fetch_directory(requests, scope_count), Unknown):
                     await self._pause_after(rows, retry)
-                elif (row := rows.get(RECENT_KEYS)) is None:
+                    continue
+                if (row := rows.get(RECENT_KEYS)) is None:
                     return None
-                self._row = row
-                continue
-            if (seconds := through.time - held.time) > 2 * self._client.env.tuning.layer_every_s:  # it may not reach
-                seconds = -_SPARE_S
-            guess = SECTION_HEADER_ROOM + int(_SPARE_SHARE * row.bytes_per_s * (seconds + _SPARE_S))
-            _, reply = await requests.get(None, row.offset, max(guess, length))
+                offset, length = row.offset, int(_SPARE_SHARE * row.bytes_per_s * (through.time - held.time + _SPARE_S))
+            may_reach = through.time - held.time <= 2 * self._client.env.tuning.layer_every_s
+            _, reply = await requests.get(None, offset, SECTION_HEADER_ROOM + length * (may_reach or tries > 0))
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
                 await self._pause_after(reply, retry)
                 continue
             tries += 1
-            match reading := read_section(reply.body if isinstance(reply, Fetched) else b"", RECENT_KEYS, held):
+            body = reply.body if isinstance(reply, Fetched) else b""
+            match reading := read_section(body, RECENT_KEYS, held, held_bytes):
                 case Verified():
                     return reading
-                case Short(whole, header):
-                    lacking = header.head.position.round - held.round if header else 0
-                    if header and lacking > header.rounds:
-                        return None
-                    share = _SPARE_SHARE * lacking / header.rounds if header and not length else 1
-                    length = int(whole * min(1, share) + SECTION_HEADER_ROOM + row.bytes_per_s * _SPARE_S)
+                case Short() if may_reach or tries > 1:
+                    length = int(_SPARE_SHARE * reading.length)
+                case Short():
+                    pass
                 case Moved():
-                    self._row = Row(row.id, reading.offset, row.bytes_per_s)
+                    offset = reading.offset
                 case Lacking.SECTION:
-                    self._row = None
+                    offset = 0
                 case _:
                     return None
         return None
+
+    def _hinted(self, last: SectionHeader | None) -> tuple[int, int]:
+        """Their offset and what it lacks of them, by the last poll. Zeros if only the directory can tell."""
+        if not (last and (follower := self._narrowing.follower()) and (polled := follower.reader.last_header)):
+            return 0, 0
+        size, seconds = polled.keys_bytes - last.channel_bytes, polled.head.position.time - last.head.position.time
+        return polled.keys_at, max(0, int(size * (1 + _SPARE_S / max(seconds, _LEAST_S))))
 
     async def _frame(self, wanted: ThinRound) -> Frame | None:
         header, retry, body = self._replica.newest_header, Retry(self._client.env), wanted.body
