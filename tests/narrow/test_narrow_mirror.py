@@ -38,6 +38,13 @@ async def test_it_takes_up_a_new_mirror_and_reads_only_its_sections_there(teams)
         assert is_on(node) and copy_round(node) == round
 
 
+@virtual
+async def test_a_laptop_that_already_polls_the_mirror_becomes_narrow():
+    async with busy_store() as store:
+        await with_mirror(store)
+        await store.laptop()
+
+
 @pytest.mark.parametrize("trouble", ["frozen", "unlabelled"])
 @virtual
 async def test_a_mirror_that_does_not_vouch_dates_nothing(trouble):

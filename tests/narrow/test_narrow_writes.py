@@ -44,6 +44,28 @@ async def test_a_steady_writer_becomes_narrow():
 
 
 @virtual
+async def test_two_steady_writers_of_one_checkout_do_not_keep_each_other_wide():
+    async with busy_store() as store:
+        store.world.machine("laptop").with_cache()
+        node = await store.laptop()
+        nodes = node, await store.second_process(node)
+
+        async def keep_adding(db):
+            while True:
+                await db.add(f"{OWN}n", 1)
+                await asyncio.sleep(0.1)
+
+        for each in nodes:
+            each.spawn(keep_adding(each.db))
+        await node.run(node.db.jobs.list())
+        await asyncio.sleep(12)
+        round = copy_round(node)
+        await asyncio.sleep(5)
+        assert copy_round(node) == round
+        await store.require_right(node)
+
+
+@virtual
 async def test_a_short_command_writes_without_widening_its_checkout():
     async with busy_store() as store:
         node = await store.laptop(max_staleness=None)

@@ -6,7 +6,11 @@ import pytest
 from narrow.narrow_stores import OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
 
 from bucketlog.api.database import checkout_of
+from bucketlog.maintenance.census import MARKERS, Census, counted
 from bucketlog.maintenance.channels import suggested_channel
+from bucketlog.protocol import names
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import VirtualBucket, virtual
 
 
@@ -167,6 +171,42 @@ async def test_an_idle_laptop_polls_often_enough_to_meet_no_gap():
         await asyncio.sleep(30)
         assert not checkout_of(node.db).health.is_awake
         assert link.carried_bytes < (checkout_of(node.db).shown_position.log_bytes - before.log_bytes) / 6
+
+
+@virtual
+async def test_the_census_counts_an_idle_laptops_polls():
+    async with busy_store(idle_after_s=5, census_period_s=20) as store:
+        node = await store.laptop()
+        node.spawn(Census(checkout_of(node.db)).run())
+        await asyncio.sleep(15)
+        keys = [key for key in store.bucket.objects if key.startswith(MARKERS)]
+        idle = [key for key in keys if key.split("-")[2].startswith("0000")]
+        assert not checkout_of(node.db).health.is_awake and idle
+        tuning = checkout_of(node.db).env.tuning
+        assert 0.1 < counted(Polling(budget=0.01), idle, store.bucket.time(), tuning).shares < 0.5
+
+
+@virtual
+async def test_status_does_not_keep_it_wide():
+    async with busy_store() as store:
+        node = await store.laptop()
+        assert await why_wide(node) is None
+        await asyncio.sleep(1)
+        assert is_on(node) and await why_wide(node) is None
+
+
+@virtual
+async def test_a_far_follower_does_not_download_the_sections_when_they_begin():
+    async with busy_store("", sections_after_s=3, section_least_bytes=8000) as store:
+        store.bucket.distances_s["laptop"] = 0.2
+        node = await store.laptop(keep=["other/"], is_narrow=False)
+        link, before = store.link(node), checkout_of(node.db).position.log_bytes
+        await store.apply(TEAMS)
+        await asyncio.sleep(9)
+        await node.run(node.db.sync())
+        sections_bytes = HeadBytes(store.bucket.read(names.HEAD)).header.sections_end
+        log_bytes = checkout_of(node.db).position.log_bytes - before
+        assert sections_bytes > 250_000 and link.carried_bytes - log_bytes < sections_bytes / 2
 
 
 @virtual

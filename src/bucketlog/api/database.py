@@ -287,6 +287,12 @@ class AsyncDatabase(AsyncAdministration):
 
     async def status(self, *, offline: bool = False) -> Status:
         """Catch up, unless `offline`, and describe the checkout. Trouble with the bucket is reported, not raised."""
+        narrowing = self._checkout.narrowing
+        why_wide = narrowing.why_wide()
+        with narrowing.staying_wide(lingers=False):  # or looking would change what it shows
+            return await self._status(offline, why_wide)
+
+    async def _status(self, offline: bool, why_wide: str | None) -> Status:
         from bucketlog.api.problems import with_problems
         from bucketlog.history.second_passes import last_due_at
         from bucketlog.jobs.ages import Ages
@@ -298,7 +304,6 @@ class AsyncDatabase(AsyncAdministration):
         checkout, is_expiry_late = self._checkout, False
         state: SyncState = "offline"
         head = bucket = problem = copy_of = mirror = None
-        why_wide = checkout.narrowing.why_wide()
         if not offline:
             try:
                 head, polling = await checkout.head(), await checkout.read(Polling.of, None)

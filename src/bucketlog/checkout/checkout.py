@@ -430,7 +430,7 @@ class Checkout:
         if view.status.is_diverged or view.position.round < self._replica.known.round:
             return None  # it may hold what no commit does
         if not may_be_thin:
-            self.narrowing.widen()
+            self.narrowing.note_demand()
         if self._local.has_thin:
             if may_be_thin and (shown := self._local.shown_view()):
                 view = shown

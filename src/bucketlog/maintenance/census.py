@@ -1,8 +1,8 @@
 """Counts the machines that are awake, so that together they poll within the store's budget.
 
 Each keeps one marker in the bucket, whose name gives its expiry, its share of the polls and its awake checkouts. It
-leaves a newer one when those change, if only to say that none is awake. Awake machines, drawn at random, add up the
-markers, and commit the sum if it changes the pace.
+leaves a newer one when those change, if only to say that none is awake. An idle narrow checkout still has a share.
+Awake machines, drawn at random, add up the markers, and commit the sum if it changes the pace.
 """
 
 import asyncio
@@ -65,7 +65,9 @@ def counted(old: Polling, keys: Iterable[str], now: float, tuning: Tuning) -> Po
     newest = {it.token: it for key in sorted(keys) if (it := _parse(key)) and not is_stale(key, now, tuning)}
     markers = [marker for marker in newest.values() if marker.checkouts]
     checkouts, shares = sum(marker.checkouts for marker in markers), sum(marker.share for marker in markers)
-    new = replace(old, machines=len(markers), checkouts=checkouts, shares=round(shares, 2), counted_at=now)
+    idle = sum(marker.share for marker in newest.values() if not marker.checkouts)  # as so many machines would poll
+    machines, shares = round(len(markers) + idle, 2), round(shares + idle, 2)
+    new = replace(old, machines=machines, checkouts=checkouts, shares=shares, counted_at=now)
     return new if new.pace_ms(tuning) else Polling(old.budget)
 
 
@@ -120,7 +122,7 @@ class Census:
         """A runner on demand may live for less time than its marker, which would slow the whole fleet's polls."""
         checkout, note = self._checkout, self._note()
         is_counted = (
-            note.checkouts and note.until > self._env.now() and checkout.health.pace_s > self._tuning.quickest_poll_s
+            note.share and note.until > self._env.now() and checkout.health.pace_s > self._tuning.quickest_poll_s
         )
         if is_counted and not checkout.is_whole and not (checkout.bulletin and checkout.bulletin.others_awake()):
             await self._put_marker(note, 0.0, 0, _LEAVING_TIMEOUT_S)
@@ -151,12 +153,13 @@ class Census:
         period_s, check_s = self._tuning.census_period_s, self._check_s
         share, left_s = share_of_polls(checkouts, checkout.client.distance_s, self._tuning), old.until - now
         if sections := checkout.health.sections:  # each takes a poll of its own
-            share = checkouts * sections * share_of_polls(1, checkout.client.distance_s, self._tuning)
+            awake = checkouts * share_of_polls(1, checkout.client.distance_s, self._tuning)
+            share = sections * (awake or checkout.health.pace_s / checkout.narrowing.longest_gap_s)
         if 0 < left_s <= period_s:
             pairs = (share, old.share), (checkouts, old.checkouts)
             if now - old.made_at < check_s or all(math.isclose(*each, rel_tol=_LEAST_OWN_CHANGE) for each in pairs):
                 return False
-        elif not checkouts:
+        elif not share:
             return False
         return await self._put_marker(old, share, checkouts, REQUEST_TIMEOUT_S)
 
@@ -192,5 +195,5 @@ class Census:
         old = Polling.of(view := checkout.local.view())
         with suppress(Conflict):  # another has just counted
             if is_worth_a_commit(old, new := counted(old, keys, now, self._tuning), self._tuning):
-                await checkout.commit(new.replacing(view, f"{new.machines or 'Few'} machines are awake"))
+                await checkout.commit(new.replacing(view, f"{round(new.machines) or 'Few'} machines are awake"))
             await checkout.client.delete([key for key in keys if is_stale(key, now, self._tuning)])

@@ -126,6 +126,7 @@ class Layout(NamedTuple):
         pace_ms: int,
         is_busy: bool,
         tuning: Tuning,
+        only_keys: bool = False,
     ) -> "Layout":
         """After one more round. A log that has been quiet for a while has none: everyone can afford all of it."""
         now = frame.time
@@ -143,6 +144,7 @@ class Layout(NamedTuple):
                 entry_of(id, frame, body), since_snapshots if id == RECENT_KEYS else needed_rounds, most_rounds
             )
             for id, body in zip(_ids(channels), bodies, strict=True)
+            if id == RECENT_KEYS or not only_keys
         ]
         end = _Placer(sections, now, tuning).place() + SECTIONS_CHECKSUM_BYTES
         for section in sections:
@@ -153,7 +155,7 @@ class Layout(NamedTuple):
 
     def is_wasted(self, head: Head, tuning: Tuning) -> bool:
         """Whether they are large, and even the quietest is too much of the log for anyone to begin to follow it."""
-        if self.sections_end < tuning.sections_most_bytes // 8:
+        if self.sections_end < tuning.sections_most_bytes // 8 or len(self.sections) < 2:
             return False
         least_bytes, seconds = min(it.need for it in self.sections[:-1]), head.position.time - self.ticks[0][1]
         return least_bytes > tuning.narrow_share * _log_bytes_per_s(head, tuning) * max(1.0, seconds)

@@ -207,17 +207,14 @@ def _header_in(data: bytes, id: bytes) -> tuple[SectionHeader, int] | Short | No
     """With the offset of its entries."""
     if len(data) < (front_at := _CHECKSUM_BYTES + _FIELDS.size):
         return None
-    found_id, channel_bytes, size, rounds, moved_to, keys_at, keys_bytes, front_bytes = _FIELDS.unpack_from(
-        data, _CHECKSUM_BYTES
-    )
+    found_id, *fields, front_bytes = _FIELDS.unpack_from(data, _CHECKSUM_BYTES)
     if found_id != id or (end := front_at + front_bytes) > SECTION_HEADER_ROOM:
         return None
     if len(data) < end:
         return Short(SECTION_HEADER_ROOM)
     if xxh3_64_digest(data[_CHECKSUM_BYTES:end], FORMAT_VERSION) != data[:_CHECKSUM_BYTES]:
         return None
-    front = unpack(data[front_at:end], HeadHeader)
-    return SectionHeader(id, channel_bytes, size, rounds, moved_to, keys_at, keys_bytes, front), end
+    return SectionHeader._make([id, *fields, unpack(data[front_at:end], HeadHeader)]), end
 
 
 def stored_section(data: bytes, id: bytes) -> tuple[SectionHeader, bytes]:

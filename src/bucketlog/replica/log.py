@@ -47,7 +47,12 @@ class Log:
         self.confirmer = Confirmer(client, self.replica, local.folder, self.whole_head)
         self.replica.before_showing = lambda found, etag, held: self.confirmer.before_showing(found, etag, held)
         self.mirror = MirrorChoice(
-            client, local, self.replica, self.poller.poll, self.confirmer.confirm_last, self.poller.narrowing.follower
+            client,
+            local,
+            self.replica,
+            self._poll_in_passing,
+            self.confirmer.confirm_last,
+            self.poller.narrowing.follower,
         )
         self.fetcher = Fetcher(client, local, self.replica, self.whole_head, self.index_of_head)
         self.poller.mirror, self.poller.narrowing.index_by = self.mirror.current, self._index_by
@@ -63,6 +68,11 @@ class Log:
             return max(replica.known.confirmed_by, replica.narrowly_known.confirmed_by * may_be_thin) > sent_before
 
         await self._poll_until(is_done, whole=False, may_be_thin=may_be_thin)
+
+    async def _poll_in_passing(self, *, whole: bool = False) -> bool:
+        """A turn at checking the mirror is no reason to stay wide."""
+        with self.poller.narrowing.staying_wide(lingers=False):
+            return await self.poller.poll(whole=whole)
 
     @cached_property
     def _recent_keys(self) -> "RecentKeys":

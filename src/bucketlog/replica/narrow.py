@@ -49,7 +49,7 @@ class Narrowing:
         self._follower: SectionFollower | None = None
         self._bucket: Bucket | None = None  # at which it was made
         self._needed_until = -math.inf
-        self._holders = 0
+        self._holders = self._passers = 0  # blocks that stay wide, and those of them that do not linger
         self._watched: list[Collection[bytes]] = []
         self._lock: Descriptor | None = None
         self._sample: tuple[int, float, int] | None = None  # the log's bytes, the time, and those that it had received
@@ -66,16 +66,16 @@ class Narrowing:
 
     @contextmanager
     def staying_wide(self, *, lingers: bool = True) -> Iterator[None]:
-        self._holders, self.is_on = self._holders + 1, False
+        self._holders, self._passers, self.is_on = self._holders + 1, self._passers + (not lingers), False
         try:
             yield
         finally:
-            self._holders -= 1
+            self._holders, self._passers = self._holders - 1, self._passers - (not lingers)
             if lingers:
                 self.widen()
 
     def note_demand(self) -> None:
-        """For an ordinary poll. Within `staying_wide`, that says how long it lasts."""
+        """For an ordinary poll or read. Within `staying_wide`, that says how long it lasts."""
         if not self._holders:
             self.widen()
 
@@ -121,9 +121,10 @@ class Narrowing:
             self.is_on = False
             return False
         is_needed, is_whole = self._is_needed, self._local.keep_prefixes is None
+        will_stay = self._holders > self._passers or self._env.now() < self._needed_until
         try:
-            self._hold_lock(is_needed and is_lasting and not is_whole)
-            if is_lasting and (is_needed or is_whole or self._refusal):
+            self._hold_lock(will_stay and is_lasting and not is_whole)
+            if is_lasting and (will_stay or is_whole or self._refusal):
                 self._tell_neighbours()
             self.is_on = not (is_needed or is_whole) and self._has_follower() and not self._others_reason()
         except (Error, OSError):  # the ordinary poll will meet it too

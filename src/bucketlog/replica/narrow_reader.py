@@ -33,6 +33,7 @@ from bucketlog.tasks import run_all
 _MOST_TRIES: Final = 5  # a section may move, and then outgrow a guess or two
 _REMEMBERED_POLLS, _SPIKES = 32, 3  # the guess would have done for all but so many of them,
 _SLACK_BYTES: Final = 400  # with this to spare
+_MOST_MEDIANS: Final = 3
 _AGAIN_FACTOR: Final = 1.5
 
 
@@ -63,8 +64,10 @@ class _Cursor(Struct):
     @property
     def guess(self) -> int:
         """A peak counts only while it lasts. A mean and a deviation would remember it for a minute."""
-        usual = sorted(needs := self.needs or [SECTION_HEADER_ROOM])[-1 - _SPIKES * len(needs) // _REMEMBERED_POLLS]
-        return max(usual, needs[-1], int(_AGAIN_FACTOR * self.least_bytes)) + _SLACK_BYTES
+        ranked = sorted(needs := self.needs or [SECTION_HEADER_ROOM])
+        usual = min(ranked[-1 - _SPIKES * len(needs) // _REMEMBERED_POLLS], _MOST_MEDIANS * ranked[len(needs) // 2])
+        surging = needs[-1] if needs[-1] > usual else 0
+        return max(usual, int(_AGAIN_FACTOR * max(surging, self.least_bytes))) + _SLACK_BYTES
 
 
 async def fetch_directory(requests: Source, scope_count: int) -> dict[bytes, Row] | Unknown:

@@ -392,12 +392,17 @@ class Poller:
         before = self._replica.newest_header
         try:
             await mirror.poll()
+            self._consider_narrowing()
         finally:
             self._took_s = self._took_s[1], (now := self._env.now()) - sent_at
             is_sooner = self.schedule.ended(True, False, now)  # a failure says nothing of the store's bucket
             self._landed.notify()
             if is_sooner or before is not self._replica.newest_header or self._due_at == math.inf or not mirror.serves:
                 self._plan_again()
+
+    def _consider_narrowing(self) -> None:
+        if self.schedule.is_following and self.narrowing.is_worth_considering():
+            self._children.ensure(self.narrowing.consider)
 
     async def _poll(self, asked: asyncio.Future[bool] | None, whole: bool, is_narrow: bool, sent_at: float) -> None:
         succeeded, before = True, (self._replica.newest_header, self._replica.bulletin, self._error)
@@ -410,8 +415,8 @@ class Poller:
                 asked.set_result(succeeded)
             if succeeded and (mirror := self._wanted_mirror()):
                 mirror.try_again(self._plan_again)
-            if succeeded and not is_narrow and self.schedule.is_following and self.narrowing.is_worth_considering():
-                self._children.ensure(self.narrowing.consider)
+            if succeeded and not is_narrow:
+                self._consider_narrowing()
         except Exception as error:
             if asked:
                 asked.set_exception(error)

@@ -106,9 +106,12 @@ class HeadRequests:
 
         Beside the bucket their bytes cost less than two more requests would.
         """
+        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if held and held.sections_end and self._is_far else None
+
+    @property
+    def _is_far(self) -> bool:
         distance_s = max(self._client.distance_s, self._client.latency_s / 2)  # the first is slow to see a new link
-        is_bounded = held and held.sections_end and distance_s > self._client.env.tuning.near_s
-        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if is_bounded else None
+        return distance_s > self._client.env.tuning.near_s
 
     async def tail(
         self, read: HeadRead, held: CopyStatus | None, etag: str | None, known: Known
@@ -152,6 +155,9 @@ class HeadRequests:
 
     async def whole(self, etag: str | None, start: int) -> tuple[Sent, Reply, int]:
         """All of `head`, less its sections if they are thought to end at `start`. It gives where the bytes begin."""
+        if start and self._is_far and isinstance(front := (await self.get(None, 0, HEADER_ROOM))[1], Fetched):
+            with suppress(Error):  # they may have grown by megabytes
+                start = HeadBytes(front.body).header.sections_end
         for _ in range(2 if start else 0):
             sent, reply = await self.get(etag, start)
             if isinstance(reply, Fetched):

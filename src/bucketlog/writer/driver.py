@@ -186,8 +186,7 @@ class Writer:
             with suppress(Error):  # the ordinary way meets it too
                 if await self._drive_narrowly():
                     return
-            narrowing.widen()
-        # A write that merely found it wide must not keep it so, or a steady writer would never become narrow.
+        # It is wide only while it writes. Or a steady writer would stay so, and its polls would widen its neighbours.
         with self._poller.watching(Interest.VERDICTS, may_be_thin=True), narrowing.staying_wide(lingers=False):
             if self._replica.known.combining.hears_mirror:  # nobody is woken to hear that it still answers
                 await self._replica.take_news(may_wait=False)
@@ -217,12 +216,12 @@ class Writer:
         replica, poller = self._replica, self._poller
         with poller.watching(Interest.VERDICTS, may_be_thin=True):
             while poller.decide_narrow() and not (self.has_role or self._listener):
+                if header := replica.known.header:  # whole rounds may have come, as a neighbour's news
+                    await self._pending.read_decisions(header.position)
                 self._work.clear()
                 known, writes = replica.narrowly_known, self._pending.waiting()
                 facts = self._facts(None)._replace(known=known, time=self._client.clock.fine_time())
-                if facts.is_outdated or not suit_a_narrow_checkout(
-                    writes, known.round, replica.known.round, self._env.tuning
-                ):
+                if facts.is_outdated or not suit_a_narrow_checkout(writes, known.round, self._env.tuning):
                     break
                 if known.round < replica.known.round:
                     facts = facts._replace(known=replica.known)

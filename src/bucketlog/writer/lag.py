@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 from bucketlog.protocol.head import HeadHeader
+from bucketlog.protocol.polling import is_tight
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
@@ -16,6 +17,7 @@ from bucketlog.writer.vocabulary import Action, Ask, Facts, Peek, WaitingWrite
 
 _PEEK_GAP_S: Final = 1.0
 _ASK_GAP_S: Final = 0.2
+_SCARCE_FACTOR: Final = 2.5  # where the fleet's polls take most of the bucket's reads
 _LASTING_S: Final = 5.0  # one quick poll does not show that the link has room
 _POLL_REQUESTS: Final = 3  # if the origin has moved
 _LONGEST_LINK_S: Final = 0.25  # any more of a distance is the bucket's slowness
@@ -23,6 +25,11 @@ _LONGEST_LINK_S: Final = 0.25  # any more of a distance is the bucket's slowness
 
 def is_fresh_for_post(asked_s_ago: float, trip_s: float) -> bool:
     return asked_s_ago < timing.FRESH_FOR_POST_S + trip_s
+
+
+def _ask_gap_s(facts: Facts, waited_s: float) -> float:
+    is_scarce = facts.known.header is not None and is_tight(facts.known.header.pace_ms)
+    return max(_ASK_GAP_S, waited_s / 5) * (_SCARCE_FACTOR if is_scarce else 1)
 
 
 class _Question(NamedTuple):
@@ -61,7 +68,7 @@ class Lag:
 
     def note_post(self, writes: Sequence[WaitingWrite], facts: Facts, now: float) -> None:
         self._keep(set(facts.writes).difference(writes))
-        first_ask_s = timing.first_look_s(facts.known.combining) + 1.5 * timing.SPARE_S + _ASK_GAP_S
+        first_ask_s = timing.first_look_s(facts.known.combining) + 1.5 * timing.SPARE_S + _ask_gap_s(facts, 0)
         self._questions.append(_Question(writes, now, now + first_ask_s))
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
@@ -90,7 +97,7 @@ class Lag:
             self._keep(set(facts.writes))
         for number, (writes, sent_at, ask_at) in enumerate(self._questions):
             if ask_at <= now + 1e-6:
-                self._questions[number] = _Question(writes, sent_at, now + max(_ASK_GAP_S, (now - sent_at) / 5))
+                self._questions[number] = _Question(writes, sent_at, now + _ask_gap_s(facts, now - sent_at))
                 actions.append(Ask(writes[0]))
         return actions
 

@@ -14,9 +14,9 @@ from bucketlog.writer.pending import Write
 _REMEMBERED_SHARE: Final = 0.5  # of a window. A combiner judges only posts that were made at a round which it holds
 
 
-def suit_a_narrow_checkout(writes: Sequence[Write], log_round: int, copy_round: int, tuning: Tuning) -> bool:
-    """False once whole rounds could decide one of them, or only they can."""
-    oldest = max(copy_round, log_round - _REMEMBERED_SHARE * tuning.window_rounds)
+def suit_a_narrow_checkout(writes: Sequence[Write], log_round: int, tuning: Tuning) -> bool:
+    """False once only whole rounds can decide one of them."""
+    oldest = log_round - _REMEMBERED_SHARE * tuning.window_rounds
     return all(_is_plain(write) and (write.seen is None or write.seen.round >= oldest) for write in writes)
 
 

@@ -15,6 +15,7 @@ from bucketlog.tuning import Tuning
 _NONE = Layout()
 _WASTED_KEEPS = 2  # so that one burst under a shared prefix does not widen the whole fleet
 _REST_S = 600.0
+_NOTICE_SHARE = 2 / 3
 
 
 class SectionKeeper:
@@ -39,7 +40,8 @@ class SectionKeeper:
             return _NONE
         channels = Channels.of(state)
         before = self._layouts.get(head.position.chain) or self._inherited(head, channels)
-        after = before.then(frame, changes, channels, index, head.pace_ms, is_busy(head, self._tuning), self._tuning)
+        terms = head.pace_ms, is_busy(head, self._tuning), self._tuning, self._is_giving_notice(head, before, frame)
+        after = before.then(frame, changes, channels, index, *terms)
         self._wasted_since = min(self._wasted_since, frame.time) if after.is_wasted(head, self._tuning) else math.inf
         if frame.time > self._wasted_since + _WASTED_KEEPS * self._tuning.section_keep_s:
             after, self._wasted_since, self._rests_until = _NONE, math.inf, frame.time + _REST_S
@@ -54,6 +56,13 @@ class SectionKeeper:
         is_unbroken = frame.time - head.position.time < self._tuning.section_keep_s and is_busy(head, self._tuning)
         self._busy_since = min(self._busy_since, frame.time) if is_unbroken else math.inf
         return frame.time >= self._busy_since + self._tuning.sections_after_s
+
+    def _is_giving_notice(self, head: Head, before: Layout, frame: Frame) -> bool:
+        """The recent keys come first. Far followers then bound their polls, and so never download the rest."""
+        if head.sections_end and len(before.sections) != 1:
+            return False
+        since_s = frame.time - before.ticks[0][1] if before.ticks else 0.0
+        return 0 <= since_s < min(self._tuning.sections_after_s, self._tuning.section_keep_s) * _NOTICE_SHARE
 
     def _inherited(self, head: Head, channels: Channels) -> Layout:
         """No digest shows that a builder filtered correctly, so each checks what it has not seen before."""

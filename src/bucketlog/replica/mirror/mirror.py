@@ -141,7 +141,7 @@ class Mirror:
     async def _read(self, timeout_s: float, longest_s: float) -> bool:
         """False if the mirror did not answer. Unlike `timeout_s`, `longest_s` also ends a reply that is arriving."""
         if follower := self._follower():
-            return await self._read_sections(follower, timeout_s, longest_s)
+            return await self._read_sections(follower, timeout_s)
         if (held := self._replica.copy_to_extend()) is None:
             return False
         read = HeadRead(self._replica.store_id, held.position, None, is_damaged=False)
@@ -172,11 +172,11 @@ class Mirror:
             offset = read.next_offset()
         return True
 
-    async def _read_sections(self, follower: "SectionFollower", timeout_s: float, longest_s: float) -> bool:
+    async def _read_sections(self, follower: "SectionFollower", timeout_s: float) -> bool:
         """By the same rules, with the label of the slowest section. A narrow process neither checks nor mends."""
         asked, self._sections.timeout_s = self._asking(), timeout_s
         try:
-            async with asyncio.timeout(longest_s):
+            async with asyncio.timeout(TRUST_S):  # in a peak it takes several requests, as `head` would
                 heard = await follower.read_mirror(self._sections)
         except TimeoutError:
             return False
