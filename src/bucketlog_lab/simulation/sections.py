@@ -69,11 +69,11 @@ def check_sections(stage: Stage, place: VirtualBucket, before: Position, head: H
         elif id == RECENT_KEYS:
             if missed := [key for key, _, _ in changed if not rounds_to_fetch(key, reading.rounds, before, at)]:
                 stage.fail("section wrong", f"the recent keys of round {at.round} lack {missed}")
-        elif isinstance(body := reading.rounds[-1].body, InFrame):
+        elif isinstance(body := reading.rounds[0].body, InFrame):
             stage.reached["section: left in the frame"] += 1
             if data[body.start - (head.origins or (0,))[0] :][: body.size] != frame.data:
                 stage.fail("section wrong", f"an entry of round {at.round} points beside its frame")
-        elif (told := _told(reading.rounds[-1], id, payloads)) != (due := _held_by(id, changed)):
+        elif (told := _told(reading.rounds[0], id, payloads)) != (due := _held_by(id, changed)):
             stage.fail("section wrong", f"round {at.round} should give {due}, and gives {told}")
         elif isinstance(body, Listed):
             stage.reached[f"section: {'attachment' if body.attached else 'changes'}"] += 1

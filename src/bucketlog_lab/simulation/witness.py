@@ -300,7 +300,9 @@ class Witness:
 def _is_recovery(body: bytes) -> bool:
     """Only that may reopen the place that has just been closed."""
     head = HeadBytes(body).whole()
-    return (head.index.lineages[-1].cause, head.index.lineages[-1].commit) == ("recover", head.position.commit)
+    lineage = head.index.lineages[-1]
+    is_first_round = bool(head.frames) and head.frames[-1].is_reset  # a later round with no commit has its number too
+    return is_first_round and (lineage.cause, lineage.commit) == ("recover", head.position.commit)
 
 
 def _folder(key: str) -> str:
