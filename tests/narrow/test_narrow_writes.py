@@ -47,6 +47,7 @@ async def test_a_steady_writer_becomes_narrow():
 async def test_two_steady_writers_of_one_checkout_do_not_keep_each_other_wide():
     async with busy_store() as store:
         store.world.machine("laptop").with_cache()
+        store.bucket.distances_s["laptop"] = 0.2  # or it may be made the deputy, which follows the whole log
         node = await store.laptop()
         nodes = node, await store.second_process(node)
 
@@ -58,7 +59,7 @@ async def test_two_steady_writers_of_one_checkout_do_not_keep_each_other_wide():
         for each in nodes:
             each.spawn(keep_adding(each.db))
         await node.run(node.db.jobs.list())
-        await asyncio.sleep(12)
+        await asyncio.sleep(22)
         round = copy_round(node)
         await asyncio.sleep(5)
         assert copy_round(node) == round

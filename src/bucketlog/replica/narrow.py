@@ -100,6 +100,11 @@ class Narrowing:
         return self._follower if self.is_on else None
 
     @property
+    def has_chosen(self) -> bool:
+        """Whether it has sections to poll, once nothing needs the whole log."""
+        return self._follower is not None
+
+    @property
     def section_count(self) -> int:
         return len(follower.reader.scopes) if (follower := self.follower()) else 0
 

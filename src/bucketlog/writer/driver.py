@@ -68,6 +68,7 @@ _REMEMBERED_POSTS = 16
 _SETTLING_S = 1.0
 _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S, _NARROW_BEAT_S = 0.1, 1.0
+_WIDE_S = 2.0
 _PROVEN_RIGHTS_S = 30.0
 # Each step looks at every waiting write. Without a rest, each new one of a busy process would cost a step.
 _FEW_WRITES, _REST_A_WRITE_S = 32, 30e-6
@@ -181,20 +182,25 @@ class Writer:
         self._driving = self._children.ensure(self._drive)
 
     async def _drive(self) -> None:
-        narrowing = self._poller.narrowing
-        if self._local.has_thin and self._poller.decide_narrow():
-            with suppress(Error):  # the ordinary way meets it too
-                if await self._drive_narrowly():
-                    return
-        # It is wide only while it writes. Or a steady writer would stay so, and its polls would widen its neighbours.
+        while True:
+            if (self._local.has_thin or self._poller.narrowing.has_chosen) and self._poller.decide_narrow():
+                with suppress(Error):  # the ordinary way meets it too
+                    if await self._drive_narrowly():
+                        return
+            if await self._drive_widely():
+                return
+
+    async def _drive_widely(self) -> bool:
+        """Like `_drive_narrowly`. It lets go now and then, or a steady writer would never become narrow."""
+        narrowing, let_go_at = self._poller.narrowing, self._env.now() + _WIDE_S
         with self._poller.watching(Interest.VERDICTS, may_be_thin=True), narrowing.staying_wide(lingers=False):
             if self._replica.known.combining.hears_mirror:  # nobody is woken to hear that it still answers
                 await self._replica.take_news(may_wait=False)
-            while True:
+            while not (narrowing.has_chosen and self._env.now() > let_go_at and self._is_only_posting):
                 is_repairing = self._replica.is_damaged
                 try:
                     if not await self._step():
-                        return
+                        return True
                 except Unconfirmed:
                     self.machine.swap_ended(RequestResult.FAILED, self._env.now())
                 except Error as error:
@@ -210,6 +216,11 @@ class Writer:
                     self.machine.abdicate()
                     self._stop_listening()
                     raise
+        return False
+
+    @property
+    def _is_only_posting(self) -> bool:
+        return self.machine.state is State.POSTING and not self._listener
 
     async def _drive_narrowly(self) -> bool:
         """True once there is nothing left to do, and False as soon as it needs the whole log."""
