@@ -136,9 +136,9 @@ class VirtualFleet:
         await first.run(first.db.snapshot(full=True))
         if self._has_channel:
             await first.run(practice.set_expiry(first.db, self.world.folder, {}, has_channel=True))
-        count = replace(absent.full_count(None), counted_at=self.bucket.time())
+        count = replace(absent.full_count(None, self._has_channel), counted_at=self.bucket.time())
         await first.run(checkout_of(first.db).update(lambda view: count.replacing(view, "count the fleet")))
-        for key in absent.markers(self._share, self.bucket.time()):
+        for key in absent.markers(self._share, self.bucket.time(), self._has_channel):
             self.bucket.write(key, b"")
         for node in stand_ins:
             node.spawn(self._follow(node, []))

@@ -17,6 +17,7 @@ from bucketlog.protocol.polling import Polling, share_of_polls
 from bucketlog.protocol.proposals import Request
 from bucketlog.tuning import Tuning
 from bucketlog_lab.bench.harness import BenchHarness
+from bucketlog_lab.bench.large_fleet import teams
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, Plan
 from bucketlog_lab.bench.layout import LINKS
 from bucketlog_lab.fleet import Link
@@ -25,28 +26,33 @@ MARKERS_LAST_S: Final = 2 * Tuning().census_period_s - 10  # one that is dated l
 _UPLOADS_AT_ONCE: Final = 16
 
 
-def _share_of_polls(site: str, checkouts: int) -> float:
-    return share_of_polls(checkouts, LINKS[site].round_trip_s if site in LINKS else 0.0, Tuning())
+def _share_of_polls(site: str, checkouts: int, has_channel: bool) -> float:
+    """A narrow laptop polls a section for each of its teams."""
+    share = share_of_polls(checkouts, LINKS[site].round_trip_s if site in LINKS else 0.0, Tuning())
+    return share * (teams.MEAN_TEAMS if has_channel and site in LINKS else 1)
 
 
-def markers(share: float, now: float) -> list[str]:
+def markers(share: float, now: float, has_channel: bool = False) -> list[str]:
     """So the census counts the whole fleet, and the product sets the pace that it would at full size."""
     rng, expires, keys = random.Random(0), int(now + MARKERS_LAST_S), []
     for site in FULL_SIZE.sizes:
         machines = FULL_SIZE.machines(site)
         for machine in machines[round(share * len(machines)) :]:
-            polls = round(100 * _share_of_polls(site, len(machine)))
+            polls = round(100 * _share_of_polls(site, len(machine), has_channel))
             keys.append(f"{MARKERS}{expires:012d}-{polls}-{len(machine):04x}{rng.randbytes(6).hex()}")
     return keys
 
 
-def leave_markers(harness: BenchHarness, plan: Plan) -> None:
+def leave_markers(harness: BenchHarness, plan: Plan, has_channel: bool) -> None:
+    keys = markers(plan.share, time.time(), has_channel)
     with ThreadPoolExecutor(_UPLOADS_AT_ONCE) as pool:
-        list(pool.map(lambda key: harness.store.write(f"{harness.url}/{key}", b""), markers(plan.share, time.time())))
+        list(pool.map(lambda key: harness.store.write(f"{harness.url}/{key}", b""), keys))
 
 
-def full_count(budget: float | None) -> Polling:
-    shares = sum(_share_of_polls(site, len(each)) for site in FULL_SIZE.sizes for each in FULL_SIZE.machines(site))
+def full_count(budget: float | None, has_channel: bool = False) -> Polling:
+    shares = sum(
+        _share_of_polls(site, len(each), has_channel) for site in FULL_SIZE.sizes for each in FULL_SIZE.machines(site)
+    )
     return Polling(budget, FULL_SIZE.machine_count, sum(FULL_SIZE.sizes.values()), time.time(), shares)
 
 

@@ -12,6 +12,7 @@ OUTSIDE_SHARE: Final = 0.05  # of a laptop's commits and reads, which go to any 
 
 _SIZES: Final = [1 / (team + 3) for team in TEAMS]  # the largest has 22 times the people of the smallest
 _TEAMS_A_LAPTOP: Final = {1: 0.9, 2: 0.05, 3: 0.05}
+MEAN_TEAMS: Final = sum(count * share for count, share in _TEAMS_A_LAPTOP.items())
 # Of the small commits, by a laptop at the mean. That two of a laptop's teams may be the same is left out.
 KEPT_SHARE: Final = SHARED_SHARE + (1 - SHARED_SHARE) * sum(
     count * share * (size / sum(_SIZES)) ** 2 for count, share in _TEAMS_A_LAPTOP.items() for size in _SIZES

@@ -46,8 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     full.add_argument("--life-s", type=count, nargs=2, metavar=pair, default=[300, 1200], help="of a throw-away runner")
     full.add_argument("--poll-budget", type=count, help="a second (the product's default)")
     full.add_argument("--arrivals", type=float, default=7.5, help="of throw-away runners, a second (%(default)s)")
-    # It saves a quarter of the bill, but is off since more reads are refused. See journal/narrow-checkouts.md.
-    full.add_argument("--channel", action="store_true", help="give the teams a channel")
+    full.add_argument("--channel", action=argparse.BooleanOptionalAction, default=True, help="for the teams (it is on)")
     full.add_argument("--keep-all", action="store_true", help="laptops keep every team's prefix, the worst case")
 
 
@@ -57,6 +56,7 @@ def measure(harness: BenchHarness) -> None:
     if harness.args.no_sharing or harness.args.real_links or harness.args.link_share != 1:
         raise FleetError("The model sets its own machines and links. Leave out the option for them.")
     harness.options["link_share"] = harness.args.share
+    has_channel = harness.options["channel"] = harness.args.channel and not harness.args.keep_all
     plan = Plan(harness.options)
     if plan.share < 1 and plan.leaves > absent.MARKERS_LAST_S - SET_UP_S:
         raise FleetError(f"A scale model runs for {absent.MARKERS_LAST_S - SET_UP_S:.0f} s at most.")
@@ -77,8 +77,8 @@ def measure(harness: BenchHarness) -> None:
         launches = [((harness.url, str(harness.checkout(n)), kept_by(n)), harness.environ("harness")) for n in laptops]
         commits = harness.fleet.map(_join_laptop, launches, 2 * CORES, SET_UP_TIMEOUT_S)
         if harness.hosts.leads:
-            absent.leave_markers(harness, plan)
-        set_count(absent.full_count(harness.args.poll_budget))
+            absent.leave_markers(harness, plan, has_channel)
+        set_count(absent.full_count(harness.args.poll_budget, has_channel))
         return max([commit, *commits])
 
     def during(*_: object) -> None:
