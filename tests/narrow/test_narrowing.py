@@ -6,12 +6,13 @@ import pytest
 from narrow.narrow_stores import OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
 
 from bucketlog.api.database import checkout_of
+from bucketlog.cli.commands.doctor import _examine_traffic
 from bucketlog.maintenance.census import MARKERS, Census, counted
-from bucketlog.maintenance.channels import suggested_channel
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation.bucket import EXPRESS_URL
 
 
 async def why_wide(node):
@@ -209,13 +210,16 @@ async def test_a_far_follower_does_not_download_the_sections_when_they_begin():
         assert sections_bytes > 250_000 and link.carried_bytes - log_bytes < sections_bytes / 2
 
 
+@pytest.mark.parametrize("has_mirror", [False, True])
 @virtual
-async def test_a_busy_store_without_channels_is_told_of_one():
+async def test_a_laptop_that_does_as_doctor_suggests_becomes_narrow(has_mirror):
     async with busy_store("") as store:
-        checkout = checkout_of(store.full.db)
-        assert (
-            suggested_channel(checkout.local.view(), await store.call(checkout.head()), checkout.env.tuning)
-            == "teams/*/"
-        )
-        await store.apply(TEAMS)
-        assert not suggested_channel(checkout.local.view(), await store.call(checkout.head()), checkout.env.tuning)
+        if has_mirror:
+            await store.call(store.full.db.set_mirror(EXPRESS_URL))
+        node = await store.laptop(is_narrow=False)
+        [finding] = await node.run(_examine_traffic(checkout_of(node.db)))
+        table, prefixes, _ = finding.advice.split("`")[1::2]
+        assert prefixes == 'prefixes = ["teams/*/", "flags/"]'
+        await store.apply(f"{table}\n{prefixes}\n")
+        await asyncio.sleep(2 * SETTLING_S)
+        assert is_on(node) and not await store.call(_examine_traffic(checkout_of(store.full.db)))

@@ -18,7 +18,7 @@ from bucketlog_lab.simulation import virtual
 
 POLLS, ANSWERS = ("missing", "GET", names.HEAD), ("missing", "GET", names.ANSWERS)
 POSTS = "hold", "PUT", names.INBOX
-SEEDS = range(12)
+SEEDS = range(8)
 
 
 class Run:

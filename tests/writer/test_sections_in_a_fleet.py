@@ -96,7 +96,7 @@ async def test_sections_come_with_lasting_traffic_and_can_be_read_by_the_page(ca
         writers = await crew(world)
         await write(writers, 5)
         assert not head_of(world).sections_end
-        await write(writers, 9)
+        await write(writers, 13)
         saved = await writers[0].run(writers[0].db.commit(put={"teams/pay/k": "x" * 300, "other/k": 2, "flags/k": 3}))
         data, id = world.bucket.read("head"), section_id(["teams/*/", "flags/"], 64, b"pay")
         changes = [body[2] for _, body in section_bodies(data, id) if body and body[1] == saved.commit]

@@ -127,15 +127,17 @@ async def _examine_checkout(session: Session) -> list[Diagnosis]:
 
 async def _examine_traffic(checkout: Checkout) -> list[Diagnosis]:
     head = await checkout.head()
-    if may_swap_twice(checkout.bucket) or head.mirror:  # no checkout would be narrow
+    if may_swap_twice(checkout.bucket):  # no checkout would be narrow
         return []
     if not (pattern := await checkout.read(lambda view: suggested_channel(view, head, checkout.env.tuning), None)):
         return []
-    summary = (
-        "The log is busy, and every laptop downloads all of it. With a channel, each would get only its own share."
-    )
+    held = checkout.local.status()
+    kept = (prefix.decode() for prefix in (held and held.keep) or ())
+    prefixes = json.dumps([pattern, *(it for it in kept if it and not it.startswith(pattern.removesuffix("*/")))])
+    summary = "The log is busy. With a channel, a checkout on demand that keeps a few names would download only theirs."
     advice = (
-        f"Put `[channels.teams]` and `prefixes = [{json.dumps(pattern)}]` in {CONFIG_NAME}, and run `bucketlog apply`."
+        f"Put `[channels.teams]` and `prefixes = {prefixes}` in {CONFIG_NAME}, with any other prefix that your "
+        "laptops keep, and run `bucketlog apply`."
     )
     return [Diagnosis("channels", Severity.OK, summary, advice)]
 

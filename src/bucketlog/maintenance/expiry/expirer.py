@@ -37,6 +37,8 @@ async def sweep_if_due(checkout: Checkout, prefix: str, fences: Sequence[Fence] 
     if not (may_be_costly or await has_records(checkout, prefix)):
         return False
     await checkout.sync(may_be_thin=True)  # mostly another has done it, so this must not keep a laptop wide
+    if checkout.health.sections:  # then its copy has not heard
+        return False
     if prefix not in await checkout.read_as_is(lambda view: due_prefixes(view, checkout.clock.time())):
         return False
     await checkout.require_home()
@@ -84,7 +86,8 @@ class Expirer:
             """A short `keep` may fall due again during the wait, which must then start afresh."""
             before = await checkout.read_as_is(lambda at: due_at(at, prefix))
             await asyncio.sleep(self._wait_s(keep_s))
-            return before == await checkout.read_as_is(lambda at: due_at(at, prefix)) and not checkout.health.sections
+            may_have_missed_it = (health := checkout.health).sections or (health.is_awake and health.is_behind)
+            return before == await checkout.read_as_is(lambda at: due_at(at, prefix)) and not may_have_missed_it
 
         while True:
             try:
