@@ -11,7 +11,7 @@ A failover and a rehearsal were the same command, so nothing in the new store co
 
 1. **The user says which it is.** `--force` needs `--failover` or `--rehearsal`. Either default is dangerous: one lets a drill close production, and the other leaves a failover with no remedy.
 2. **Only a record gives leave.** A failover writes `former-homes/` in its own round. A rehearsal deletes any that it inherits. `retire` closes only a URL and endpoint that such a record names,
-   which holds this store's id, names itself as home, and lacks the failover's lineage.
+   which holds this store's id, names itself as home, lacks the failover's lineage, and has no [other failover's](bugs/retire-02-second-failover-closes-the-first.md) that this store lacks.
 3. **The closing swap holds the last `head`,** as a move's does. Whatever was saved is in that `head`, or in the spares that the end mark then runs into. So a killed `retire` can always export.
 4. **The record goes last,** after the export is on disk.
 5. **What is not proven to be in the store is exported.** The old place may come back behind, or rolled back and gone another way. The store's trail then says which rounds they share.
@@ -27,5 +27,7 @@ A failover and a rehearsal were the same command, so nothing in the new store co
 | A region that never returns | `--force` forgets it | A warning that cannot be ended is soon ignored. |
 
 ## What is left
+
+A failover *from* the real store, or from its backup, may retire it: only the user's word tells that from any other failover.
 
 `retire` does not export jobs' shared output, which stays at the old place. If the old `head` is put back and a collection runs, both during the one closing swap, it closes the place but cannot export, and says so.

@@ -53,7 +53,34 @@ The cost is that a recovery which fails after this point stops a store that was 
 That left a write after a rival round which holds no commit, or which the user had agreed to discard ([ahead-02](bugs/ahead-02-write-after-a-rival-round.md)). So each round that a recovery meets and does not keep gets an end mark too,
 and the last listing is always made. An older format's spares cannot be claimed, so there it lists once more while its notice stands in `head`.
 
-`--discard` needs none of this, since it agrees to the loss of any commit that cannot be kept. What remains is a `head` of which the survey saw no trace ([ahead-04](bugs/ahead-04-unknown-head-during-the-swap.md)).
+`--discard` needs none of this, since it agrees to the loss of any commit that cannot be kept.
+
+## The last listing follows the swap
+
+No mark can stop a write on a `head` of which the survey saw no trace ([ahead-04](bugs/ahead-04-unknown-head-during-the-swap.md)). But every saved write has a spare, stored within 2 s of a sight of its round in `head`,
+or before another. So a listing that begins 2.5 s after the swap shows each write that came before it.
+
+| Option | Verdict |
+|---|---|
+| Store a notice in `head`, and raise the anchor above every round | Not built. Whatever puts `head` back may put the anchor back too. And a recovery that loses a race could stop the winner's store. |
+| List after the swap, in the recovery alone | If it is killed, a reader would finish it unchecked. |
+| Let no reader finish a recovery | Then a killed one stops the store until a person comes. |
+| **Put a digest of the last listing's segments in the lineage, and let nobody claim its number until a later listing has the same** | Chosen. Any difference stops the store, and the recovery's second attempt sorts it out. |
+
+Whoever finds a difference looks for the claim once more, since a recovery that counts adds segments. Others first wait 2.5 s for each 2,000 segments, or a whole fleet would list beside the recovery.
+
+## What reading every object costs
+
+In virtual time, with 25 ms added to a GET and 160 ms to a page of a listing, after 30,000 rounds whose spares had not been collected (13 MB):
+
+| | GETs | Pages | Seconds | CPU seconds, with the simulated bucket's |
+|---|---|---|---|---|
+| ETags are MD5s | 226 | 271 | 52 | 2.8 |
+| They are not, as under KMS | 30,220 | 271 | 183 | 17.7 |
+| With the known rounds joined in one stretch, so that no search passes one for each segment | 30,220 | 271 | 183 | 7.5 |
+| With 48 small objects read at once too, in place of 8 | 30,220 | 271 | 74 | 7.0 |
+
+Collections bound the spares, and so the listings. The rest grows with the log that is kept, which is downloaded once. We found no way to skip a segment on proof: only its bytes show its chain.
 
 ## Numbers come from the date
 

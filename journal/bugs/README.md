@@ -1025,7 +1025,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [wick-03](wick-03-backup-fails-on-its-own-upload.md) | on a slow link, `backup` fails with a 412 for its own upload | fixed |
 | [tarn-03](tarn-03-second-pass-without-its-base.md) | a second pass after a recovery needs the erasure's manifest | partly fixed |
 | [tarn-04](tarn-04-second-pass-takes-an-attachment.md) | a second pass deletes an attachment that only a kept `head` needs | fixed |
-| [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | partly fixed |
+| [yare-02](yare-02-old-place-leads-nowhere.md) | a recovery in place that loses to a move strands the old place's checkouts | fixed |
 | [birch-01](birch-01-wide-decimals-in-other-readers.md) | other readers round or refuse a `decimal256` column | fixed |
 | [cedar-01](cedar-01-needless-discard-after-a-missed-recovery.md) | recover` advises `--discard` in a checkout that missed a recovery | fixed |
 | [cedar-02](cedar-02-upgrade-lost-a-json-field.md) | upgrade --json` lost a field | fixed |
@@ -1097,7 +1097,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [ahead-01](ahead-01-rival-of-a-round-without-a-spare.md) | a recovery that is ahead of the spares loses a write that is saved while it runs | fixed |
 | [ahead-02](ahead-02-write-after-a-rival-round.md) | a recovery loses a write that follows a rival round | fixed |
 | [ahead-03](ahead-03-date-hides-a-rival.md) | a recovery passes over a rival whose objects have earlier dates | fixed |
-| [ahead-04](ahead-04-unknown-head-during-the-swap.md) | a recovery misses a write on a `head` that comes and goes during its swap | open |
+| [ahead-04](ahead-04-unknown-head-during-the-swap.md) | a recovery misses a write on a `head` that comes and goes during its swap | fixed |
 | [undo-01](undo-01-damage-that-a-rewind-brings-back.md) | `revert --author` leaves damage that a rewind has brought back | fixed |
 | [undo-02](undo-02-later-write-of-the-same-value.md) | `revert --by-field` overwrites a later write of the same value | fixed |
 | [filter-01](filter-01-words-before-missing.md) | `--if 'owner is missing'` holds for every record | fixed |
@@ -1171,3 +1171,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kauri-02](kauri-02-refusal-waits-for-the-timeout.md) | a narrow checkout's conflict takes the whole timeout | fixed |
 | [kauri-03](kauri-03-closed-before-its-write-shows.md) | a narrow checkout that is closed just after a write answers no read offline | fixed |
 | [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
+| [retire-02](retire-02-second-failover-closes-the-first.md) | a mistaken second failover retires the real store | fixed |
+| [older-01](older-01-first-releases-recovery-proves-nothing.md) | `recover` refuses a store that the first release had recovered | partly fixed |

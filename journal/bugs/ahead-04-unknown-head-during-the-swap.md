@@ -1,6 +1,6 @@
 # ahead-04: a recovery misses a write on a `head` that comes and goes during its swap
 
-State: open
+State: fixed
 
 Found by: a model, while it tested [ahead-02](ahead-02-write-after-a-rival-round.md).
 
@@ -8,7 +8,9 @@ Showed: `head` was lost, with every trace of its last rounds. After the recovery
 
 Cause: An end mark is named for the round before it, and the recovery could not know that round.
 
-Why it is open: It takes three faults, two of them during one request. Raising the anchor above every round before the swap would stop that write, but would also stop a healthy store whose `head` only seemed to be missing.
-An older format's write that has no spare is missed in the same way, unless the bucket is versioned.
+Fix: A recovery counts only once a listing that follows its swap shows just the segments that it had seen. See [the rules of recovery](../rules-of-recovery.md#the-last-listing-follows-the-swap).
+A write of an older release that has no spare leaves no trace, so that stays an [assumption](../../docs/guarantees.md#recovery).
 
-Test: `tests/known_issues/test_open_rollbacks.py`.
+Cost: A recovery takes 2.5 s and one listing more, and 2.5 s for each place that it closes.
+
+Test: `tests/copies/test_recoveries_ahead_of_spares.py`.

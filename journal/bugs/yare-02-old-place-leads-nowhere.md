@@ -1,6 +1,6 @@
 # yare-02: a recovery in place that loses to a move strands the old place's checkouts
 
-State: partly fixed
+State: fixed
 
 Found by: the tester `yare`, a model.
 
@@ -15,5 +15,5 @@ Cost: One GET, if a recovery is overtaken.
 
 Test: `test_checkouts_follow_a_move_to_which_a_recovery_in_place_lost`, in `tests/copies/test_former_places.py`.
 
-Still open: If the old place is left with no `head`, checkouts cannot follow, and `recover` does not name the new URL. A rerun
-on real processes ended so. The test is in `tests/known_issues/test_open_second_stores.py`.
+Later: A rerun on real processes left the old place with no `head` at all. Its checkouts then advise `recover`, as after any loss of `head`, which refused without naming the new URL.
+It now takes that from the end mark, so they can `join` it. The test is in the same file.

@@ -419,3 +419,12 @@ async def test_a_former_place_is_remembered_though_the_round_that_recorded_it_is
     ahead.bucket = world.bucket.place(NEW).client(ahead.name)
     await recover_to(ahead, None, discard=True)
     await require_refusal_after_a_rollback(world, earlier, NEW)
+
+
+@virtual
+async def test_a_recovery_names_the_new_place_though_the_forwarding_address_is_lost(world):
+    a, b = await idle(world, "a", "b")
+    await a.run(a.db.move(NEW))
+    world.bucket.delete("head")
+    with pytest.raises(NotLive, match=f"join` {NEW}"):
+        await recover_to(b, None)

@@ -12,6 +12,7 @@ from upkeep_helpers import fill, records
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.copies.closing import take_a_turn
 from bucketlog.protocol import names
+from bucketlog.stored_log.end_marks import PROMPT_SPARE_S
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -139,25 +140,64 @@ async def test_an_older_formats_rival_that_comes_meanwhile_stops_the_recovery(wo
         await recovering
 
 
-async def write_on_an_unknown_head(world, held):
-    """While a recovery is held up, a `head` whose rounds have left no trace comes back, takes a write, and is lost."""
+async def held_before_an_unknown_head(world, held, to=None):
+    """While a recovery is held up, a `head` whose rounds have left no trace comes back."""
     (rival, operator), _ = await in_step(world, "rival", "operator")
     earlier = dict(world.bucket.objects)
     await fill(rival.db, 2)
     head, world.bucket.objects = world.bucket.read(names.HEAD), earlier
     world.bucket.delete(names.HEAD)
-    recovering, fault = await held_up(world, operator, held)
+    recovering, fault = await held_up(world, operator, held, to)
     world.bucket.write(names.HEAD, head)
+    return rival, operator, recovering, fault
+
+
+@pytest.mark.parametrize("to", [None, NEW])
+@pytest.mark.parametrize("held", ["snapshots", "head"])
+@virtual
+async def test_a_write_on_a_head_of_which_the_survey_saw_no_trace_stops_the_recovery(world, held, to):
+    rival, _, recovering, fault = await held_before_an_unknown_head(world, held, to)
     await rival.db.put("rival", 1)
     world.bucket.delete(names.HEAD)
     world.bucket.heal(fault)
-    return recovering
+    refusal = (Diverged, "--discard") if (held, to) == ("head", None) else (Conflict, "A write has reached")
+    with pytest.raises(refusal[0], match=refusal[1]):
+        await recovering
 
 
 @virtual
-async def test_a_write_on_a_head_of_which_the_survey_saw_no_trace_stops_the_recovery(world):
-    with pytest.raises(Conflict, match="A write has reached"):
-        await (await write_on_an_unknown_head(world, "snapshots"))
+async def test_nobody_finishes_a_killed_recovery_that_lacks_such_a_write(world):
+    rival, operator, recovering, fault = await held_before_an_unknown_head(world, "head")
+    await rival.db.put("rival", 1)
+    world.bucket.delete(names.HEAD)
+    world.bucket.on_write = lambda key, _: key == names.HEAD and operator.machine.reboot()
+    world.bucket.heal(fault)
+    await asyncio.sleep(1)
+    assert recovering.cancel()
+    world.bucket.on_write = None
+    with pytest.raises(Unavailable, match="took a write"):
+        await start_at(world, "joiner", HOME)
+    await recover_to(rival, None)
+    assert "rival" in await records((await start_at(world, "later", HOME)).db)
+
+
+@pytest.mark.parametrize("to", [None, NEW])
+@pytest.mark.parametrize("late_s", [0.5, 1.8, 4])
+@virtual
+async def test_such_a_write_is_not_lost_though_its_spare_comes_after_the_swap(world, late_s, to):
+    rival, _, recovering, fault = await held_before_an_unknown_head(world, "head", to)
+    spare = world.bucket.inject("hold", "PUT", client="rival", when=names.is_segment)
+    writing = asyncio.ensure_future(rival.db.put("rival", 1))
+    await spare.reached()
+    world.bucket.delete(names.HEAD)
+    world.bucket.heal(fault)
+    await asyncio.sleep(late_s)
+    world.bucket.heal(spare)
+    await asyncio.wait([writing, recovering])
+    assert late_s > PROMPT_SPARE_S or writing.result()
+    with suppress(Conflict, Diverged):
+        await recovering
+        assert writing.exception() or "rival" in await records((await start_at(world, "joiner", to or HOME)).db)
 
 
 @pytest.mark.parametrize("theirs", [1, 3])
@@ -173,3 +213,23 @@ async def test_a_rival_is_found_though_its_rounds_are_lower_and_its_dates_earlie
     world.bucket.delete(names.HEAD)
     with pytest.raises(Diverged, match="--discard"):
         await recover_to(operator, None)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@virtual
+async def test_where_segments_are_many_others_leave_the_last_listing_to_a_recovery_that_lives(
+    world, is_killed, monkeypatch
+):
+    monkeypatch.setattr("bucketlog.stored_log.end_marks._KEYS_LISTED_IN_A_WAIT", 2)
+    (reader, operator), _ = await in_step(world, "reader", "operator")
+    await fill(operator.db, 8)
+    world.bucket.delete(names.HEAD)
+    recovering, fault = await held_up(world, operator, "head")
+    world.bucket.on_write = lambda key, _: is_killed and key == names.HEAD and operator.machine.reboot()
+    world.bucket.heal(fault)
+    await asyncio.sleep(0.2)
+    listings, real = [], reader.bucket.list
+    monkeypatch.setattr(reader.bucket, "list", lambda prefix, **more: listings.append(prefix) or real(prefix, **more))
+    assert (await reader.db.sync()).commit > 10**12
+    assert (names.LINEAGES in listings) == is_killed
+    recovering.cancel() if is_killed else await recovering

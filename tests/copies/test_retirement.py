@@ -324,3 +324,33 @@ async def test_a_file_that_cannot_be_written_closes_nothing():
         with pytest.raises(DiskError):
             await new.db.retire(HOME, output=new.machine.path / "no" / "such" / "file")
         await old.db.put("a", 1)
+
+
+@pytest.mark.parametrize("real_store", ["has moved back", "was failed over in place", "is behind a forwarding address"])
+@virtual
+async def test_a_mistaken_failover_never_retires_the_store_of_another(real_store):
+    with World(tuning=ON_REQUEST) as world:
+        old, new = await fail_over(world) if "in place" not in real_store else await fail_over_in_place(world)
+        source = BACKUP
+        if "forwarding" in real_store:  # its numbers then pass the first failover's, whose address looks like a move's
+            await asyncio.sleep(10)
+            world.bucket.delete("head")
+            await recover_to(old, None)
+            source = HOME
+        await recover_to(await start_at(world, "late", source, follow=False), THIRD, **FAILOVER)
+        if "in place" not in real_store:
+            await new.db.retire(HOME)
+        if "moved back" in real_store:
+            await new.db.move(HOME)
+        with pytest.raises(NotLive, match="Another"):
+            await (await start_at(world, "rival", THIRD, follow=False)).db.retire(HOME)
+        assert await new.db.put("still the store", 1)
+
+
+async def fail_over_in_place(world):
+    old = await world.start("old", follow=False)
+    await old.db.put("kept", 0)
+    await old.db.backup(BACKUP)
+    world.bucket.delete("head")
+    await recover_to(old, HOME, **FAILOVER)
+    return old, await start_at(world, "new", HOME, follow=False)

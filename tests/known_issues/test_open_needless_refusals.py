@@ -1,12 +1,13 @@
 """Open bugs in which a sound request is refused, or is answered a little wrongly."""
 
 from bucket.conftest import front, serve  # noqa: F401
-from copies.places import BACKUP
+from compatibility.test_upgrade import released
+from copies.places import BACKUP, recover_to
 from on_demand.test_kept_runs import SHORT_TAILS, followed
 from open_bugs import expect_no, open_bug
 
 import bucketlog
-from bucketlog import DiskError, JoinRefused, Unavailable
+from bucketlog import DiskError, Diverged, JoinRefused, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -41,3 +42,13 @@ async def test_a_backup_replaces_its_damaged_head(world):
     place.write("head", bytes(head))
     with expect_no(JoinRefused, "a damaged head"):
         await a.db.backup(BACKUP)
+
+
+@open_bug("older-01")
+@virtual
+async def test_a_store_that_the_first_release_recovered_is_recovered_again_before_its_upgrade():
+    async with released(format="1-recovered") as (world, _):
+        node = await world.start("checkout", follow=False)
+        world.bucket.delete("head")
+        with expect_no(Diverged, "may have them all"):
+            await recover_to(node, None)

@@ -3,11 +3,10 @@
 from contextlib import suppress
 
 from copies.test_head_from_before_a_collection import go_on
-from copies.test_recoveries_ahead_of_spares import write_on_an_unknown_head
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
 
-from bucketlog import Conflict, Error
+from bucketlog import Error
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
@@ -23,11 +22,3 @@ async def test_a_young_head_that_is_put_back_with_its_anchor_after_an_erasure_ta
     world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
     with suppress(Error):
         expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
-
-
-@open_bug("ahead-04")
-@virtual
-async def test_a_recovery_notices_a_write_on_an_unknown_head_that_comes_and_goes_during_its_swap(world):
-    recovering = await write_on_an_unknown_head(world, "head")
-    with suppress(Conflict):
-        expect(not await recovering, "the recovery lacks a saved write")

@@ -2,10 +2,8 @@
 
 from contextlib import suppress
 
-import pytest
 from copies.places import FAR, NEW, recover_to
 from copies.test_endpoints import takes_writes
-from copies.test_left_out import idle
 from copies.test_outdated_recoverers import noting_as_0_3_0, renamed_after_a_move
 from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
@@ -55,14 +53,3 @@ async def test_a_recovery_keeps_an_older_releases_move_and_renaming_of_the_serve
     with suppress(NotLive):
         await recover_to(op, NEW)
         expect(await takes_writes(world, FAR, NEW), "its only endpoint was unlisted")
-
-
-@open_bug("yare-02")
-@virtual
-async def test_a_recovery_names_the_new_place_though_the_forwarding_address_is_lost(world):
-    a, b = await idle(world, "a", "b")
-    await a.run(a.db.move(NEW))
-    world.bucket.delete("head")
-    with pytest.raises(NotLive) as refusal:
-        await recover_to(b, None)
-    expect(NEW in str(refusal.value), "the refusal does not name the new place")

@@ -1,6 +1,6 @@
 """Closes a home that a failover left open. The next step can always be read from the bucket.
 
-1. Prove that the place is one which the store's records name, and that what is there does not descend from the store.
+1. Prove that the place is one which the store's records name, and that no failover since has made what is there.
 2. Swap its `head` for a forwarding address, which also holds that `head`. Store the end mark, and mark the heartbeats.
 3. Export the commits that the store lacks.
 4. Commit that the place is closed, and take the last `head` out of the forwarding address.
@@ -55,6 +55,7 @@ from bucketlog.transfer.exporting import replacing
 _LONGEST_PAUSE_S = 15.0
 _MOST_FORWARDS = 20
 _IF_GONE = "If no writer can ever use it, --force forgets it."
+_IF_REAL = "If that is the real store, work there. If not, keep writers away from it, and add --force."
 
 
 async def retire(
@@ -184,7 +185,7 @@ class _Retirer:
             if not (is_move or leads_to(old.bucket, forward, self._checkout.bucket)):
                 raise _Unproven(
                     f"Another recovery has closed {url}, and gone on at {forward.url}, so nothing was changed",
-                    advice="If that is the real store, work there. If not, keep writers away from it, and add --force.",
+                    advice=_IF_REAL,
                 )
             if forward.endpoint is None:
                 await old.move_to(old.bucket.at(forward.url))
@@ -206,6 +207,9 @@ class _Retirer:
             raise _Unproven(f"{url} holds only a copy, which takes no write, so nothing was changed", advice=_IF_GONE)
         if any(lineage.id == former.lineage for lineage in found.head.index.lineages):
             raise _Unproven(f"The store at {url} was made from this one, so nothing was changed", advice=_IF_GONE)
+        own = {lineage.id for lineage in ours.index.lineages}
+        if any(lineage.is_failover and lineage.id not in own for lineage in found.head.index.lineages):
+            raise _Unproven(f"Another failover made the store at {url}, so nothing was changed", advice=_IF_REAL)
         if await predates_a_collection(old, found.head):
             raise _Unproven(
                 f"The head of {url} was put back, and lacks saved writes, so nothing was changed",

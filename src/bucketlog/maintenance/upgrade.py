@@ -5,7 +5,7 @@
    Just before, upload the object that stops their `recover`, and a spare of the rounds that only `head` has.
    That commit also corrects a digest that an older release spoilt.
 3. Replace the heartbeats that older holders still have, so that their next renewal fails.
-4. Note a history setting, former places and former endpoints among the records, where a recovery finds them.
+4. Note a history setting, former places and endpoints, and superseded objects among the records, for a recovery.
 5. State in the anchor how far the log has come, since older releases may have collected spares, or stored none.
 """
 
@@ -38,6 +38,7 @@ from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Request, new_id
 from bucketlog.resets import noted_home
+from bucketlog.resets.superseded import note_superseded
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back
@@ -112,6 +113,7 @@ class Upgrader:
             await self._checkout.update(lambda view: setting.mending(view, head.index.history_s), max_staleness_s=None)
             await self._checkout.update(self._recording_moves, max_staleness_s=None)
             await self._checkout.update(lambda view: noted_home.mending(view, head), max_staleness_s=None)
+            await note_superseded(self._checkout, head)
             await self._state_older_floor(head)
         except Unavailable as error:
             if not self._may_have_landed:

@@ -34,6 +34,8 @@ class Lineage(Struct, frozen=True, array_like=True):
     # After a rollback, the bucket may have given these rounds to commits that the recovery left out.
     disputed_rounds: tuple[int, int] | None = None  # first and last
     number: int = 0  # of a recovery, among those at its place; before format 4 they had none
+    segments_seen: tuple[int, bytes] | None = None  # their number and digest, if another must stop the recovery
+    is_failover: bool = False
 
 
 class SnapshotRef(Struct, frozen=True, array_like=True):

@@ -74,6 +74,10 @@ def outline_of(segment: str) -> str:
     return segment + ".outline"
 
 
+def is_segment(key: str) -> bool:
+    return "/segments/" in key and not key.endswith(outline_of(""))
+
+
 def outputs_through(keys: list[str], generation: float) -> list[str]:
     """Those that hold the shared output of attempts up to that one."""
     return [found[0] for found in map(SHARED_OUTPUT.fullmatch, keys) if found and int(found[2]) <= generation]

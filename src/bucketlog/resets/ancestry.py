@@ -79,7 +79,8 @@ class Ancestry:
                 if not ours.has(last, marks[-MARK_BYTES:]):
                     return False
                 if theirs.first_round < ours.first_round and self.has(ours.first_round - 1, b"") is None:
-                    self._stretches.append(Stretch(theirs.first_round, marks))
+                    self._stretches.remove(ours)  # or each search would pass one for every segment
+                    self._stretches.append(Stretch(theirs.first_round, marks).then(ours))
                     break
         return True
 

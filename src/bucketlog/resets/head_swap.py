@@ -73,7 +73,12 @@ class HeadSwap:
         return bool(later) and own not in later
 
     async def run(
-        self, found: HeadStatus, kept: str | None, new_head: Callable[[], Head], id: bytes, fences: Sequence[Fence]
+        self,
+        found: HeadStatus,
+        kept: str | None,
+        new_head: Callable[[list[str] | None], Head],
+        id: bytes,
+        fences: Sequence[Fence],
     ) -> tuple[Recovery, Head]:
         client, first, notice = self._client, found, recovering_notice(id)
         deadline, retry = Deadline(client.env, self._checkout.timeout_s), Retry(client.env)
@@ -88,10 +93,11 @@ class HeadSwap:
                 raise
 
         while True:
-            report, head, before = replace(self._survey.report(found), replaced_head=kept), new_head(), found
             if found.body == notice:
                 await self._late.require_none_after(client, found, self._survey.held)
                 await self._late.require_no_new_rival(client)
+            report, before = replace(self._survey.report(found), replaced_head=kept), found
+            head = new_head(self._late.segments)
             if found.replaces == CREATE and self._survey.was_old_format:
                 # A write may pass an end mark. So the swap names an object, which any write would have replaced.
                 if etag := await send(CREATE, notice):

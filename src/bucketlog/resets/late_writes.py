@@ -1,5 +1,6 @@
 """Keeps a recovery from passing over a write that is saved after its survey, as one may be if `head` comes back."""
 
+import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -18,16 +19,17 @@ from bucketlog.resets.head_status import HeadStatus, keep_head
 from bucketlog.resets.noted_home import remembered_home
 from bucketlog.resets.noted_lineages import last_noted_in
 from bucketlog.resets.old_heads import last_replaced_head
-from bucketlog.resets.salvage import is_segment, rounds_in
+from bucketlog.resets.salvage import rounds_in
 from bucketlog.resets.survey import RecoverySurvey, late_write_message
 from bucketlog.stored_log.anchor import Reached, raise_anchor
-from bucketlog.stored_log.end_marks import has_round_after
+from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, has_round_after
 
 
 class LateWrites:
     def __init__(self, checkout: Checkout, survey: RecoverySurvey) -> None:
         self._checkout, self._survey = checkout, survey
         self.spares: list[str] = []  # that it may have stored
+        self.segments: list[str] | None = None  # at its own place, all accounted for; None if no new one matters
 
     async def require_none_after(self, client: BucketClient, found: HeadStatus, last: Position) -> bool:
         """It may be saved, if `head` has come back since the survey, or if its spare could not be listed.
@@ -68,6 +70,7 @@ class LateWrites:
 
     async def require_none_at_closed(self, client: BucketClient, found: HeadStatus, address: bytes) -> None:
         await self.require_none_after(client, found, self._survey.held)  # that swap may have been held up
+        await asyncio.sleep(LATE_SPARE_WAIT_S)  # for the spare of a round that it has replaced unseen
         await self.shut_out_rivals(client, address)
 
     def may_have_rivals(self, client: BucketClient) -> bool:
@@ -103,13 +106,15 @@ class LateWrites:
         if self._survey.waivers.discard:
             return
         salvage = self._survey.salvage
-        listed = [entry.key for entry in await client.whole_listing(names.LINEAGES) if is_segment(entry.key)]
+        listed = [entry.key for entry in await client.whole_listing(names.LINEAGES) if names.is_segment(entry.key)]
         for key in dict.fromkeys([*taken, *listed]):
             if not salvage.has_met(client.bucket, key):
                 with self._survey.waivers.needing(client, key), suppress(Missing, DamagedObject):
                     frames = await client.read(key, partial(rounds_in, self._checkout.store_id))
                     if frames and not salvage.ancestry.has(frames[-1].round, frames[-1].chain):
                         raise Conflict(late_write_message(client.bucket.url))
+        if client is self._checkout.client:
+            self.segments = listed
 
     async def _fence(self, client: BucketClient, mark: bytes) -> list[str]:
         """Gives the names that others had taken.

@@ -14,6 +14,7 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.records import version_of
 from bucketlog.resets.noted_lineages import noted_in
 from bucketlog.resets.salvage import Remains, Salvage
+from bucketlog.resets.superseded import superseded_in
 
 _CLOCK_LAG_S = 1.0
 
@@ -61,9 +62,12 @@ class LeftOut:
         # Each of the copy's recoveries begins with one commit. The first release noted that only by its lease record.
         starts = {held.lineage: version_of(view, RECOVERY)} | {each.id: each.commit for each in noted_in(view)}
         discarded = salvage.origins.discarded_by([*ancestry.lineages, *starts])
+        superseded = superseded_in(view)
 
         def needs_proof(each: Remains) -> bool:
             if each.is_snapshot and (each.tip.digest == held.digest or ancestry.has_contents_of(each.tip)):
+                return False
+            if not superseded.isdisjoint(salvage.remains[each]):
                 return False
             is_start = each.tip.commit in ((start := starts.get(each.tip.lineage, -1)) - 1, start)
             return not is_start and (each.tip.round, each.tip.chain) not in discarded

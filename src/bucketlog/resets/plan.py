@@ -24,6 +24,7 @@ from bucketlog.resets.replacement import Replacement
 from bucketlog.resets.reset import decide_reset
 from bucketlog.resets.survey import RecoverySurvey
 from bucketlog.snapshots.uploads import Uploaded
+from bucketlog.stored_log.end_marks import summary_of_segments
 
 
 class Plan:
@@ -90,13 +91,16 @@ class Plan:
         time: float,
         on_trail: list[Frame],
         found_end_free: bool,
+        segments: list[str] | None,
     ) -> Head:
         """For each try of the swap, since more commits may have been left out by then."""
         survey, held, start, commit = self._survey, self.held, self.start, self.commit
         disputed, noted = survey.left_out.rounds, last_noted_in(self._view)
         earlier = self._opening.lineages if self._opening else ancestors(noted, survey.salvage, held, disputed)
         own = Lineage(start.lineage, self.fork, "recover", commit, held.commit, beyond_trail(disputed, on_trail))
-        lineages = [*earlier, replace(own, number=survey.number)]
+        seen = None if segments is None else summary_of_segments(segments, self.fork)
+        own = replace(own, number=survey.number, segments_seen=seen, is_failover=survey.waivers.is_failover)
+        lineages = [*earlier, own]
         purging = purge.stating(time, home.id, held.round, start.round) if (purge := survey.due_purge) else Writes()
         for writes in *self._writes, noting(lineages), purging:
             records = records.with_writes(writes, commit)

@@ -122,7 +122,7 @@ async def _finish_earlier_try(checkout: Checkout, client: BucketClient, waivers:
 async def _make_it_count(client: BucketClient, head: Head, waivers: Waivers) -> None:
     """Only the end mark shuts out a write that is under way, since its machine's clock may run slow."""
     try:
-        await settle_recovery(client, head)
+        await settle_recovery(client, head, is_recovering=True)
     except Unavailable as error:
         if not (head.needs_end_mark and (fork := head.recovered_end)):
             raise

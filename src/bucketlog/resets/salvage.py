@@ -1,6 +1,7 @@
 """Brings a local copy as far as the bucket's segments, snapshots and the remains of `head` lead."""
 
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator, Container, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -20,6 +21,7 @@ from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frame
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
+from bucketlog.protocol.names import is_segment
 from bucketlog.protocol.places import Forward, forward_in, is_end_mark, unsaved_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.segments import encode_segment
@@ -30,6 +32,9 @@ from bucketlog.resets.waivers import Waivers, unread
 from bucketlog.stored_log.anchor import last_stated_round
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
+
+_SMALL_BYTES = 1000
+_SMALL_AT_ONCE = 48  # where ETags are no MD5s, every spare is read
 
 
 class _Span(Struct, frozen=True):
@@ -68,7 +73,7 @@ class Salvage:
         self.origins = Origins(checkout.store_id)
         self.first_rounds: dict[bytes, int] = {}  # the lowest in the names of each lineage's objects
         self.indexes: list[Index] = []  # that were intact in what is left of a `head`
-        self.remains: dict[Remains, None] = {}
+        self.remains: defaultdict[Remains, set[str]] = defaultdict(set)  # with the keys of the objects
         self.ends: dict[tuple[str, str], set[Position]] = {}  # by URL and endpoint: each object's last round
         self.unproven: set[Position] = set()  # snapshots that it might have gone on from, but for lack of proof
         self.set_aside: Position | None = None  # the copy that it gave up for one of those
@@ -101,9 +106,12 @@ class Salvage:
 
         self._note_spares_of(self._checkout.local.recent_frames())
         keys = [*named, *filter(names.LINEAGE_NOTE.fullmatch, self._listed)]
-        await run_each(sorted(keys, key=lambda key: -self._listed[key].size), note)  # segments before their spares
+        keys.sort(key=lambda key: -self._listed[key].size)  # segments before their spares
+        large = sum(self._listed[key].size > _SMALL_BYTES for key in keys)
+        await run_each(keys[:large], note)
+        await run_each(keys[large:], note, _SMALL_AT_ONCE)
         for head in heads:
-            await self._note_head(head)
+            await self._note_head(head, names.HEAD)
         # The rounds that lead up to an earlier recovery may be those that it discarded.
         lineages = {span.lineage for span in self._spans if span.last >= held.round + RECOVERY_GAP}
         await self._cross([bridge for bridge in self._bridges if bridge.position.lineage in lineages])
@@ -207,7 +215,7 @@ class Salvage:
             elif names.LINEAGE_NOTE.fullmatch(key):
                 await self.origins.read(self._client, key)
             elif is_kept_head:
-                await self._note_head(await self._read_kept_head(key))
+                await self._note_head(await self._read_kept_head(key), key)
 
     async def _read_kept_head(self, key: str) -> bytes:
         """It may have been damaged when it was kept, and then only the server can vouch for its bytes."""
@@ -222,13 +230,13 @@ class Salvage:
                 self._note(frames, key)
                 self._note_spares_of(frames)
         except DamagedObject as damaged:
-            await self._note_remains(damaged.body)
+            await self._note_remains(damaged.body, key)
 
     async def _note_snapshot(self, key: str) -> None:
         manifest = await self._client.read(key, partial(decode_manifest, self._checkout.store_id))
         if total_digest(manifest.tables) == manifest.position.digest:  # or it is of an import or a rewind
             self._bridges.append(self._head_from(SnapshotRef(key, manifest.position, manifest.size), []))
-            self.remains[Remains(self._client.bucket.url, manifest.position, is_snapshot=True)] = None
+            self.remains[Remains(self._client.bucket.url, manifest.position, is_snapshot=True)].add(key)
 
     def _note_forward(self, data: bytes) -> None:
         with suppress(Corrupt):
@@ -236,23 +244,23 @@ class Salvage:
                 known = self.left_by.get(self._address, forward)
                 self.left_by[self._address] = max(forward, known, key=lambda it: it.round)
 
-    async def _note_head(self, data: bytes) -> None:
+    async def _note_head(self, data: bytes, key: str) -> None:
         self._note_forward(data)
         if index := _intact_index(data, self._checkout.store_id):
             self.indexes.append(index)
-        await self._note_remains(data)
+        await self._note_remains(data, key)
 
-    async def _note_remains(self, data: bytes) -> None:
+    async def _note_remains(self, data: bytes, key: str) -> None:
         for frame in await self._checkout.env.offload(partial(_intact_frames, data)):
-            self._note([frame], "")
+            self._note([frame], key, is_sound_segment=False)
 
-    def _note(self, frames: list[Frame], key: str) -> None:
-        last, kept = frames[-1], [] if key else frames
-        self._spans.append(_Span(frames[0].round, last.round, key, kept, stretch_of(frames), last.lineage))
+    def _note(self, frames: list[Frame], key: str, is_sound_segment: bool = True) -> None:
+        last, (segment, kept) = frames[-1], (key, []) if is_sound_segment else ("", frames)
+        self._spans.append(_Span(frames[0].round, last.round, segment, kept, stretch_of(frames), last.lineage))
         self.ends.setdefault(self._address, set()).add(last.position(self._checkout.store_id))
         self._bridges += [self._head_at_reset(frame) for frame in frames if frame.is_reset]
         if newest := next((frame for frame in reversed(frames) if Verdict.COMMITTED in frame.verdicts()), None):
-            self.remains[Remains(self._client.bucket.url, newest.position(self._checkout.store_id))] = None
+            self.remains[Remains(self._client.bucket.url, newest.position(self._checkout.store_id))].add(key)
         self.highest_round = max(self.highest_round, last.round)
         self.highest_commit = max(self.highest_commit, last.commit)
 
@@ -374,10 +382,6 @@ class Salvage:
     def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
-
-
-def is_segment(key: str) -> bool:
-    return "/segments/" in key and not key.endswith(names.outline_of(""))
 
 
 def rounds_in(store_id: bytes, segment: bytes) -> list[Frame]:

@@ -23,7 +23,7 @@ from bucketlog.protocol import divergence, names
 from bucketlog.protocol.encoding import FORMAT_VERSION
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.mirroring import Mirroring
-from bucketlog.protocol.places import STOP_NOTICE, Home, forward_in, is_end_mark
+from bucketlog.protocol.places import STOP_NOTICE, Forward, Home, forward_in, is_end_mark, show_endpoint
 from bucketlog.resets.erased import Dropped, Purge, plan_purge, rounds_below
 from bucketlog.resets.head_status import HeadStatus, contradiction_of, examine, guess_at_head, is_same_address, occupied
 from bucketlog.resets.left_out import LeftOut
@@ -433,7 +433,7 @@ class RecoverySurvey:
         for place in places:
             left = None if place.found.forward else self.salvage.left_by.get(place.address)
             if left and left.round >= self.held.round and place.onward(left) not in surveyed:
-                raise _damaged_forward(place.url)
+                raise _damaged_forward(place.url, left)
 
     async def _go_to(self, place: Place) -> None:
         if self.is_elsewhere:
@@ -491,8 +491,10 @@ def late_write_message(url: str) -> str:
     )
 
 
-def _damaged_forward(url: str) -> NotLive:
+def _damaged_forward(url: str, copy: Forward | None = None) -> NotLive:
+    server = "" if copy is None or copy.endpoint is None else f" on {show_endpoint(copy.endpoint)}"
     return NotLive(
         f"The store has left {url}, whose forwarding address is damaged or gone, so nothing was changed",
-        advice="`bucketlog join` its new URL. If it is lost there too, run `recover --to URL --force --failover`.",
+        advice=f"`bucketlog join` {copy.url + server if copy else 'its new URL'}. If it is lost there too, run "
+        "`recover --to URL --force --failover`.",
     )

@@ -2,10 +2,17 @@
 
 A recovery stores it after its swap, which may have been held up while such a write was saved. So the mark decides
 between them: a recovery claims its number, and so comes to count, only once the mark has that name.
+
+No mark can stop a write on a `head` of which the recovery knew nothing. But that write has a spare. So the claim also
+waits for a listing, made after the swap, that shows just the segments which the recovery had seen.
 """
 
+import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Final
+
+from xxhash import xxh3_64_digest
 
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject, Missing
@@ -20,6 +27,7 @@ from bucketlog.stored_log.recovery_claims import claim, claim_of, find_claim
 
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
+_KEYS_LISTED_IN_A_WAIT: Final = 2000  # of that length, on a slow link
 
 
 async def mark_end(client: BucketClient, last: Position, mark: bytes) -> bool:
@@ -54,9 +62,15 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
     """Whether it is a recovery's, and the log may have gone on without that. It only reads."""
     if not (fork := head.recovered_end) or await has_opened(client, head):
         return False
-    if owner := await find_claim(client, head.index.lineages[-1].number):
+    lineage, has_news = head.index.lineages[-1], False
+    if not (owner := await find_claim(client, lineage.number)) and lineage.segments_seen:
+        await asyncio.sleep(LATE_SPARE_WAIT_S)
+        listed = (entry.key for entry in await client.whole_listing(names.LINEAGES))
+        has_news = summary_of_segments(listed, fork) != lineage.segments_seen
+        owner = await find_claim(client, lineage.number)  # once it counts, it adds segments of its own
+    if owner:
         is_lost = owner != claim_of(head.position)
-    else:
+    elif not (is_lost := has_news):
         is_lost = head.needs_end_mark and (
             # One that loses a race deletes its snapshot.
             (not await client.listed(head.index.snapshots[-1].key) and bool(await client.listed(names.ANCHOR)))
@@ -66,6 +80,12 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
         )
     # A collection states the opening before it deletes that snapshot or mark.
     return is_lost and not await client.listed(names.opened(head.position.lineage))
+
+
+def summary_of_segments(keys: Iterable[str], fork: Position) -> tuple[int, bytes]:
+    """The number of the segments among those, and a digest of their names. The end mark after `fork` is left out."""
+    segments = {key for key in keys if names.is_segment(key) and names.round_of(key)} - {names.spare_after(fork)}
+    return len(segments), xxh3_64_digest("".join(sorted(segments)).encode())
 
 
 async def has_opened(client: BucketClient, head: Head) -> bool:
@@ -82,12 +102,17 @@ async def _has_other_end(client: BucketClient, last: Position, mark: bytes) -> b
     return entry is not None and not is_etag_of(mark, entry.etag) and await read_end_mark(client, last) != mark
 
 
-async def settle_recovery(client: BucketClient, head: Head) -> bool:
+async def settle_recovery(client: BucketClient, head: Head, is_recovering: bool = False) -> bool:
     """If it is a recovery's, which may have been killed just after its swap, make it count. False if overtaken."""
     if not (fork := head.recovered_end):
         return True
     mark, number = recovery_mark(head.position.round - 1), head.index.lineages[-1].number
     owner = claim_of(head.position) if await has_opened(client, head) else await find_claim(client, number)
+    seen = head.index.lineages[-1].segments_seen
+    looks = 0 if is_recovering or not seen else seen[0] // _KEYS_LISTED_IN_A_WAIT
+    while not owner and (looks := looks - 1) >= 0:  # its maker lists first, or a whole fleet would
+        await asyncio.sleep(LATE_SPARE_WAIT_S)
+        owner = await find_claim(client, number)
     if owner not in (None, claim_of(head.position)):
         return not await is_overtaken(client, head)
     if head.needs_end_mark and not owner:
