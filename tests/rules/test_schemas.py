@@ -124,7 +124,16 @@ async def test_removing_it_needs_agreement_and_leaves_nothing_behind():
 
 
 @pytest.mark.parametrize(
-    "schema", [[], {"type": "objekt"}, {"pattern": "(?=a)"}, {"pattern": r"(a)\1"}, {"$ref": "#/no"}, "beside it"]
+    "schema",
+    [
+        [],
+        {"type": "objekt"},
+        {"pattern": "(?=a)"},
+        {"pattern": r"(a)\1"},
+        {"pattern": "a.{5000}"},
+        {"$ref": "#/no"},
+        "beside it",
+    ],
 )
 @virtual
 async def test_a_schema_that_cannot_be_used_is_not_applied(schema):

@@ -3,8 +3,9 @@
 from functools import lru_cache
 from typing import Final
 
-_PATTERN_BYTES: Final = 1 << 20  # once compiled
-_PATTERN_COST: Final = 16
+# A pattern's worst time is its compiled size times the text's length. So the size of a schema's largest sets what
+# each byte that it checks costs in a round's budget, and costly values are checked by their own writers.
+_COSTS: Final = {1 << 9: 1, 1 << 13: 16, 1 << 17: 128}
 _SHOWN: Final = 300
 
 
@@ -14,18 +15,21 @@ class Schema:
         import jsonschema_rs  # which takes as long to load as a whole `put`
 
         self._mismatch = jsonschema_rs.ValidationError
-        try:
-            self._validator = jsonschema_rs.JsonTextValidator(
-                text.decode(),
-                validate_formats=True,
-                mask="the value",  # a refusal goes in the log, and what was refused must not
-                pattern_options=jsonschema_rs.RegexOptions(size_limit=_PATTERN_BYTES),
-                offline=True,
-            )
-        except jsonschema_rs.ValidationError as error:
-            place = "/".join(map(str, error.instance_path))
-            raise ValueError(f"at {place}, " * bool(place) + error.message) from None
-        self.cost = _PATTERN_COST if b'"pattern' in text else 1  # of each byte that it checks, in a round's budget
+        for pattern_bytes, cost in _COSTS.items():
+            self.cost = cost
+            try:
+                self._validator = jsonschema_rs.JsonTextValidator(
+                    text.decode(),
+                    validate_formats=True,
+                    mask="the value",  # a refusal goes in the log, and what was refused must not
+                    pattern_options=jsonschema_rs.RegexOptions(size_limit=pattern_bytes),
+                    offline=True,
+                )
+                return
+            except jsonschema_rs.ValidationError as error:
+                place = "/".join(map(str, error.instance_path))
+                problem = f"at {place}, " * bool(place) + error.message
+        raise ValueError(problem)
 
     def fault(self, value: bytes) -> tuple[str, str] | None:
         """The first field that does not fit, which is empty for the whole value, and why."""
