@@ -162,6 +162,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Hooks and groups](hooks-and-groups.md) | How a failure is announced once, and a newer run replaces an older | |
 | [The page](the-page.md) | One list of what is wrong, and how a million jobs are counted for each refresh | |
 | [Conditions in the round](conditions-in-the-round.md) | How a patch takes conditions and edits lists, and what that may cost | |
+| [Rules in the log](rules-in-the-log.md) | How schemas, freezes and a job's `writes` hold on every path, and what a validator may cost a round | |
 | [Reverting an author](reverting-an-author.md) | How many commits are undone at once, field by field | |
 | [Following sections](narrow-checkouts.md) | How a laptop follows only its channel, and why its copy never holds a thin round | |
 | [Writing sections](sections.md) | The bytes of a channel's section, when `head` has them, and who downloads them | |
