@@ -130,3 +130,14 @@ async def test_expiry_passes_over_frozen_records_until_they_thaw():
         assert (await db.gc()).expired == 2 and list(await contents(db)) == ["t/held/b"]
         await db.unfreeze("t/held/")
         assert (await db.gc()).expired == 1
+
+
+@pytest.mark.parametrize("way", ["judged ahead", "large import"])
+@virtual
+async def test_a_writer_whose_host_is_renamed_is_judged_ahead_by_the_name_that_the_log_gives_it(way):
+    with World(tuning=SMALL) as world:
+        node = await world.start("old")
+        await node.db.freeze(author="old")
+        node.env.name = "new"
+        with pytest.raises(Frozen):
+            await asyncio.wait_for(WAYS[way](node.db, OPEN), 10)

@@ -150,7 +150,9 @@ async def test_values_that_would_stall_or_break_a_validator_are_refused():
     for _ in range(190):
         deep = [deep]
     with World() as world:
-        await set_schemas(node := await world.start("admin"), {"": {"pattern": "^(a+)+$", "items": {"$ref": "#"}}})
+        await set_schemas(
+            node := await world.start("admin"), {"": {"pattern": "^(a+)+$|a[ab]{100}c", "items": {"$ref": "#"}}}
+        )
         for value in "a" * 100 + "!", "a" * 3_000_000 + "!", deep:
             with pytest.raises(Forbidden):
                 await node.db.put("a", value)
