@@ -69,7 +69,7 @@ class Reset(LargeWrite):
         self._env = checkout.env
         self._records = records
         self._changes, self._admitted_by = changes, b""
-        self._message = message
+        self._message, self._author = message, self._env.author()
         self._uploader = Uploader(checkout.client, progress, uploaded_keys)
         self._uploaded: Uploaded | None = None
 
@@ -98,7 +98,7 @@ class Reset(LargeWrite):
     async def _admit(self, request: Request) -> None:
         """Ahead of its round, which sees to it that the rules are still the same."""
         checkout = self._checkout
-        admission = await checkout.read(partial(admission_at, author=self._env.author(), request=request), None)
+        admission = await checkout.read(partial(admission_at, author=self._author, request=request), None)
 
         def require_admitted(stop: threading.Event) -> None:
             for batch in until(stop, self._changes()):
@@ -139,7 +139,8 @@ class Reset(LargeWrite):
         at, records, uploaded = self.at, self._records, self._uploaded
         if proposal.request is None or Judge(view, at).refusal(proposal.request):
             return Judge(view, at).build([proposal], recent, index, {})
-        admission = admission_at(view, proposal.author, proposal.request)
+        self._author = proposal.author  # which differs if the host has been renamed
+        admission = admission_at(view, self._author, proposal.request)
         if (
             uploaded is None
             or admission.fingerprint not in (b"", self._admitted_by)

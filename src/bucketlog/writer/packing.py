@@ -59,6 +59,7 @@ class Packer:
         self._client, self._env = client, client.env
         self._local, self._log = local, log
         self._announce = announce
+        self._author = self._env.author()  # as its proposals have it, even if the host is renamed later
 
     async def pack(
         self, request: Request, at: Position, route: Route, patched: PatchedAhead, untouched: Untouched | None
@@ -89,7 +90,7 @@ class Packer:
         if doomed or writes.size() >= tuning.attachment_bytes or len(writes.keys) > tuning.large_keys:
             attached, request = writes, replace(request, writes=Writes())
         uploaded = Writes(attached.keys + doomed, attached.values + [None] * len(doomed))
-        judge = partial(forejudge, request, attached, doomed, view, view.get_many, view.position, watched, env.author())
+        judge = partial(forejudge, request, attached, doomed, view, view.get_many, view.position, watched, self._author)
         uploading = start_lazily(self._attach_and_announce(request, uploaded, at))
         judging = start_lazily(self._judge(judge, view, at, is_shared))
         await run_all([uploading, judging])
