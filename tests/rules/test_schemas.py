@@ -91,8 +91,8 @@ async def test_a_narrow_writer_hears_why_and_stays_narrow():
         with pytest.raises(Frozen, match="incident 42"):
             await node.run(node.db.put("flags/a", 1))
         await asyncio.sleep(3)
-        assert "freeze" in [it.kind for it in (await node.run(node.db.status(offline=True))).problems]
         assert is_on(node)
+        assert "freeze" in [it.kind for it in (await node.run(node.db.status(offline=True))).problems]
 
 
 @virtual
