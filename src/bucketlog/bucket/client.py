@@ -31,6 +31,7 @@ from bucketlog.bucket.interface import (
     Unknown,
 )
 from bucketlog.bucket.listing import look_up
+from bucketlog.bucket.refusals import Refusals
 from bucketlog.bucket.replies import BAD_KEY_CODES
 from bucketlog.bucket.slowness import LARGE_UPLOAD_BYTES, Headway, OverlappingTries, UploadWindow
 from bucketlog.bucket.timekeeping import Timekeeper
@@ -54,7 +55,8 @@ _LAST_TIMEOUT_S = 1.0  # with less, a last try would hide the real failure behin
 _DENIALS_TO_BELIEVE = 4
 _DENIED_FOR_S = 2.0  # time for rejected keys to be looked up again
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 4.0
-_GIVING_WAY_S = 2.5  # S3 has no priorities: whoever tries again soonest is served
+_INSISTING_S = 1.0
+_UNSENT_503 = Hint.UNSENT, 503
 _DELETE_BATCH_KEYS, _DELETES_PER_S = 250, 1000  # each key counts against the 3,500 writes a second that commits need
 _DISTANCE_SAMPLES = 48
 _SIZE_REFUSALS_TO_BELIEVE = 3
@@ -81,6 +83,11 @@ class DamagedObject(Corrupt):
     """Bytes that the server vouches for fail their own checksum. That is no reason to doubt the local copy."""
 
     key, body = "", b""
+
+
+def is_throttled(reply: object) -> bool:
+    """A write is unsent if the read of the traits before it was refused."""
+    return isinstance(reply, Unknown) and (reply.hint is Hint.THROTTLED or (reply.hint, reply.status) == _UNSENT_503)
 
 
 def garbled(key: str, error: Corrupt) -> Unknown:
@@ -183,7 +190,7 @@ class BucketClient:
         self.allowed: set[Action] = set()  # each has worked once, so a denial of it may pass
         self.latency_s = 0.0  # of recent requests for head and the inbox
         self.holds_leases = False  # whose renewals share its link
-        self.gives_way = False  # reads are scarce, so a throttled one leaves room for polls and the combiner
+        self.refusals = Refusals(env)
         self._answer_times_s: deque[float] = deque(maxlen=_DISTANCE_SAMPLES)
         self._last_took_s: dict[Action, float] = {}
         self._uploads = UploadWindow(env)
@@ -224,7 +231,16 @@ class BucketClient:
         self.latency_s += (min(_LONGEST_TIMEOUT_S, max(0, self.env.now() - began_at)) - self.latency_s) / 2
         if not isinstance(reply, Unknown):
             self.clock.note_reply()
+            self.refusals.note_answer()
             self._answer_times_s.append(self.env.now() - max(began_at, self.bucket.traffic.first_sent_at))
+        return reply
+
+    async def short_read(self, least_timeout_s: float, read: Callable[[float], Awaitable[T]]) -> T:
+        """Like `with_short_timeout`, but a combiner repeats one that an overloaded bucket refuses."""
+        until = self.env.now() + _INSISTING_S
+        while is_throttled(reply := await self.with_short_timeout(least_timeout_s, read)):
+            if not self.refusals.must_insist or self.env.now() > until:
+                break
         return reply
 
     @property
@@ -237,6 +253,8 @@ class BucketClient:
         self.denials += failure.hint is Hint.DENIED
         self.other_failures += failure.hint is not Hint.DENIED and failure.code != AWAITING_KEYS
         self.last_failure, self._last_failed = failure, what
+        if is_throttled(failure):
+            self.refusals.note()
         if failure.refused_bytes and _BATCH_SHARE * failure.refused_bytes < self.batch_bytes:
             self._size_refusal = failure.refused_bytes, self.env.now()
         logger.debug("could not %s: %s", what, failure.detail, extra={"failure": failure})
@@ -301,17 +319,27 @@ class BucketClient:
         Otherwise the last failure comes back, once the deadline has passed or the denials are lasting.
         """
         retry, denials = Retry(self.env), Denials(self, action)
+        while action is Action.READ and not self.holds_leases and (wait_s := self.refusals.take_turn()):
+            if wait_s > deadline.left_s() / 2:
+                break
+            await asyncio.sleep(wait_s)
         while isinstance(answer := await request(deadline.request_timeout_s()), Unknown):
             if accept(answer):
                 return answer
             self.note_failure(what, answer)
             if not deadline.left_s() or denials.are_lasting:
                 return answer
-            gives_way = self.gives_way and not self.holds_leases and action is Action.READ
-            first_s = _GIVING_WAY_S if gives_way and answer.hint is Hint.THROTTLED else _FIRST_PAUSE_S
-            await asyncio.sleep(min(retry.next_pause_s(first_s, longest_pause_s), deadline.left_s()))
+            await asyncio.sleep(min(self.pause_after(answer, retry, longest_pause_s), deadline.left_s()))
         self.allowed.add(action)
         return answer
+
+    def pause_after(self, failure: Unknown, retry: Retry, longest_s: float = _LONGEST_PAUSE_S) -> float:
+        """In seconds, for a failure that has been noted. A holder of leases does not give way."""
+        if not is_throttled(failure):
+            return retry.next_pause_s(longest_s=longest_s)
+        usual_s = retry.next_pause_s(longest_s=_FIRST_PAUSE_S if self.refusals.must_insist else longest_s)
+        giving_way_s = 0.0 if self.holds_leases else self.refusals.pause_s
+        return max(usual_s, giving_way_s * self.env.random.uniform(0.5, 1.5)) if giving_way_s else usual_s
 
     async def until_answered(
         self,
@@ -354,6 +382,7 @@ class BucketClient:
         began_at = self.env.now()
         if not isinstance(reply := await request(timeout_s), Unknown):
             self._last_took_s[action] = self.env.now() - began_at
+            self.refusals.note_answer()
         return reply
 
     def _tries(self, action: Action, request: Callable[[float], Awaitable[T | Unknown]]) -> OverlappingTries[T]:
@@ -376,7 +405,7 @@ class BucketClient:
 
     async def get_start(self, key: str, length: int, least_timeout_s: float = HEAD_TIMEOUT_S) -> Fetched | Unknown:
         """One try at an object's first bytes, with a short timeout."""
-        reply = await self.with_short_timeout(
+        reply = await self.short_read(
             least_timeout_s, lambda timeout_s: self.bucket.get(key, length=length, timeout_s=timeout_s)
         )
         return reply if isinstance(reply, Fetched | Unknown) else Unknown(Hint.FAILED, "a 304 that was not asked for")

@@ -77,6 +77,7 @@ class TraitSource:
         self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
         self._reading_ahead: asyncio.Task[None] | None = None
+        self._refreshing: asyncio.Future[Traits | Unknown | None] | None = None  # None if it is cancelled
 
     @property
     def noted(self) -> Traits | None:
@@ -150,11 +151,19 @@ class TraitSource:
             await stop(look)
 
     async def get(self, timeout_s: float) -> Traits | Unknown:
+        """Writes that ask at once share one try."""
         if self._reading_ahead:
             await asyncio.wait([self._reading_ahead])
         if self.known is not None and not self._is_doubted:
             return self.known
-        found = await self.refresh(timeout_s)
+        if not (self._refreshing and (found := await asyncio.shield(self._refreshing))):
+            refreshing = self._refreshing = asyncio.get_running_loop().create_future()
+            found = None
+            try:
+                found = await self.refresh(timeout_s)
+            finally:
+                self._refreshing = None
+                refreshing.set_result(found)
         if isinstance(found, Unknown):
             return self.known or replace(found, hint=found.hint if found.hint is Hint.DENIED else Hint.UNSENT)
         return found

@@ -358,7 +358,7 @@ class Checkout:
 
     def expect_a_write(self) -> None:
         """Has the next `sync` serve a write too, for a caller that plans the write from what it reads."""
-        self._is_write_expected = True
+        self._is_write_expected = not self._replica.known.is_tight  # there it will post, which needs no whole head
         self._poller.schedule.put_off(self.env.now())
 
     async def head(self, *, only_index: bool = False) -> Head:

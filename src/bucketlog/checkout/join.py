@@ -184,6 +184,7 @@ async def _restore_while_testing(checkout: Checkout, found: FoundStore) -> Posit
     replica.is_joining, replica.found_store, replica.catch_up.before_switching = True, found, is_tested.wait
     restoring = checkout.mark_now()
     tester = BucketClient(client.bucket, client.env, client.patience_s)  # a denial counts only among denials
+    tester.refusals = client.refusals
     async with client.bucket.traits.confirming(client.request_timeout_s):
         if not await WriteAccess(checkout.folder, tester).is_granted():
             checkout._access.doubt()

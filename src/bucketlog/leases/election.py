@@ -36,6 +36,7 @@ _CHECK_S: Final = 2.0  # two of these are most of the 5 s by which a dead holder
 _BEACON_TRUST_S: Final = 3.2, 2 * _CHECK_S  # by rank, so that the first to stand in keeps most others from trying
 _GIVING_WAY_S: Final = 20.0  # by rank, while the bucket refuses polls
 _FEW_IN_LINE: Final = 50
+_HOPEFULS: Final = 200  # of a fleet's checkouts, whose ranks are low enough to ask for a seat on arrival
 _FAILURES_TO_DOUBT_ITSELF: Final = 3
 _SEATED_RETRY_S: Final = 6.0
 _LONGEST_RETRY_S: Final = 60.0
@@ -116,6 +117,11 @@ class SweeperElection:
     def stands_aside(self) -> bool:
         """Whether it is too far back in line to sweep."""
         return self._place is not None and not self.sweep_s
+
+    def guess_place(self, checkouts: float) -> None:
+        """Before its first check. Thousands may start together, and nearly all would only learn that they are last."""
+        if (place := self._rank % 1 * checkouts) > _HOPEFULS:
+            self._place = place
 
     def skip_check(self, beacon_age_s: float) -> float:
         """The seconds for which a beacon of that age puts off the next check, if any."""

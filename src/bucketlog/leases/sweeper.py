@@ -20,6 +20,7 @@ from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant
 from bucketlog.leases.observations import Observations
 from bucketlog.leases.reprieve import Reprieve
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of
 from bucketlog.tasks import run_all, stop
@@ -82,6 +83,8 @@ class Sweeper:
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
         check_in_s = self.election.first_check_s
+        with suppress(Error):
+            self.election.guess_place(Polling.of(self._checkout.local.view()).checkouts)
         try:
             while True:
                 if not self._has_work():

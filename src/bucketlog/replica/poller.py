@@ -337,6 +337,7 @@ class Poller:
             bulletin.rota() if bulletin else None,
             0.0 if bulletin and bulletin.has_neighbours else self.advance_gap_s,
             is_mirrored=self._serving is not None,
+            giving_way_s=client.refusals.pause_s,
         )
 
     def decide_narrow(self) -> bool:

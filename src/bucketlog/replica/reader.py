@@ -189,7 +189,7 @@ class HeadRequests:
 
     async def get(self, etag: str | None, start: int = 0, length: int | None = None) -> tuple[Sent, Reply]:
         sent, get = self._next(), partial(self._client.bucket.get, names.HEAD, start=start, length=length)
-        reply = await self._client.with_short_timeout(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
+        reply = await self._client.short_read(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
         if isinstance(reply, Fetched):
             self._stored.append((reply.etag, reply.modified))
         elif isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:

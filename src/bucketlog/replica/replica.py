@@ -240,10 +240,11 @@ class Replica:
             if reply.hint is not Hint.RACED:
                 self._client.note_failure("replace head", reply)
             return reply
+        self._client.refusals.is_combining = True  # the log waits for its confirmation
         await confirm(head, reply.etag, Moment(sent.at, sent.wall))  # so that a rival round never enters the copy
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
         self._see(found, reply.etag)
-        self.known, self._client.gives_way = replace(self.known, swapped_round=frame.round), False
+        self.known = replace(self.known, swapped_round=frame.round)
         if not frame.is_reset and not self.is_damaged:
             try:
                 confirmation = Confirmation.of(found.header, reply.etag, sent.at, sent.wall)
@@ -372,7 +373,7 @@ class Replica:
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
         are_polls_first = is_tight(found.header.pace_ms) and not found.header.mirror
-        self._client.gives_way = are_polls_first and found.header.position.round > self.known.swapped_round
+        self._client.refusals.pace_s = found.header.pace_ms / 1000 * are_polls_first
         try:
             is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round
             if is_owed and not self._is_among_thin(owed, found, held):

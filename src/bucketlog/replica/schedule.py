@@ -66,6 +66,7 @@ class Facts(Struct, gc=False):
     advance_gap_s: float = 0.0  # that a process with no neighbours should leave, on a host that is short of cores
     is_mirrored: bool = False  # polls go to a mirror, which has reads to spare
     idle_gap_s: float = math.inf  # the most that it may leave between polls while nobody reads
+    giving_way_s: float = 0.0  # the pause that the bucket's recent refusals call for
 
 
 class Next(Struct, gc=False):
@@ -270,7 +271,7 @@ class Schedule:
             return 0.0
         refused_s = _SCARCE_LOOK_S[self._failures > 0] * self.failures.pace_factor
         in_vain_s = 0.0 if self.is_asked else self.sent_at - max(self._looking_since, facts.known.advanced_at)
-        return min(self._pace_ms / 1000, max(refused_s, in_vain_s / 2))
+        return min(self._pace_ms / 1000, max(refused_s, in_vain_s / 2, facts.giving_way_s)) * self._jitter
 
     def _is_busy(self, known: Known, now: float) -> bool:
         """Whether several are writing, though not a burst's crowd."""

@@ -40,6 +40,7 @@ from bucketlog.writer.timing import (
     LINGER_S,
     MIRRORS_PACING,
     ROUND_S,
+    SCARCE_PACING,
     STORES_PACING,
     is_calm,
     post_gap_s,
@@ -70,6 +71,7 @@ _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S, _NARROW_BEAT_S = 0.1, 1.0
 _WIDE_S = 2.0
 _PROVEN_RIGHTS_S = 30.0
+_STORM_REFUSALS = 2  # more, for a refused post: only thousands of writers at once reach that limit
 # Each step looks at every waiting write. Without a rest, each new one of a busy process would cost a step.
 _FEW_WRITES, _REST_A_WRITE_S = 32, 30e-6
 _GATHERINGS_SHARE = (
@@ -265,7 +267,9 @@ class Writer:
         if self._answerer.owed and header and self._replica.known.is_own and (listener := self._listener):
             listener.recent = self._recent(listener.recent, header.position)
             self._answerer.answer(listener.recent)
-        for action in self.machine.step(facts, self._env.now()):
+        actions = self.machine.step(facts, self._env.now())
+        self._client.refusals.is_combining = self.machine.state in (State.COMBINING, State.YIELDING, State.GUEST)
+        for action in actions:
             match action:
                 case InboxMode():
                     self._listen(action, facts.known.combining)
@@ -338,11 +342,10 @@ class Writer:
         known = self._turns.attend(known, self.machine.id, writes, self.rounds.large_round_s)
         # On a full host, quicker looks would only take the combiner's CPU.
         is_quick = known.combining.hears_mirror and not self._poller.advance_gap_s and self._poller.serving_mirror()
-        pacing = MIRRORS_PACING if is_quick else STORES_PACING
+        pacing = MIRRORS_PACING if is_quick else SCARCE_PACING if client.refusals.pace_s else STORES_PACING
         fetches = (old_records := self.rounds.builder.old_records).fetching_since, old_records.fetched_at
-        return Facts(
-            known, writes, heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches, client.batch_bytes
-        )
+        limits = client.batch_bytes, client.refusals.pause_s
+        return Facts(known, writes, heard, time, *delays, is_outdated, *load, is_whole, pacing, *fetches, *limits)
 
     def _recent(self, recent: RecentRounds | None, at: Position) -> RecentRounds:
         if recent and recent.last_round == at.round:
@@ -459,7 +462,9 @@ class Writer:
             ending = await outgoing.send(self._upload_delay, on_uploaded)
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at
-            self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky)
+            if ending is RequestResult.CONTENDED and inbox is self._inbox:
+                self._client.refusals.note(_STORM_REFUSALS)
+            self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky, self._client.refusals.pause_s)
             self.machine.lag.note_trip(took_s)
             if ending is not RequestResult.DONE:
                 self._seals_names &= not outgoing.is_name_refused

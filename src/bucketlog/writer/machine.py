@@ -142,7 +142,7 @@ class Machine:
                 self._note_failure(now)
 
     def send_ended(
-        self, writes: Sequence[WaitingWrite], ending: RequestResult, now: float, upload_s: float = 0
+        self, writes: Sequence[WaitingWrite], ending: RequestResult, now: float, upload_s: float = 0, giving_way_s: float = 0
     ) -> None:
         """A bulky post's verdict must come down the link that it went up, so it is given that time again."""
         for write in writes:
@@ -154,7 +154,8 @@ class Machine:
             if (
                 ending is RequestResult.CONTENDED and not self._term
             ):  # by a crowd, which a swap must get through to announce
-                self._rest_until = now + _THROTTLED_S * min(3, self._failures) * self._random.uniform(0.5, 1)
+                pause_s = max(_THROTTLED_S * min(3, self._failures), 4 / 3 * giving_way_s)
+                self._rest_until = now + pause_s * self._random.uniform(0.5, 1)
         elif self.state is State.POSTING:
             self._note_success()
 

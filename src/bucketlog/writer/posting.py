@@ -156,7 +156,7 @@ class Posting:
         """Gives when each write is next due. There may be thousands, so what they share is worked out once."""
         info, round = facts.known.combining, facts.known.round
         usual_s = timing.resend_s(info, facts.distance_s, facts.latency_s)
-        late_s = _WAKES_A_ROUND * self._overload_s(facts)
+        late_s = _WAKES_A_ROUND * self._overload_s(facts) + 2 * facts.giving_way_s
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == round else 0
         withdrawal_at = max(self._paced_until - _HEAD_START_S, self._sent_at + ROUND_S / 4)
@@ -194,6 +194,7 @@ class Posting:
     def _patience_s(self, facts: Facts) -> float:
         known = facts.known
         more_s = _WAKES_A_ROUND * self._late_s + _LAST_IN_LINE_S * self.is_unfit
+        more_s += facts.giving_way_s * (1 + 2 * self.rank * (not self.is_deputy))  # a successor would be refused too
         return more_s + timing.patience_s(
             known.combining,
             None if self.is_deputy else self.rank,

@@ -41,6 +41,7 @@ class Pacing(NamedTuple):
 
 
 STORES_PACING: Final = Pacing(3350, 12_000, ROUND_S, 1.5 * ROUND_S)  # one S3 partition allows 3,500 writes
+SCARCE_PACING: Final = STORES_PACING._replace(looks_per_s=2000)  # what a large fleet's polls leave, once halved
 MIRRORS_PACING: Final = Pacing(10_000, 36_000, ROUND_S / 3, ROUND_S)  # as many posts as a combiner could read
 
 

@@ -79,6 +79,7 @@ class Facts(NamedTuple):
     fetching_since: float = math.inf  # old records, without which it cannot judge some write
     fetched_at: float = -math.inf  # when such a fetch last succeeded
     batch_bytes: float = math.inf  # of writes, for one post
+    giving_way_s: float = 0.0  # the pause that the bucket's recent refusals call for
 
     @property
     def serving_distance_s(self) -> float:

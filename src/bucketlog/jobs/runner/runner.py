@@ -71,6 +71,7 @@ Ts = TypeVarTuple("Ts")
 
 _CLAIM_ALLOWANCE_S: Final = 0.5
 _LEAVING_TIMEOUT_S: Final = 5.0
+_LEAVING_PACES, _LONGEST_LEAVING_S = 6, 15.0  # more where reads are scarce, since thousands may leave with it
 _LONGEST_NAP_S: Final = 5.0
 _CLOCK_LEAD_S: Final = 4.0  # until then the clock may seem two seconds slow
 _CLOCK_KEPT_S: Final = STAMP_KEPT_S - 2 * _CLOCK_LEAD_S
@@ -670,7 +671,8 @@ class Runner:
         slots = await self._checkout.read(lambda view: [slot for slot in self._slots if view.get(slot)], None)
         if slots := slots + self._joining:
             request = Request(ledger.writes_of(dict.fromkeys(slots)), message="runner leaves")
-            await self._checkout.commit(request, timeout_s=_LEAVING_TIMEOUT_S)
+            timeout_s = _LEAVING_TIMEOUT_S + _LEAVING_PACES * self._checkout.client.refusals.pace_s
+            await self._checkout.commit(request, timeout_s=min(timeout_s, _LONGEST_LEAVING_S))
 
     def _start(self, purpose: object, work: Callable[[*Ts], Coroutine[Any, Any, Any]], *arguments: *Ts) -> None:
         if purpose not in self._tasks:
