@@ -14,7 +14,7 @@ from bucketlog.environment import Environment
 _FIRST_PAUSE_S, _GROWTH = 0.1, 6.0  # with each recent refusal
 _LONGEST_PACES: Final = 2
 _LONGEST_PAUSE_S: Final = 4.0  # since a small budget makes a slow pace too
-_READS_A_PAUSE: Final = 4.0
+_READS_A_PAUSE, _MOST_CLAIMS = 4, 16
 _KEPT_BY_AN_ANSWER, _HALF_LIFE_S = 0.95, 6.0  # of a refusal's weight
 _LEAST_WEIGHT, _SPACING_WEIGHT, _MOST_WEIGHT = 0.25, 1.2, 4.0
 
@@ -24,6 +24,7 @@ class Refusals:
         self._env = env
         self.pace_s = 0.0  # the store's, if its polls leave few of the bucket's reads
         self.is_combining = False
+        self.waiting_writes = 0  # each of which has the claim of a process
         self._weight, self._weighed_at = 0.0, -math.inf
         self._turn_at = -math.inf
 
@@ -42,7 +43,8 @@ class Refusals:
         """On average. It is 0 where reads are ample, for the combiner, and once refusals have stopped."""
         if self.is_combining or not self.pace_s or (weight := self._recent()) < _LEAST_WEIGHT:
             return 0.0
-        return min(_LONGEST_PAUSE_S, _LONGEST_PACES * self.pace_s, _FIRST_PAUSE_S * math.pow(_GROWTH, weight - 1))
+        pause_s = min(_LONGEST_PAUSE_S, _LONGEST_PACES * self.pace_s, _FIRST_PAUSE_S * math.pow(_GROWTH, weight - 1))
+        return pause_s / min(_MOST_CLAIMS, max(1, self.waiting_writes))
 
     def take_turn(self) -> float:
         """0 if a read may leave now. Otherwise the seconds after which to ask again."""

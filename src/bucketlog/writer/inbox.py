@@ -51,12 +51,12 @@ class Inbox:
 
     async def get(self, key: str, unless_etag: str | None = None) -> Fetched | NotModified | Unknown:
         get = partial(self._client.bucket.get, key, unless_etag=unless_etag)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: self._counted(get(timeout_s=s)))
+        return await self._client.short_read(self.timeout_s, lambda s: self._counted(get(timeout_s=s)))
 
     async def page(self, folder: str, after: str, token: str | None, most: int) -> Page | Unknown:
         """Names in any order. Those that sort before `after` may be left out."""
         ask = partial(self._client.bucket.list, folder, after=after if self.can_skip else "", token=token, names=most)
-        return await self._client.with_short_timeout(self.timeout_s, lambda s: self._counted(ask(timeout_s=s)))
+        return await self._client.short_read(self.timeout_s, lambda s: self._counted(ask(timeout_s=s)))
 
     async def _counted(self, read: Awaitable[T]) -> T:
         reply, now = await read, self._client.env.now()
