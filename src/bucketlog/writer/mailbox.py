@@ -79,7 +79,9 @@ class OutgoingPost:
         # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
         upload_s = timing.WINDOW_S * (sum(write.size for write in posted) > timing.BULKY_BYTES)
         ahead = int((min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) + upload_s) / timing.ROUND_S)
-        first_id, shards = post.entries[0].id, timing.shards_for(crowd)
+        # A post is left unread once the write in its name is decided, as one that was sent before may already be.
+        named = next((entry for entry, write in zip(post.entries, posted, strict=False) if write.sends == 1), None)
+        first_id, shards = (named or post.entries[0]).id, timing.shards_for(crowd)
         # The answer to one that is decided may have been lost.
         key = self.key = names.new_post(at.round + ahead, first_id, shards, client.env.random, wants_answer)
         if name_key and len(payload := pack(post)) < _MOST_SEALED_BYTES - len(inbox.url.encode()):

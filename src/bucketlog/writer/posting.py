@@ -63,7 +63,8 @@ class Posting:
             return []
         if self._unanswered[0] != facts.known.round:
             self._unanswered, self._unanswered_posts = (facts.known.round, min(now, self._waited_from(facts))), 0
-        self._unanswered_posts, self._carried = self._unanswered_posts + 1, 0
+        is_blind = facts.giving_way_s > 0 and facts.known.confirmed_at < self._sent_at  # so the log may be moving
+        self._unanswered_posts, self._carried = max(1, self._unanswered_posts + (not is_blind)), 0
         is_bulky = sum(write.size for write in due) > timing.BULKY_BYTES
         for write in due:
             if is_bulky and write.first_sent_at == math.inf:
@@ -156,7 +157,7 @@ class Posting:
         """Gives when each write is next due. There may be thousands, so what they share is worked out once."""
         info, round = facts.known.combining, facts.known.round
         usual_s = timing.resend_s(info, facts.distance_s, facts.latency_s)
-        late_s = _WAKES_A_ROUND * self._overload_s(facts) + 2 * facts.giving_way_s
+        late_s = _WAKES_A_ROUND * self._overload_s(facts) + facts.giving_way_s
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == round else 0
         withdrawal_at = max(self._paced_until - _HEAD_START_S, self._sent_at + ROUND_S / 4)
@@ -167,6 +168,8 @@ class Posting:
         def send_at(write: WaitingWrite) -> float:
             if not write.sends:
                 return withdrawal_at if write.is_withdrawn else post_at
+            if facts.giving_way_s and facts.known.confirmed_at < write.sent_at < math.inf:
+                return math.inf  # its looks are being refused, which is no sign that the post was missed
             if (write.may_be_at_mirror and not info.hears_mirror) or (is_passed_by and write.size < _SMALL_BYTES):
                 return max(post_at, write.sent_at)
             is_lost = write.left_in_round is not None and round >= write.left_in_round + _CARRIED_ROUNDS
