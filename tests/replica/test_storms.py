@@ -56,7 +56,7 @@ async def test_a_new_write_is_heard_though_it_is_posted_with_one_that_is_decided
         blind = world.bucket.inject("slow_down", "GET", "head", client=poster.name)
         puts = []
         for n in range(16):
-            puts.append(poster.spawn(poster.db.put(f"new/{n}", n)))
+            puts += poster.spawn(poster.db.put(f"new/{n}", n)), combiner.spawn(combiner.db.put("k", n))
             await asyncio.sleep(0.1)
         await asyncio.sleep(2.2)
         assert [(await combiner.run(combiner.db.get(f"new/{n}"))).value for n in range(16)] == list(range(16))
