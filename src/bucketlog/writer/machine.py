@@ -142,7 +142,12 @@ class Machine:
                 self._note_failure(now)
 
     def send_ended(
-        self, writes: Sequence[WaitingWrite], ending: RequestResult, now: float, upload_s: float = 0, giving_way_s: float = 0
+        self,
+        writes: Sequence[WaitingWrite],
+        ending: RequestResult,
+        now: float,
+        upload_s: float = 0,
+        giving_way_s: float = 0,
     ) -> None:
         """A bulky post's verdict must come down the link that it went up, so it is given that time again."""
         for write in writes:
