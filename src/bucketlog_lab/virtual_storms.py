@@ -49,7 +49,7 @@ class Storm(NamedTuple):
 
 
 class _Bucket(virtual_fleet._Bucket):
-    """Only the last to swap `head` stands for itself alone, and each post that it reads for all that its writer does."""
+    """Only the combiner stands for itself alone. Each post that it reads weighs as much as its writer."""
 
     def __init__(self, seed: int, share: float) -> None:
         super().__init__(seed, share)
