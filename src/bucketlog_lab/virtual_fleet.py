@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from random import Random
 from statistics import fmean
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Self
 from unittest import mock
 
 from msgspec.structs import replace
@@ -119,7 +119,7 @@ class VirtualFleet:
         self._shown: dict[Node, list[tuple[int, float]]] = {}
         self._saved: list[tuple[float, int]] = []  # when each commit was called, and its number
 
-    def __enter__(self) -> "VirtualFleet":
+    def __enter__(self) -> Self:
         self.world.__enter__()
         self._line.start()
         return self

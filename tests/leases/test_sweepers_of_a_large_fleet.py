@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
+from replica.test_scarce_reads import counted_as_large
 
 from bucketlog.leases import beacon
 from bucketlog.leases.acquire import claim
@@ -110,3 +111,19 @@ async def test_a_survivor_that_polls_seldom_ends_a_lease_in_time(large, held_s):
             node.crash()
         await asyncio.sleep(5 + 5)
         assert await open_names(survivor) == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+@virtual
+async def test_survivors_that_are_last_in_line_take_over_while_half_of_their_requests_are_refused(seed):
+    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
+        owner = await counted_as_large(world)
+        nodes, _ = await start_fleet(world, 3)
+        await asyncio.sleep(20)
+        for node in nodes[SEATS:]:
+            world.bucket.inject("slow_down", probability=0.5, client=node.name)
+        await asyncio.sleep(20)
+        for node in nodes[:SEATS]:
+            node.crash()
+        await asyncio.sleep(TTL + 22)
+        assert await open_names(owner) == []

@@ -236,7 +236,7 @@ class BucketClient:
         return reply
 
     async def short_read(self, least_timeout_s: float, read: Callable[[float], Awaitable[T]]) -> T:
-        """Like `with_short_timeout`, but a combiner repeats one that an overloaded bucket refuses."""
+        """Like `with_short_timeout`, but a process that must insist repeats one that is throttled."""
         until = self.env.now() + _INSISTING_S
         while is_throttled(reply := await self.with_short_timeout(least_timeout_s, read)):
             if not self.refusals.must_insist or self.env.now() > until:

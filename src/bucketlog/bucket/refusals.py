@@ -1,9 +1,10 @@
 """What a process does when a bucket that its fleet can overload refuses it. There is no I/O here.
 
 S3 has no priorities: it refuses a share of all requests, so whoever tries again soonest is served. The log needs only
-its combiner to get through, so that one process insists. Any other gives way, by the share of its own requests that
-were refused: it pauses after each refusal, and spaces out the reads that follow. The longest pause is two of the
-store's paces, in each of which the bucket can answer every machine once. See journal/storms.md.
+its combiner to get through, and the leases only their few watchers, so those insist. Any other process gives way, by
+the share of its own requests that were refused: it pauses after each refusal, and spaces out the reads that follow. The
+longest pause is two of the store's paces, in each of which the bucket can answer every machine once.
+See journal/storms.md.
 """
 
 import math
@@ -24,6 +25,7 @@ class Refusals:
         self._env = env
         self.pace_s = 0.0  # the store's, if its polls leave few of the bucket's reads
         self.is_combining = False
+        self.watches = 0  # of its sweepers, which take a long pause for an outage. A fleet has few
         self.waiting_writes = 0  # each of which has the claim of a process
         self._weight, self._weighed_at = 0.0, -math.inf
         self._turn_at = -math.inf
@@ -36,12 +38,12 @@ class Refusals:
 
     @property
     def must_insist(self) -> bool:
-        return self.is_combining and self.pace_s > 0
+        return (self.is_combining or self.watches > 0) and self.pace_s > 0
 
     @property
     def pause_s(self) -> float:
-        """On average. It is 0 where reads are ample, for the combiner, and once refusals have stopped."""
-        if self.is_combining or not self.pace_s or (weight := self._recent()) < _LEAST_WEIGHT:
+        """On average. It is 0 where reads are ample, for one that insists, and once refusals have stopped."""
+        if self.must_insist or not self.pace_s or (weight := self._recent()) < _LEAST_WEIGHT:
             return 0.0
         pause_s = min(_LONGEST_PAUSE_S, _LONGEST_PACES * self.pace_s, _FIRST_PAUSE_S * math.pow(_GROWTH, weight - 1))
         return pause_s / min(_MOST_CLAIMS, max(1, self.waiting_writes))

@@ -212,6 +212,7 @@ class Sweeper:
         reprieve = Reprieve(self._checkout, self._observations, self.election, was_blind)
         noticing, was_failing = asyncio.create_task(reprieve.notice_pauses()), False
         showing = asyncio.create_task(beacon.keep_showing(self._checkout, self.election))
+        self._checkout.client.refusals.watches += 1
         try:
             while (sweep_s := self._sweep_s()) and self._has_work():
                 began_at, wait_s = self._checkout.env.now(), sweep_s
@@ -226,6 +227,7 @@ class Sweeper:
                 await asyncio.wait(self._expiring.values())
             await self._delete([])
         finally:
+            self._checkout.client.refusals.watches -= 1
             self.election.watching_since = math.inf
             await stop(noticing, showing)
 
