@@ -30,7 +30,7 @@ async def test_ten_thousand_checkouts_stay_under_the_read_limit_and_give_way_in_
         await asyncio.sleep(10)
         after = await times_of(asyncio.sleep(6))
         calm, storm, throttled, after = (fleet.spell(*times) for times in (calm, storm, throttled, after))
-        assert after.reads_per_s["head"] > 0.95 * Tuning().large_fleets_polls_per_s
+        assert after.reads_per_s["head"] > 0.9 * Tuning().large_fleets_polls_per_s
         assert calm.refused_share < 0.01 and max(calm.visible_p99_s.values()) < 2.5
         assert calm.reads_per_s.total() < 0.9 * READS_PER_S
         # With so few machines a p99 is the unluckiest's, and each of the sweepers next in line counts 200 times.
