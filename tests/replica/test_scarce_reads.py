@@ -1,10 +1,11 @@
 """A fleet whose polls take most of the bucket's reads answers no trouble with more of them. Time here is virtual."""
 
 import asyncio
+from itertools import pairwise
+from statistics import median
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.polling import Polling
-from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.virtual_fleet import READS_PER_S, VirtualFleet
@@ -14,6 +15,15 @@ async def times_of(*work):
     began = true_time()
     await asyncio.gather(*work)
     return began, true_time()
+
+
+def usual_gap_s(fleet, begins, ends):
+    """Between laptops' polls. A rate would also count the looks of whichever few happened to write."""
+    times = {}
+    for sent in fleet.bucket.requests:
+        if sent.key == "head" and sent.client.startswith(("office", "far")) and begins <= sent.time < ends:
+            times.setdefault(sent.client, []).append(sent.time)
+    return median(median(later - earlier for earlier, later in pairwise(each)) for each in times.values())
 
 
 @virtual
@@ -29,8 +39,8 @@ async def test_ten_thousand_checkouts_stay_under_the_read_limit_and_give_way_in_
         fleet.bucket.taken_per_s = 0
         await asyncio.sleep(10)
         after = await times_of(asyncio.sleep(6))
-        calm, storm, throttled, after = (fleet.spell(*times) for times in (calm, storm, throttled, after))
-        assert after.reads_per_s["head"] > 0.9 * Tuning().large_fleets_polls_per_s
+        assert usual_gap_s(fleet, *after) < usual_gap_s(fleet, *calm) / 0.9
+        calm, storm, throttled = (fleet.spell(*times) for times in (calm, storm, throttled))
         assert calm.refused_share < 0.01 and max(calm.visible_p99_s.values()) < 2.5
         assert calm.reads_per_s.total() < 0.9 * READS_PER_S
         # With so few machines a p99 is the unluckiest's, and each of the sweepers next in line counts 200 times.
