@@ -81,15 +81,15 @@ def test_the_tutorial(url):
         runners[language](text.replace("s3://bucketlog/tutorial", url))
 
 
-def run_page(page):
+def run_page(page, first=0):
     runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
-    for language, text in blocks_of(page):
+    for language, text in blocks_of(page)[first:]:
         runners[language](text.replace(REAL_MIRROR, f"{TEST_MIRROR}/{uuid.uuid4().hex}"))
 
 
-def test_the_worked_pipeline(url):
+def test_the_page_on_pipelines(url):
     bucketlog.init(url)
-    run_page("docs/pipelines.md")
+    run_page("docs/pipelines.md", first=4)  # test_docs_ci.py runs those before
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
