@@ -160,6 +160,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Retiring a place](retiring-a-place.md) | How a failover differs from a rehearsal, and how its old place is closed | |
 | [Broken runners](broken-runners.md) | Where a retry goes, and when a machine stands aside | |
 | [Hooks and groups](hooks-and-groups.md) | How a failure is announced once, and a newer run replaces an older | |
+| [Triggers](triggers.md) | How a change starts one job, with no process that lasts | |
 | [The page](the-page.md) | One list of what is wrong, and how a million jobs are counted for each refresh | |
 | [Conditions in the round](conditions-in-the-round.md) | How a patch takes conditions and edits lists, and what that may cost | |
 | [Rules in the log](rules-in-the-log.md) | How schemas, freezes and a job's `writes` hold on every path, and what a validator may cost a round | |

@@ -17,6 +17,10 @@ so it is always next in line. With `retries = 2`, all 81 attempts of 27 jobs wen
 
 A bad commit can still bench the first machine to meet it, until the others have failed once. A sound machine with three real failures in a row loses a minute.
 
+**Busy with other names.** While the sound machines ran other jobs, a broken one failed the whole queue. From the store that looks just like a bad commit with one free machine, so either must lose something.
+A wait costs time and a wrong failure costs the job, so the only machine that is failing now stands aside until an able one has tried. A bad commit soon fails on a second free machine, which releases the first.
+The broken one now fails at most 5 of 40. Two broken machines beside only busy ones are still not stopped.
+
 **A wrong guess.** The first version let a runner claim while its review waited for a fetch. A fresh runner on demand then failed one more job at each start.
 
 **Another.** At first any failure in the last hour kept a machine from counting as sound. After one failed job on each of two sound machines, a broken one failed 58 of 60 jobs of three minutes.

@@ -33,8 +33,22 @@ The ledger is in the order of ids, and has no index by age or state, since that 
 | Pipelines | 0.11, 0.23 | 0.16, 0.17 | 0.16, 0.17 |
 | One pipeline | 0.01, 0.03 | 0.01, 0.04 | 0.01, 0.04 |
 
-So the first view of jobs misses the aim of a second. Meanwhile the page counts the jobs that it has read, and shows the problems; Records took 0.34 s.
+So the first view of jobs missed the aim of a second. Meanwhile the page counts the jobs that it has read, and shows the problems; Records took 0.34 s.
 Columns kept on disk would mend that, but they would be one more place from which an erasure must remove names.
+
+### A quicker first view
+
+Each job was decoded into a whole record, and made into rows by Python. Now a batch is decoded in one call, with only the fields that rows need, and its rows are made a column at a time.
+The workers that filters use share the batches. A job's first row is found by bisection, which spares a dictionary of a million ids.
+
+| Reading a million ended jobs, on a busy machine | Seconds, in two runs or more |
+|---|---|
+| Before | 4.6 to 5.3 |
+| By columns, on one core | 3.6 to 3.9 |
+| By columns, with eight workers | 0.9 to 1.5 |
+
+The guess was that columns alone would be twice as quick. But reading the tables and decoding take 0.7 s each, and every field still costs a pass.
+`tools/page_speed.py` now gives 0.93 s for the first view, 1.23 s if the jobs are pending, and 5.2 s on demand, where only the main process can fetch. Its clock starts once Records has shown, 0.1 to 0.5 s after the server.
 
 ## Slow reads and outages
 

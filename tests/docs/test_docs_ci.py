@@ -75,8 +75,9 @@ def test_the_recipe_for_a_whole_ci_system(minio, tmp_path, monkeypatch):
 
         jobs = {job.id.removeprefix("pushes/pr-7/"): job for job in db.jobs.list(id_prefix="pushes/")}
         assert {id: job.state for id, job in jobs.items()} == {
-            **{"old/build": "done"} | {f"old/{shard}": "cancelled" for shard in "1234"},
-            **{"4f2a/build": "done", "4f2a/1": "done", "4f2a/2": "failed", "4f2a/3": "done", "4f2a/4": "done"},
+            **{f"{revision}/build": "done" for revision in ("old", "4f2a")},
+            **{f"old/{shard}": "cancelled" for shard in "1234"},
+            **{f"4f2a/{shard}": "failed" if shard == "2" else "done" for shard in "1234"},
         }
         assert [it.runner.partition("/")[0] for it in jobs["4f2a/1"].attempts if it.outcome == "lost"] == [killed]
         assert "shard 3 of 4f2a" in run("bucketlog job logs pushes/pr-7/4f2a/3").stdout
