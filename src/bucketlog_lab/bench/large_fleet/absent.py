@@ -11,6 +11,7 @@ from typing import Final
 from bucketlog import OutcomeUnknown, Unavailable, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.ledger import keys, ledger
+from bucketlog.jobs.runner import runner
 from bucketlog.leases import election
 from bucketlog.maintenance.census import MARKERS
 from bucketlog.protocol.polling import Polling, share_of_polls
@@ -65,6 +66,11 @@ async def set_count(_: Link, task: tuple[str, tuple[float | None, float, float, 
 def scale_the_line_of_sweepers(share: float) -> None:
     """The first sweeper tells how many runners there are from the ranks of a few, and writes its beacon if many."""
     election._FEW_IN_LINE *= share  # type: ignore[misc, assignment]
+
+
+def scale_the_lookout(share: float) -> None:
+    """The runner that is next in line polls often. A fleet has one, but the sample's reads each count for many."""
+    runner._LOOKOUT_POLL_S /= share  # type: ignore[misc]
 
 
 class IdleRunners:

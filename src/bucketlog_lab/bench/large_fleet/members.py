@@ -11,7 +11,14 @@ from bucketlog_lab.bench.dataset import FIRST_TS, TS_BITS
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
 from bucketlog_lab.bench.large_fleet import absent, practice, teams
-from bucketlog_lab.bench.large_fleet.plan import SLOTS_A_STAND_IN, STAND_IN_SITES, Plan, batches_prefix, job_name
+from bucketlog_lab.bench.large_fleet.plan import (
+    FULL_SIZE,
+    SLOTS_A_STAND_IN,
+    STAND_IN_SITES,
+    Plan,
+    batches_prefix,
+    job_name,
+)
 from bucketlog_lab.bench.layout import CLOUD, LINKS
 
 NARROWEST_SHARE = 0.001  # of the records' dates that a question covers. The narrow ones suit an index
@@ -29,17 +36,19 @@ class Answer(NamedTuple):
     seconds: float
 
 
-def take_part(actor: Actor, own_teams: list[int]) -> None:
+def take_part(actor: Actor, site: str, own_teams: list[int]) -> None:
     actor.home_area = own_teams[0] if own_teams else teams.TEAMS[0]
     actor.draw_area = partial(teams.draw_area, actor.random, own_teams)
     absent.scale_the_line_of_sweepers(actor.options["share"])
+    if site in FULL_SIZE.sizes:
+        absent.scale_the_lookout(actor.options["share"])
 
 
 async def prepare(actor: Actor) -> None:
     actor.trace.notes["unopened_mb"] = resident_mb()
     plan, runner, idle = Plan(actor.options), None, None
     site = plan.lasting.site_of(actor.index)
-    take_part(actor, plan.teams_of(actor.index))
+    take_part(actor, site, plan.teams_of(actor.index))
     await actor.open(follow=site in STAND_IN_SITES)
     commit = partial(_commit_from_a_laptop, actor) if plan.is_laptop(actor.index) else actor.commit_typical
     steps: list[TimedStep] = [(at, commit) for at, member in plan.commits if member == actor.index]

@@ -61,7 +61,7 @@ async def _visit(link: Link, task: Any) -> Trace:
     role, url, visit = msgspec.convert(task, tuple[Role, str, Visit])
     actor, cold_start_s = Actor(role), None
     actor.trace.notes["unopened_mb"] = resident_mb()
-    take_part(actor, [])
+    take_part(actor, THROWAWAY, [])
     if visit.arrives is None:
         await _start(actor, url, role.seeded_records)
     actor.start = await link.ask()
