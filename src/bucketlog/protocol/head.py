@@ -21,6 +21,7 @@ from bucketlog.protocol.features import require_readable
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict, decode_frames
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
 from bucketlog.protocol.places import Home, plain_head
+from bucketlog.protocol.polling import is_tight
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Changes, Writes, digest_bytes, record_hash
 from bucketlog.tuning import Tuning
@@ -31,6 +32,7 @@ HEADER_ROOM: Final = 343  # for the longest header, in its envelope
 SECTIONS_CHECKSUM_BYTES: Final = 8  # of all before it, and just before `sections_end`
 _TRAILER_END: Final = 9  # its checksum and its length
 _POLLS_A_MOVE: Final = 20
+_NOTICE_MS: Final = 3000  # of a move, where reads are scarce. Every machine polls in that time, even if slowed
 _QUIET_S: Final = 0.6  # the origin moves after such a pause, when few commits share the poll that it costs
 
 Origins = tuple[int, int]  # where the origin is, and where it will move to
@@ -49,6 +51,7 @@ class CombinerInfo(Struct, frozen=True, array_like=True, gc=False):
     carried_percent: int = 0  # of recent posts, which came in another's object and so cost the bucket no write
     deputy: bytes = b""  # the process that reads a crowd's posts too, and is first in line for the role
     refused_percent: int = 0  # of the combiner's recent reads
+    origin_moves_ms: int = 0  # after this round's time, if a move has been announced
 
     @property
     def is_shared(self) -> bool:
@@ -228,18 +231,29 @@ class Head(Struct, frozen=True):
             spaced = (frame.log_bytes - oldest.start) * _POLLS_A_MOVE * self.pace_ms / 1000 / (recent_s or math.inf)
             step = max(step, min(int(spaced), tuning.inline_max_bytes // 2))
         origin, next_origin = self.origins or (frame.log_bytes, 0)
+        is_due = highest >= next_origin + least_step * is_put_off or self.combining.origin_moves_ms > 0
+        may_wait = is_due and bool(combining.combiner) and not is_burst and highest < next_origin + step // 2
+        notice_ms = 0
         if origin > oldest.start - front_bytes or sections_end < self.sections_end:  # or their room would be zeros
             origin, next_origin = highest, highest + step
-        elif highest >= next_origin + least_step * is_put_off:
+        elif may_wait and (left_ms := self._notice_left_ms(frame.time)):
+            notice_ms = left_ms
+        elif is_due and highest >= next_origin:
             # Rounds are sealed in batches. Two moves in a row would lose every follower, so a busy log makes one.
             is_busy = combining.combiner and frame.log_bytes - oldest.start > kept_bytes
             later = highest + step if is_busy else max(highest, next_origin + step)
             origin, next_origin = (next_origin, later) if least_step else (highest, highest)
         frames = [*(old for old in uncollected if old.start >= origin + front_bytes), frame]
-        at = frame.position(self.position.store_id)
+        at, combining = frame.position(self.position.store_id), replace(combining, origin_moves_ms=notice_ms)
         return Head(
             at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, sections_end
         )
+
+    def _notice_left_ms(self, time: float) -> int:
+        """Of a move that is due. Unannounced, it would double a whole fleet's reads for one poll."""
+        if left_ms := self.combining.origin_moves_ms:
+            return max(0, left_ms - max(1, round(1000 * (time - self.position.time))))
+        return _NOTICE_MS if is_tight(self.pace_ms) and not self.mirror else 0
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""

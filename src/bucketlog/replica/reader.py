@@ -101,12 +101,13 @@ class HeadRequests:
         """It saves bytes at the cost of a request, which is no answer to being late because requests are refused."""
         return self.is_behind(known) and self._client.env.now() > self._throttled_at + _THROTTLED_S
 
-    def bound(self, held: CopyStatus | None) -> int | None:
+    def bound(self, held: CopyStatus | None, is_guess: bool = False) -> int | None:
         """The most for a poll to ask for. When sections grow, the rounds move up, and an old offset lies among them.
 
         Beside the bucket their bytes cost less than two more requests would.
         """
-        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if held and held.sections_end and self._is_far else None
+        is_bounded = held and (held.sections_end or is_guess) and self._is_far
+        return _LEAST_BOUND_BYTES + 2 * self.reply_bytes if is_bounded else None
 
     @property
     def _is_far(self) -> bool:
@@ -122,11 +123,13 @@ class HeadRequests:
         that is behind first glances at the header.
         """
         origins = held.origins if held else None
-        likely = (origins[1], origins[1]) if origins and origins == self._outmoded else origins
+        has_moved = origins == self._outmoded or known.expects_move(origins, self._client.env.now())
+        likely = (origins[1], origins[1]) if origins and has_moved else origins
         offset, is_glance = read.aim(likely), self._was_cut_off or self._needs_glance(known)
         self._was_cut_off = has_missed = False
         while offset:
-            sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, held))
+            bound = self.bound(held, is_guess=has_moved and not has_missed)
+            sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, bound))
             if not is_glance and is_cut(reply, offset):
                 is_glance, (sent, reply) = True, await self.get(etag, 0, HEADER_ROOM)
             if is_glance and isinstance(reply, Fetched):
@@ -147,8 +150,8 @@ class HeadRequests:
                 return Answer(sent, reply.etag, found)
         return None
 
-    async def _poll(self, etag: str | None, offset: int, held: CopyStatus | None) -> tuple[Sent, Reply]:
-        sent, reply = await self.get(etag, offset, bound := self.bound(held))
+    async def _poll(self, etag: str | None, offset: int, bound: int | None) -> tuple[Sent, Reply]:
+        sent, reply = await self.get(etag, offset, bound)
         if bound and not isinstance(reply, Unknown):
             self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)
         return sent, reply

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
-from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
+from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader, Origins
 from bucketlog.protocol.polling import is_tight
 from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
+
+_MOVING_S = 0.05  # a guess that is too early costs more than one that is too late
 
 
 def after_round(frames: list[Frame], round: int) -> list[Frame]:
@@ -52,6 +54,11 @@ class Known(Struct, frozen=True, gc=False):
     def is_tight(self) -> bool:
         """Whether the fleet's polls leave few of the bucket's reads."""
         return self.header is not None and is_tight(self.header.pace_ms)
+
+    def expects_move(self, origins: Origins | None, now: float) -> bool:
+        """Whether the time that `head` gave for the next move from those origins has passed."""
+        notice_s = self.combining.origin_moves_ms / 1000 if self.header and self.header.origins == origins else 0.0
+        return 0 < notice_s < now - self.advanced_at - _MOVING_S
 
     def pace_s(self, tuning: Tuning) -> float:
         """The store's, for a machine with one share of the polls."""
