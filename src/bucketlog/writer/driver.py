@@ -103,7 +103,7 @@ class Writer:
         self._listener: MirroredListener | None = None
         self._starvation = Starvation(env, lambda: not is_calm(self._replica.known.combining.crowd))
         self._moved_at = client.moved_at
-        self._seals_names = False
+        self._seals_names = self._is_reading_decisions = False
         self._stored_post_at = -math.inf
         self._fell_back_at = -math.inf  # from the mirror's inbox to the store's
         self._children.start(self._settle_in())
@@ -135,6 +135,22 @@ class Writer:
                 if not is_tight(Polling.of(view := self._local.view()).pace_ms(self._env.tuning)):  # or it will post
                     self.rounds.builder.old_records.are_held(view, write.request)
         self._start()
+        if self._is_reading_decisions:
+            self._children.ensure(self._post_meanwhile)
+
+    async def _post_meanwhile(self) -> None:
+        """Confirming a round takes a trip or two, and the next may be there by then, so a new write does not wait."""
+        while self._is_reading_decisions and any(write.is_new for write in self._pending.waiting()):
+            writes = None
+            try:
+                if (writes := self.machine.post_meanwhile(self._facts(None), self._env.now())) is None:
+                    return
+                if writes:
+                    await self._send(cast(Sequence[Write], writes), None)
+            except Error:  # the next step meets it too
+                self.machine.send_ended(writes or [], RequestResult.FAILED, self._env.now())
+                return self._work.set()
+            await asyncio.sleep(ROUND_S / 4)
 
     @property
     def _has_combiner(self) -> bool:
@@ -258,7 +274,14 @@ class Writer:
 
     async def _step(self) -> bool:
         """False if there is nothing left to do."""
-        while (header := self._replica.known.header) and (read := await self._pending.read_decisions(header.position)):
+        while header := self._replica.known.header:
+            self._is_reading_decisions = True
+            try:
+                read = await self._pending.read_decisions(header.position)
+            finally:
+                self._is_reading_decisions = False
+            if not read:
+                break
             if any(write.has_ended for write in read):
                 for _ in range(3 + CANCELLATION_TURNS):  # tasks that were just answered add to the next round
                     await asyncio.sleep(0)

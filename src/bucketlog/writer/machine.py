@@ -216,6 +216,16 @@ class Machine:
             return [*modes, *actions[:-1], *self.lag.requests(facts, now), Wait(min(*wait, self.lag.ask_at))]
         return [*modes, *self.lag.requests(facts, now), *actions]
 
+    def post_meanwhile(self, facts: Facts, now: float) -> Sequence[WaitingWrite] | None:
+        """The new writes to post while earlier ones' round is being confirmed. None if they must wait for a step."""
+        info, is_fresh = facts.known.combining, now - facts.known.confirmed_at <= FRESH_FOR_POST_S
+        is_served = self.state is State.POSTING and info.combiner not in (b"", self.id) and not info.guest
+        if is_served and is_fresh and not (facts.is_outdated or self._must_read or now < self._rest_until):
+            return [
+                write for post in self._posting.send(facts, now, only_new=True) for write in cast(Send, post).writes
+            ]
+        return None
+
     def step_narrowly(self, facts: Facts, now: float) -> list[Action] | None:
         """By the rules in `narrow_writes.py`, with the facts of its sections. None once it must read the whole log."""
         self._posting.note_wake(now)

@@ -52,13 +52,15 @@ class Posting:
             self._late_s = min(_LATEST_S, max(0.75 * self._late_s, now - self._wake_at - _PROMPT_S))
         self._wake_at = math.inf
 
-    def send(self, facts: Facts, now: float) -> list[Action]:
+    def send(self, facts: Facts, now: float, only_new: bool = False) -> list[Action]:
         """Those never posted, or posted so long ago that the combiner may have missed them."""
         info = facts.known.combining
         gap_s = timing.post_gap_s(info.crowd, info.carried_percent, facts.pacing) * facts.slowdown
         if self._paced_until < now - gap_s - _HEAD_START_S:  # a writer that joins a crowd takes a random place in it
             self._paced_until = now + self.rank * max(0, gap_s - _HEAD_START_S)
         due = [write for write, send_at in self._timetable(facts) if send_at <= now + 1e-6]
+        if only_new:
+            due = [write for write in due if write.is_new]
         if not (due := due[: _count_fitting(due, facts.batch_bytes)]):
             return []
         if self._unanswered[0] != facts.known.round:

@@ -35,6 +35,10 @@ class WaitingWrite:
         return False
 
     @property
+    def is_new(self) -> bool:
+        return self.first_sent_at == math.inf
+
+    @property
     def is_withdrawn(self) -> bool:
         """Or for another reason to be posted anew."""
         return self.first_sent_at < math.inf and not self.sends
