@@ -261,17 +261,23 @@ class Actor:
                 await self.reopen()
 
     async def _follow(self) -> None:
-        rng = random.Random(self.random.random())
+        """A sampled read may have to fetch an old record. New commits show meanwhile, so it is made on the side."""
+        rng, sampling = random.Random(self.random.random()), None
         next_read = self.now() + rng.uniform(0, READ_INTERVAL_S)
         self._show(self.db.position.commit)
-        async for position in self.db.follow():
-            if position.commit != self._shown[-1][0] and self._show(await self._read_the_news()) >= next_read:
-                next_read = self.now() + rng.expovariate(1 / READ_INTERVAL_S)
-                if rng.random() < SEEDED_READ_SHARE:
-                    number = rng.randrange(self._role.seeded_records)
-                    await self.read(dataset.seeded_record(number)[0], number)
-                else:
-                    await self.read(self.key(dataset.zipf_rank(rng), self.draw_area()))
+        async with asyncio.TaskGroup() as tasks:
+            async for position in self.db.follow():
+                is_due = position.commit != self._shown[-1][0] and self._show(await self._read_the_news()) >= next_read
+                if is_due and (sampling is None or sampling.done()):
+                    next_read = self.now() + rng.expovariate(1 / READ_INTERVAL_S)
+                    sampling = tasks.create_task(self._read_a_sample(rng))
+
+    async def _read_a_sample(self, rng: random.Random) -> None:
+        if rng.random() < SEEDED_READ_SHARE:
+            number = rng.randrange(self._role.seeded_records)
+            await self.read(dataset.seeded_record(number)[0], number)
+        else:
+            await self.read(self.key(dataset.zipf_rank(rng), self.draw_area()))
 
     async def _read_the_news(self) -> int:
         """Returns the commit that was read. A position alone, or any other key, may leave the new rounds undecoded."""
