@@ -2,9 +2,13 @@
 
 import asyncio
 from itertools import pairwise
+from random import Random
 from statistics import median
 
+import pytest
+
 from bucketlog.api.database import checkout_of
+from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -75,3 +79,74 @@ async def test_a_throttled_read_of_the_index_does_not_ask_for_more():
         owner = await counted_as_large(world, follow=False)
         world.bucket.inject("slow_down", "GET", "head", count=3)
         assert (await owner.run(checkout_of(owner.db).head(only_index=True))).frames == []
+
+
+async def busy_large_store(world, followers, distance_s=0.0):
+    """Three writers keep a combiner at work, and the log grows by about 20 kB a second."""
+    writers, random = [await counted_as_large(world), await world.start("w1"), await world.start("w2")], Random(0)
+
+    async def write(node):
+        while True:
+            await node.db.put(node.name, random.randbytes(2500).hex())
+
+    async def follow(node):
+        async for _ in node.db.follow():
+            pass
+
+    nodes = []
+    for number in range(followers):
+        world.bucket.distances_s[f"f{number}"] = distance_s
+        nodes.append(node := await world.start(f"f{number}"))
+        node.spawn(follow(node))
+    for node in writers:
+        node.spawn(write(node))
+    await asyncio.sleep(10)
+    return nodes
+
+
+def header(world):
+    return HeadBytes(world.bucket.read("head")).header
+
+
+def polls(world, node, since):
+    return [it.time for it in world.bucket.requests if (it.client, it.key) == (node.name, "head") and it.time >= since]
+
+
+@virtual
+async def test_the_whole_fleet_slows_by_what_its_combiner_is_refused_and_soon_regains_its_pace():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        [node] = await busy_large_store(world, 1)
+        pace_s, fault = header(world).pace_ms / 1000, world.bucket.inject("slow_down", "GET", "inbox", probability=0.3)
+        await asyncio.sleep(15)
+        since, _ = await times_of(asyncio.sleep(15))
+        assert 15 / (2 * pace_s) <= len(polls(world, node, since)) <= 15 / (1.3 * pace_s)
+        world.bucket.heal(fault)
+        await asyncio.sleep(10)
+        since, _ = await times_of(asyncio.sleep(10))
+        assert max(b - a for a, b in pairwise(polls(world, node, since))) < 1.05 * pace_s
+
+
+@virtual
+async def test_a_machine_that_was_unlucky_tries_again_at_once_and_then_keeps_the_fleets_pace():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        [node] = await busy_large_store(world, 1)
+        since, pace_s = true_time(), header(world).pace_ms / 1000
+        for _ in range(6):
+            world.bucket.inject("slow_down", "GET", "head", client=node.name, count=3)
+            await asyncio.sleep(2 * pace_s)
+        times = polls(world, node, since)
+        assert times[3] - times[0] < 0.4 and max(b - a for a, b in pairwise(times)) < 1.05 * pace_s
+
+
+@pytest.mark.parametrize("distance_s", [0.0, 0.2])
+@virtual
+async def test_a_move_of_the_origin_costs_few_machines_a_request(distance_s):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        nodes, origins = await busy_large_store(world, 8, distance_s), set()
+        since = true_time()
+        while len(origins) < 4:
+            origins.add(header(world).origins)
+            await asyncio.sleep(1)
+        await asyncio.sleep(2)
+        repeats = sum(b - a < 0.6 for node in nodes for a, b in pairwise(polls(world, node, since)))
+        assert repeats < 16  # with looks at the index. Three moves that took each by surprise would add 24

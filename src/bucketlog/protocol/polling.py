@@ -14,6 +14,7 @@ from bucketlog.tuning import Tuning
 POLLING_KEY: Final = SYSTEM + b"polling"
 _FAR_S: Final = 0.12
 _TIGHT_PACE_MS: Final = 1250
+_HARMLESS_SHARE, _GAIN = 0.05, 3.0  # a steeper response would overshoot, since a whole fleet makes it at once
 
 
 class Polling(msgspec.Struct, frozen=True):
@@ -70,6 +71,11 @@ class Polling(msgspec.Struct, frozen=True):
 def is_tight(pace_ms: int) -> bool:
     """Whether reads are scarce. By default that is in a fleet whose polls take about half of S3's, or more."""
     return pace_ms >= _TIGHT_PACE_MS
+
+
+def fleets_slowdown(refused_share: float) -> float:
+    """Of the pace, where reads are scarce. See journal/one-pace-for-a-fleet.md."""
+    return 1 + _GAIN * max(0.0, refused_share - _HARMLESS_SHARE)
 
 
 def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:

@@ -14,7 +14,6 @@ GREATEST_SLOWDOWN: Final = 8.0
 
 POLL_WEIGHT: Final = 0.02  # in the share
 _IGNORED_SHARE: Final = 0.05
-_FLEETS_GAIN: Final = 3.0
 _OVERLOAD_FACTOR: Final = 3.0  # which a share of 36% gives
 _OUTAGE_POLLS: Final = 3  # in a row
 _OUTAGE_SCALE_S: Final = 13.0  # an outage adds a second between polls after this long, and the most after twice it
@@ -49,11 +48,6 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
     def pace_factor(self) -> float:
         """It grows faster than retries add requests, so the more are refused, the fewer are sent."""
         return 1.0 if self.share <= _IGNORED_SHARE else (1 + _IGNORED_SHARE - self.share) ** -3
-
-    @property
-    def fleets_pace_factor(self) -> float:
-        """For a share that a whole fleet learns at once. A steeper response would overshoot, and swing."""
-        return 1 + _FLEETS_GAIN * max(0.0, self.share - _IGNORED_SHARE)
 
     @property
     def slowdown(self) -> float:

@@ -123,7 +123,9 @@ class HeadRequests:
         that is behind first glances at the header.
         """
         origins = held.origins if held else None
-        has_moved = origins == self._outmoded or known.expects_move(origins, self._client.env.now())
+        has_moved = origins == self._outmoded or known.expects_move(
+            origins, self._client.env.now() + self._client.distance_s
+        )
         likely = (origins[1], origins[1]) if origins and has_moved else origins
         offset, is_glance = read.aim(likely), self._was_cut_off or self._needs_glance(known)
         self._was_cut_off = has_missed = False

@@ -15,7 +15,7 @@ from typing import Final
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.protocol.polling import is_tight, machine_pace_s
+from bucketlog.protocol.polling import fleets_slowdown, is_tight, machine_pace_s
 from bucketlog.protocol.position import Position
 from bucketlog.replica.failures import GREATEST_SLOWDOWN, POLL_WEIGHT, Failures
 from bucketlog.replica.state import Known
@@ -144,7 +144,7 @@ class Schedule:
         self.sent_at, self._look_since, self.is_asked = now, math.inf, False
         self._flying_since = self._flying_since if self.flying else now
         self.flying += 1
-        spread = 0.3 if self.failures.outage_s or (self.slowdown > 1 and not self._is_tight) else 0.02
+        spread = 0.3 if self.slowdown > 1 and not self._is_tight else 0.02
         self._jitter = self._random.uniform(1 - spread, 1 + spread)  # or a fleet would keep in step
 
     def ended(self, succeeded: bool, was_slow: bool, now: float) -> bool:
@@ -219,7 +219,7 @@ class Schedule:
         if self._is_busy(facts.known, now) and not (self._interval_s or facts.is_mirrored):
             gap_s = min(gap_s, pace_s(tuning.busy_poll_s))
         if failures.share:
-            factor = failures.fleets_pace_factor if self._is_tight else failures.pace_factor
+            factor = fleets_slowdown(failures.share) if self._is_tight else failures.pace_factor
             gap_s += min(gap_s * (factor - 1), GREATEST_SLOWDOWN - 1 - failures.outage_s)
         gap_s += (stretch_s + failures.outage_s) * (self._interval_s or 1)
         return max(

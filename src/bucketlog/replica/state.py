@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader, Origins
-from bucketlog.protocol.polling import is_tight
+from bucketlog.protocol.polling import fleets_slowdown, is_tight
 from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
 
@@ -56,13 +56,16 @@ class Known(Struct, frozen=True, gc=False):
         return self.header is not None and is_tight(self.header.pace_ms)
 
     def expects_move(self, origins: Origins | None, now: float) -> bool:
-        """Whether the time that `head` gave for the next move from those origins has passed."""
+        """Whether the move from those origins that `head` announced is due. Add the link's round trip to `now`."""
         notice_s = self.combining.origin_moves_ms / 1000 if self.header and self.header.origins == origins else 0.0
         return 0 < notice_s < now - self.advanced_at - _MOVING_S
 
     def pace_s(self, tuning: Tuning) -> float:
         """The store's, for a machine with one share of the polls."""
-        return max(self.header.pace_ms / 1000 if self.header else 0, tuning.quickest_poll_s)
+        pace_s, info = max(self.header.pace_ms / 1000 if self.header else 0, tuning.quickest_poll_s), self.combining
+        if self.is_tight:  # or a machine that gives way would take itself for late
+            pace_s *= fleets_slowdown(info.refused_percent / 100) + (info.crowd >= tuning.burst_crowd)
+        return pace_s
 
     def seeing(self, header: HeadHeader, head: Head | None, etag: str, now: float) -> "Known":
         """Replies may pass one another, so an older head changes nothing."""
