@@ -32,7 +32,7 @@ _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket
 _TROUBLED_S: Final = 5.0
 _BUSY_S: Final = 5.0  # after a combiner's last round
 # Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
-_SCARCE_RETRY_S: Final = 0.04  # it doubles until it reaches the pace
+_SCARCE_RETRY_S, _RETRY_GROWTH = 0.05, 1.4  # up to the pace. Doubling would keep the unluckiest waiting for seconds
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
 _SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
 _COMBINERS_WORD_S: Final = 10.0  # for so long its share of refusals counts, and not the machine's own
@@ -261,8 +261,8 @@ class Schedule:
         """A machine gives way between answers, and not by going without one. Its processes share their tries."""
         pace_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, self._tuning))
         tried_at = max(self.sent_at, at if facts.rota and (at := facts.rota.polled_at) <= now else -math.inf)
-        doubled_s = _SCARCE_RETRY_S * 2 ** min(20, max(self._failures, self.failures.in_a_row) - 1)
-        pause_s = min(doubled_s, pace_s + self.failures.outage_s) * self._jitter
+        grown_s = _SCARCE_RETRY_S * _RETRY_GROWTH ** min(30, max(self._failures, self.failures.in_a_row) - 1)
+        pause_s = min(grown_s, pace_s + self.failures.outage_s) * self._jitter
         return max(tried_at + pause_s, facts.known.confirmed_at + pace_s)
 
     def _least_gap_s(self, facts: Facts) -> float:
