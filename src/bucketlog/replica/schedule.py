@@ -32,7 +32,7 @@ _STRETCH_S_A_WRITER: Final = 1e-4  # a crowd's combiner needs most of the bucket
 _TROUBLED_S: Final = 5.0
 _BUSY_S: Final = 5.0  # after a combiner's last round
 # Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
-_SCARCE_RETRY_S, _RETRY_GROWTH = 0.05, 1.4  # up to the pace. Doubling would keep the unluckiest waiting for seconds
+_SCARCE_RETRY_S, _RETRY_GROWTH = 0.08, 1.4  # up to the pace. Doubling would keep the unluckiest waiting for seconds
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
 _SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
 _COMBINERS_WORD_S: Final = 10.0  # for so long its share of refusals counts, and not the machine's own
