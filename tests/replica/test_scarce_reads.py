@@ -150,3 +150,13 @@ async def test_a_move_of_the_origin_costs_few_machines_a_request(distance_s):
         await asyncio.sleep(2)
         repeats = sum(b - a < 0.6 for node in nodes for a, b in pairwise(polls(world, node, since)))
         assert repeats < 16  # with looks at the index. Three moves that took each by surprise would add 24
+
+
+@virtual
+async def test_the_attachment_that_a_poll_needs_does_not_give_way():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        [node], publisher = await busy_large_store(world, 1), await world.start("publisher")
+        world.bucket.inject("slow_down", "GET", "lineages", client=node.name, count=4)
+        saved = await publisher.run(publisher.db.put("batch", Random(0).randbytes(100_000).hex()))
+        await asyncio.sleep(2.5)
+        assert node.db.position.commit >= saved.commit and world.bucket.count("GET", "lineages", node.name) >= 5

@@ -26,6 +26,7 @@ class Refusals:
         self.pace_s = 0.0  # the store's, if its polls leave few of the bucket's reads
         self.is_combining = False
         self.watches = 0  # of its sweepers, which take a long pause for an outage. A fleet has few
+        self.showing = 0  # polls whose rounds are being applied, and may need an attachment
         self.waiting_writes = 0  # each of which has the claim of a process
         self._weight, self._weighed_at = 0.0, -math.inf
         self._turn_at = -math.inf
@@ -43,7 +44,7 @@ class Refusals:
     @property
     def pause_s(self) -> float:
         """On average. It is 0 where reads are ample, for one that insists, and once refusals have stopped."""
-        if self.must_insist or not self.pace_s or (weight := self._recent()) < _LEAST_WEIGHT:
+        if self.must_insist or self.showing or not self.pace_s or (weight := self._recent()) < _LEAST_WEIGHT:
             return 0.0
         pause_s = min(_LONGEST_PAUSE_S, _LONGEST_PACES * self.pace_s, _FIRST_PAUSE_S * math.pow(_GROWTH, weight - 1))
         return pause_s / min(_MOST_CLAIMS, max(1, self.waiting_writes))

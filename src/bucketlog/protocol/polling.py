@@ -14,7 +14,7 @@ from bucketlog.tuning import Tuning
 POLLING_KEY: Final = SYSTEM + b"polling"
 _FAR_S: Final = 0.12
 _TIGHT_PACE_MS: Final = 1250
-_HARMLESS_SHARE, _GAIN = 0.1, 3.5  # a steeper response would overshoot, since a whole fleet makes it at once
+_HARMLESS_SHARE, _GAIN = 0.1, 2.5  # a steeper response would overshoot, since a whole fleet makes it at once
 
 
 class Polling(msgspec.Struct, frozen=True):

@@ -374,6 +374,7 @@ class Replica:
         self.applying += 1
         are_polls_first = is_tight(found.header.pace_ms) and not found.header.mirror
         self._client.refusals.pace_s = found.header.pace_ms / 1000 * are_polls_first
+        self._client.refusals.showing += found.step is Step.APPLY
         try:
             is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round
             if is_owed and not self._is_among_thin(owed, found, held):
@@ -391,6 +392,7 @@ class Replica:
                 self.is_joining = self.is_damaged = False
         finally:
             self.applying -= 1
+            self._client.refusals.showing -= found.step is Step.APPLY
 
     async def _require_owed(self, found: Finding, owed: Owed) -> None:
         """A bucket that was rolled back may have given the round's number to another."""
