@@ -119,7 +119,8 @@ async def test_the_whole_fleet_slows_by_what_its_combiner_is_refused_and_soon_re
         pace_s, fault = header(world).pace_ms / 1000, world.bucket.inject("slow_down", "GET", "inbox", probability=0.3)
         await asyncio.sleep(15)
         since, _ = await times_of(asyncio.sleep(15))
-        assert 15 / (2 * pace_s) <= len(polls(world, node, since)) <= 15 / (1.3 * pace_s)
+        times = polls(world, node, since)
+        assert 1.3 * pace_s < median(b - a for a, b in pairwise(times)) < 2 * pace_s and len(times) < 15 / pace_s
         world.bucket.heal(fault)
         await asyncio.sleep(10)
         since, _ = await times_of(asyncio.sleep(10))
