@@ -8,7 +8,9 @@ from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
 from waiting import until_async
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
+from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
+from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -131,6 +133,24 @@ async def test_it_widens_and_swaps_if_the_log_stands_still(quiet_s):
         assert is_on(node)
         saved = await node.run(node.db.put(f"{OWN}x", 1))
         assert (await node.run(node.db.get(f"{OWN}x"))).version == saved.commit
+
+
+@virtual
+async def test_in_a_large_fleet_it_waits_out_a_change_of_combiner():
+    async with busy_store() as store:
+        node, checkout = await store.laptop(), checkout_of(store.full.db)
+        count = Polling(budget=1000, machines=1500, checkouts=1500, counted_at=store.bucket.time())
+        await store.call(checkout.update(lambda view: count.replacing(view, "count the fleet")))
+        await asyncio.sleep(4)
+        round = copy_round(node)
+        for each in store.writers:
+            each.pause()
+        writing = node.spawn(node.db.put(f"{OWN}x", 1))
+        await asyncio.sleep(5)
+        for each in store.writers:
+            each.resume()
+        await writing
+        assert is_on(node) and copy_round(node) == round
 
 
 async def lose_a_write_that_it_never_showed(store, node, regrown_s):

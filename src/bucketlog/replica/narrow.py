@@ -27,8 +27,7 @@ if TYPE_CHECKING:
     from bucketlog.replica.narrow_gap import IndexBy
 
 MOST_SECTIONS: Final = 4  # each costs a request at every poll
-_POLL_BYTES: Final = 600  # that a section's header and the guess add to its entries
-_TO_BEGIN, _TO_STAY = 2, 3  # times `narrow_share`: the most of the log's bytes that it may take, counting those
+_MOST_SHARES: Final = 3  # times `narrow_share`: of the log's bytes, with the polls' own to begin, and without to stay
 _POLL_SHARE: Final = 0.7  # of the time for which a section keeps its entries
 _TOPIC: Final = "wide"
 _TELL_EVERY_S, _TOLD_FOR_S = 5.0, 15.0
@@ -142,7 +141,9 @@ class Narrowing:
         succeeded, tuning = await follower.poll(), self._env.tuning
         if follower.is_lost:
             self._follower = self._sample = None
-        elif (rates := self._rates(tuning.narrow_window_s)) and rates[1] > _TO_STAY * tuning.narrow_share * rates[0]:
+        elif (rates := self._rates(tuning.narrow_window_s)) and rates[1] > _MOST_SHARES * tuning.narrow_share * rates[
+            0
+        ]:
             self._follower = None
             self.widen()
         return succeeded
@@ -201,7 +202,7 @@ class Narrowing:
 
     async def _choose(self, header: HeadHeader, log_bytes_per_s: float) -> str:
         """Gives why it stays wide, if it does."""
-        from bucketlog.replica.narrow_reader import fetch_directory
+        from bucketlog.replica.narrow_reader import POLL_BYTES, fetch_directory
 
         tuning, channels = self._env.tuning, self._channels()
         if obstacle := self.obstacle(header):
@@ -215,8 +216,8 @@ class Narrowing:
             return ""
         own = sum(rows[scope.id].bytes_per_s for scope in scopes)
         pace_s = header.mirror.pace_ms / 1000 if header.mirror else self._replica.known.pace_s(tuning)
-        added = len(scopes) * _POLL_BYTES / pace_s
-        if max(own, (own + added) / _TO_BEGIN) > tuning.narrow_share * log_bytes_per_s:
+        added = len(scopes) * POLL_BYTES / pace_s
+        if max(own, (own + added) / _MOST_SHARES) > tuning.narrow_share * log_bytes_per_s:
             return "its channel is too much of the log"
         self._follow([(scope, rows[scope.id].offset) for scope in scopes])
         return ""
@@ -225,7 +226,7 @@ class Narrowing:
         from bucketlog.replica.narrow_follower import SectionFollower
         from bucketlog.replica.narrow_reader import SectionReader
 
-        reader = SectionReader(self._replica.requests, places, len(self._channels().scopes))
+        reader = SectionReader(self._replica.requests, places, len(self._channels().scopes), self._env.now)
         self._follower = SectionFollower(
             self._client, self._local, self._replica, reader, self._prefixes, self.index_by
         )

@@ -1,5 +1,7 @@
 """Sends a narrow checkout's requests for its sections, and says what they show. It changes nothing on disk."""
 
+import math
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Final, NamedTuple, Protocol
 
@@ -30,11 +32,13 @@ from bucketlog.protocol.sections import (
 from bucketlog.replica.reader import OUT_OF_RANGE, HeadRequests, Reply, Sent
 from bucketlog.tasks import run_all
 
+POLL_BYTES: Final = 600  # that a section's header and the guess add to its entries
 _MOST_TRIES: Final = 5  # a section may move, and then outgrow a guess or two
-_REMEMBERED_POLLS, _SPIKES = 32, 3  # the guess would have done for all but so many of them,
-_SLACK_BYTES: Final = 400  # with this to spare
-_MOST_MEDIANS: Final = 3
-_AGAIN_FACTOR: Final = 1.5
+_RATE_S: Final = 6.0  # of the log, over which a section's rate is taken. A peak counts for no longer
+_ROUND_S: Final = 0.1  # by which a poll may find more than the time since the last
+_COMMIT_BYTES, _DEVIATIONS = 500, 1.4  # commits come at random, and the guess allows for so many more
+_SLACK_BYTES: Final = 100
+_AGAIN_FACTOR: Final = 1.3
 
 
 class Source(Protocol):
@@ -58,16 +62,27 @@ class _Cursor(Struct):
     scope: Scope
     offset: int
     last: tuple[SectionHeader, str] | None = None  # verified, with its ETag
-    needs: list[int] = []  # of the last polls, in bytes
+    sent_at: float = 0.0  # of the request that last confirmed that
+    totals: list[tuple[float, int]] = []  # the log's time and `channel_bytes` at its last polls
+    was_short: bool = False  # its last poll was, so the rate may have risen
     least_bytes: int = 0  # that the next request is known to need
 
-    @property
-    def guess(self) -> int:
-        """A peak counts only while it lasts. A mean and a deviation would remember it for a minute."""
-        ranked = sorted(needs := self.needs or [SECTION_HEADER_ROOM])
-        usual = min(ranked[-1 - _SPIKES * len(needs) // _REMEMBERED_POLLS], _MOST_MEDIANS * ranked[len(needs) // 2])
-        surging = needs[-1] if needs[-1] > usual else 0
-        return max(usual, int(_AGAIN_FACTOR * max(surging, self.least_bytes))) + _SLACK_BYTES
+    def note(self, header: SectionHeader, etag: str, sent_at: float) -> None:
+        time = header.head.position.time
+        older = [it for it in self.totals if it[0] < time and it[1] <= header.channel_bytes]
+        stale = sum(at <= time - _RATE_S for at, _ in older)
+        self.totals = [*older[max(0, stale - 1) :], (time, header.channel_bytes)]
+        self.last, self.sent_at, self.was_short, self.least_bytes = (header, etag), sent_at, self.least_bytes > 0, 0
+
+    def guess(self, held: Position, now: float) -> int:
+        """How many bytes to ask for. More would waste the link, and fewer a request."""
+        usual = 0.0
+        if self.totals[1:]:
+            (time, total), starts = self.totals[-1], [self.totals[0], *self.totals[-2:-1] * self.was_short]
+            seconds = min(_RATE_S, max(0.0, now - self.sent_at - (held.time - time))) + _ROUND_S
+            usual = seconds * max((total - before) / max(_ROUND_S, time - at) for at, before in starts)
+        usual += SECTION_HEADER_ROOM + _DEVIATIONS * math.sqrt(usual * _COMMIT_BYTES)
+        return int(max(usual, _AGAIN_FACTOR * self.least_bytes)) + _SLACK_BYTES
 
 
 async def fetch_directory(requests: Source, scope_count: int) -> dict[bytes, Row] | Unknown:
@@ -93,8 +108,8 @@ async def fetch_frames(
 
 
 class SectionReader:
-    def __init__(self, requests: HeadRequests, places: list[Place], scope_count: int) -> None:
-        self._requests = requests
+    def __init__(self, requests: HeadRequests, places: list[Place], scope_count: int, now: Callable[[], float]) -> None:
+        self._requests, self._now = requests, now
         self._cursors = [_Cursor(*place) for place in places]
         self._scope_count = scope_count  # of the store
         self.scopes = tuple(scope for scope, _ in places)
@@ -134,18 +149,17 @@ class SectionReader:
         last = cursor.last if cursor.last and cursor.last[0].head.position == held else None
         held_bytes, has_looked_up = cursor.last and cursor.last[0].channel_bytes, False
         for _ in range(_MOST_TRIES):
-            sent, reply = await source.get(last and last[1], cursor.offset, cursor.guess)
+            sent, reply = await source.get(last and last[1], cursor.offset, cursor.guess(held, self._now()))
             if isinstance(reply, NotModified) and last:
+                cursor.sent_at = sent.at
                 return Verified(last[0], [], 0), sent
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
                 return reply
             body, etag = (reply.body, reply.etag) if isinstance(reply, Fetched) else (b"", "")
-            self.received_bytes += len(body)
+            self.received_bytes += max(0, len(body) - POLL_BYTES)
             match reading := read_section(body, cursor.scope.id, held, held_bytes):
                 case Verified() | Gap():
-                    if isinstance(reading, Verified):
-                        cursor.needs = [*cursor.needs, reading.used_bytes][-_REMEMBERED_POLLS:]
-                    cursor.last, cursor.least_bytes = (reading.header, etag), 0
+                    cursor.note(reading.header, etag, sent.at)
                     return reading, sent
                 case Short():
                     cursor.least_bytes = reading.length

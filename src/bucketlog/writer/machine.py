@@ -23,7 +23,9 @@ from typing import Final, cast
 from msgspec.structs import replace
 
 from bucketlog.protocol.head import CombinerInfo
+from bucketlog.protocol.polling import is_tight
 from bucketlog.replica.failures import outage_pause_s
+from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer import timing
 from bucketlog.writer.lag import Lag, is_fresh_for_post
@@ -56,6 +58,7 @@ _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
 _STALLED_FETCH_S, _FETCH_TRIPS = 0.5, 4
 _BRIEF_REST_S: Final = 0.3  # the longest after failures, while an outage is young
 _NARROW_LOOK_S: Final = 1.0
+_LARGE_FLEETS_PATIENCE_S: Final = 8.0
 _THROTTLED_S: Final = 0.3
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
 
@@ -239,10 +242,9 @@ class Machine:
             actions: list[Action] = [Wait(self._rest_until)]
         elif not (is_posted or is_fresh_for_post(now - facts.known.confirmed_at, facts.distance_s)):
             return [Read(whole=False)]
-        elif (
-            not facts.known.combining.combiner
-            or _has_lapsed(facts, self._tuning, now)
-            or (self._posting.is_let_down(facts, now) and now - facts.known.advanced_at > _NARROW_LOOK_S)
+        elif not facts.known.combining.combiner or (
+            (_has_lapsed(facts, self._tuning, now) or self._posting.is_let_down(facts, now))
+            and now - facts.known.advanced_at > _narrow_patience_s(facts.known)
         ):
             return None
         else:  # a look brings no verdict, and only shows whether the log goes on
@@ -423,6 +425,11 @@ def _silence_s(facts: Facts, now: float) -> float:
     """Of the log, by the bucket's clock, when it was last heard from."""
     header = facts.known.header
     return facts.time - (now - facts.known.confirmed_at) - header.position.time if header else 0.0
+
+
+def _narrow_patience_s(known: Known) -> float:
+    """With a log that stands still. In a large fleet another takes over, and catching up would fill the links."""
+    return _LARGE_FLEETS_PATIENCE_S if known.header and is_tight(known.header.pace_ms) else _NARROW_LOOK_S
 
 
 def _has_lapsed(facts: Facts, tuning: Tuning, now: float) -> bool:
