@@ -70,6 +70,31 @@ async def test_dead_idle_runners_delay_one_job_only(world, starts):
 
 
 @virtual
+async def test_where_runners_are_often_killed_jobs_stop_waiting_for_them(world, starts):
+    db, runners = await idle_fleet(world, starts.definition(), 30)
+    for runner in runners[::2]:
+        runner.crash()
+    for _ in range(3):
+        assert await time_to_start(db, starts) > 1.4
+    await asyncio.sleep(7)
+    assert max([await time_to_start(db, starts) for _ in range(8)]) < 1
+
+
+@virtual
+async def test_runners_that_were_passed_over_and_came_back_start_no_races(world, starts, claims):
+    db, runners = await idle_fleet(world, starts.definition(), 12)
+    for runner in runners[:8:2]:
+        runner.pause()
+        assert await time_to_start(db, starts) > 1.4
+        runner.resume()
+    await asyncio.sleep(10)
+    claims.clear()
+    for _ in range(5):
+        await time_to_start(db, starts)
+    assert len(claims) == 5
+
+
+@virtual
 async def test_a_dead_idle_runner_does_not_hold_a_job_behind_a_backlog(world, starts):
     db, runners = await idle_fleet(world, starts.definition(), 2)
     runners[0].crash()

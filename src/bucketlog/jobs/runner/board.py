@@ -16,6 +16,7 @@ from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.keys import Lane
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.ledger.track_records import TrackRecords
+from bucketlog.jobs.runner.dead_slots import DeadSlots
 from bucketlog.jobs.runner.delay_watch import Delay
 from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.local.view import LocalView
@@ -30,6 +31,7 @@ Slot = tuple[bytes, float]  # capabilities as stored, since when it has been idl
 
 _REMEMBERED_LANES: Final = 20_000
 _DESERTION_GAP_S, _DESERTION_SPELL_S = 2.0, 0.75
+_MISSED_TURN_S: Final = 1.0
 _AVOIDING_S: Final = 300.0  # the longest that a retry waits for another machine that is up, but busy
 _BRIEF_AVOIDING_S: Final = 30.0  # for one that was there lately, or for another runner of the same machine
 _FLEET_KEPT_S: Final = 1.0
@@ -52,6 +54,7 @@ class Board:
         self.deserted_at = -math.inf  # when slots last kept leaving the line with no claim, though jobs were due
         self._desertions = -math.inf, -math.inf  # the first and last of the latest spell
         self._paused: frozenset[str] = frozenset()  # queues whose jobs are left out
+        self.dead_slots = DeadSlots()
         self.change_capabilities(capabilities)
         self._clear()
 
@@ -239,6 +242,7 @@ class Board:
         """The fleet runs this for every change of every round, so it decodes next to nothing."""
         slots, running, orphans, ties = self.slots, self.running, self.orphans, self.holds.ties
         kind_bytes, grant_bytes, claimed_in, failed_on = _KIND_BYTES, len(keys.GRANTS), 0, self._failed_on
+        dead, left = self.dead_slots, (b"", 0)  # the slot that the last claim has taken out of the line so far
         for key, value, version in changes:
             kind = key[:kind_bytes]
             if kind == _WAITING:
@@ -253,13 +257,19 @@ class Board:
                 if value is None and keys.RUNNING + key[grant_bytes:] in running and key.startswith(keys.GRANTS):
                     orphans[key[grant_bytes:].decode()] = now
             elif kind == _IDLE:
-                slots.pop(key, None)
+                if left[1] == version:  # a claim names its own slot last
+                    dead.note_passed(*left, now)
+                    left = b"", 0
+                if not value and version != claimed_in and self.due_count:
+                    self._note_desertion(key, version, now)
+                if slots.pop(key, None) and not value and version == claimed_in:
+                    left = key, version
                 if value:
                     slots[key] = value, now
-                elif version != claimed_in and self.due_count:
-                    self._note_desertion(now)
+                    dead.absent.discard(key)
             elif kind == _RUNNING:
                 if value:
+                    dead.claims += 1
                     running[key] = value
                 else:
                     running.pop(key, None)
@@ -281,8 +291,10 @@ class Board:
                 else:
                     kept.pop(key, None)
 
-    def _note_desertion(self, now: float) -> None:
+    def _note_desertion(self, slot: bytes, commit: int, now: float) -> None:
         """One slow job, or one runner's hiccup, holds up its next for a second. Only a spell of them can starve it."""
+        if slot == next(iter(self.slots), None) and now > self.first_due_since + _MISSED_TURN_S:
+            self.dead_slots.note_passed(slot, commit, now)
         first, last = self._desertions
         self._desertions = first, _ = first if now - last < _DESERTION_GAP_S else now, now
         if now - first > _DESERTION_SPELL_S:

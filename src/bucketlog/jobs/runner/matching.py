@@ -8,6 +8,7 @@ A retry is not for the runners that it failed on, while others can do it. Their 
 A slot may belong to a dead runner. So slots with no job stand behind those that have one, in columns: each steps
 in after a delay that grows with its depth, and its claim removes the slots that let their turn pass. There may be
 no such slot. So the last slots with jobs also hold back for the first ones, if those have more urgent jobs.
+While dead slots are common, the first few of each column do not wait.
 
 In a backlog, a slot may stay in line while it runs a job that it expects to be brief. If it was wrong, it holds a job
 up at the very front until it leaves, and that job then falls to the next such slot. So if many leave, none stays.
@@ -25,6 +26,7 @@ from bucketlog.jobs.ledger.keys import Lane, runner_of
 from bucketlog.jobs.runner.board import Board, Waiting, tags_of_slot
 
 _MOST_EVICTIONS: Final = 500
+_MOST_RACING: Final = 100  # slots. A larger batch of jobs finds all its dead ones in one wait
 _NO_STAYING_S: Final = 30.0
 _LOOKOUT_FLEET: Final = 50  # idle runners that are alike. Fewer would notice its polls in their bill.
 _NO_TAGS: Final = frozenset[int]()
@@ -74,14 +76,17 @@ def _offers_by_place(
 ) -> tuple[list[Offer], float]:
     _, first_idle_since = next(iter(board.slots.values()))
     first_turn_at = max(first_idle_since, board.first_due_since, timing.in_touch_since) + timing.patience_s
+    trying = min(board.dead_slots.trying(timing.now), _MOST_RACING // len(jobs))
     if timing.now >= first_turn_at:
-        return _walk_line(board, jobs, mine, timing), math.inf
+        return _walk_line(board, jobs, mine, timing, trying), math.inf
+    if trying > 1:
+        return _walk_line(board, jobs, mine, timing, trying, is_early=True), first_turn_at
     front = list(islice(board.slots.values(), len(jobs)))
     hashes = set(map(itemgetter(0), front))
     if not board.barred and all(board.capabilities_of(hash) is board.capabilities for hash in hashes):
         pairs = compress(zip(board.slots, jobs, strict=False), map(mine.__contains__, board.slots))
         return [Offer(slot, key, waiting[1], -math.inf, []) for slot, (key, waiting) in pairs], first_turn_at
-    return _walk_line(board, jobs, mine, timing, is_early=True), first_turn_at
+    return _walk_line(board, jobs, mine, timing, 1, is_early=True), first_turn_at
 
 
 def paired_slots(board: Board) -> list[bytes]:
@@ -141,14 +146,15 @@ def may_stay_in_line(board: Board, now: float) -> bool:
 
 
 def _walk_line(
-    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, *, is_early: bool = False
+    board: Board, jobs: _Jobs, mine: Collection[bytes], timing: ClaimTiming, trying: int, *, is_early: bool = False
 ) -> list[Offer]:
-    wanted = len(mine)
+    """So many slots of each column are `trying` at once."""
+    wanted, spares_trying = len(mine), (trying - 1) * len(jobs)
     found: list[Offer] = []
     matched: dict[int, tuple[bytes, float]] = {}  # by job: its slot, and since when it has been that slot's turn
     spares: dict[int, list[bytes]] = {}
     for slot, idle_since, number in _assignments(board, jobs, matched):
-        if len(found) == wanted or (is_early and len(matched) == len(jobs)):
+        if len(found) == wanted or (is_early and len(matched) == len(jobs) and spares_trying <= 0):
             break
         key, (_, version, due_since) = jobs[number]
         if number not in matched:
@@ -161,9 +167,10 @@ def _walk_line(
             if any(other in mine for other in column):
                 wanted -= 1
             else:
-                at = timing.turn_at(matched[number][1], column)
+                at = -math.inf if len(column) < trying else timing.turn_at(matched[number][1], column)
                 found.append(Offer(slot, key, version, at, column[:_MOST_EVICTIONS]))
         column.append(slot)
+        spares_trying -= 1
     return found
 
 
