@@ -6,6 +6,8 @@ import pytest
 from replica.test_scarce_reads import counted_as_large, times_of
 
 from bucketlog.api.database import checkout_of
+from bucketlog.bucket.interface import Hint
+from bucketlog.bucket.traits import Traits, TraitSource
 from bucketlog.leases.election import WATCHERS
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -85,3 +87,13 @@ async def test_a_process_that_keeps_being_refused_asks_about_once_a_pace():
         assert world.bucket.count("PUT", "inbox/0", poster.name) - posts <= 4
         world.bucket.heal(refusal)
         await put
+
+
+@virtual
+async def test_writes_that_need_the_traits_at_once_share_one_try_and_its_failure():
+    bucket = VirtualBucket()
+    traits, refusal = TraitSource(bucket.client()), bucket.inject("slow_down")
+    assert [found.hint for found in await asyncio.gather(traits.get(1), traits.get(1))] == [Hint.UNSENT] * 2
+    bucket.heal(refusal)
+    assert await asyncio.gather(traits.get(1), traits.get(1)) == [Traits()] * 2
+    assert bucket.count() == 3

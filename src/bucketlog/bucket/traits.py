@@ -156,9 +156,8 @@ class TraitSource:
             await asyncio.wait([self._reading_ahead])
         if self.known is not None and not self._is_doubted:
             return self.known
-        if not (self._refreshing and (found := await asyncio.shield(self._refreshing))):
+        if (found := await asyncio.shield(self._refreshing) if self._refreshing else None) is None:
             refreshing = self._refreshing = asyncio.get_running_loop().create_future()
-            found = None
             try:
                 found = await self.refresh(timeout_s)
             finally:
