@@ -5,7 +5,10 @@ import asyncio
 import pytest
 from job_world import start_runner, until
 
+from bucketlog.api.database import checkout_of
+from bucketlog.jobs.ledger import keys
 from bucketlog.jobs.runner import custody
+from bucketlog.protocol.records import prefix_end
 from bucketlog_lab.simulation import true_time, virtual
 
 
@@ -26,6 +29,12 @@ async def idle_fleet(world, definitions, size, **options):
     runners = [await start_runner(world, f"r{n}", definitions, **options) for n in range(size)]
     await asyncio.sleep(10)
     return db, runners
+
+
+def in_line(db, runners):
+    places = sorted(checkout_of(db).local.view().scan(keys.IDLE, prefix_end(keys.IDLE)), key=lambda row: row[2])
+    by_name = {runner.name.encode(): runner for runner in runners}
+    return [by_name[key.removeprefix(keys.IDLE).partition(b"/")[0]] for key, _, _ in places]
 
 
 async def time_to_start(db, starts, name="job"):
@@ -72,7 +81,7 @@ async def test_dead_idle_runners_delay_one_job_only(world, starts):
 @virtual
 async def test_where_runners_are_often_killed_jobs_stop_waiting_for_them(world, starts):
     db, runners = await idle_fleet(world, starts.definition(), 30)
-    for runner in runners[::2]:
+    for runner in in_line(db, runners)[::2]:
         runner.crash()
     for _ in range(3):
         assert await time_to_start(db, starts) > 1.4
@@ -83,7 +92,7 @@ async def test_where_runners_are_often_killed_jobs_stop_waiting_for_them(world, 
 @virtual
 async def test_runners_that_were_passed_over_and_came_back_start_no_races(world, starts, claims):
     db, runners = await idle_fleet(world, starts.definition(), 12)
-    for runner in runners[:8:2]:
+    for runner in in_line(db, runners)[:8:2]:
         runner.pause()
         assert await time_to_start(db, starts) > 1.4
         runner.resume()
