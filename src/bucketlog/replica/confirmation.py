@@ -246,7 +246,7 @@ class Confirmer:
             if not (stated := await anchor) and is_needless():
                 raise _HasSuccessor
             self._has_anchor_rotted = not stated
-            if not (stated or (role is _Role.READER and has_spare)) and await _answered(self._is_emptied()):
+            if not (stated or (role is _Role.READER and has_spare)) and await _answered(self._is_emptied(role)):
                 raise Unavailable(
                     f"The objects of {client.bucket.url} have been deleted, all but `head`",
                     advice="To bring the store back, run `bucketlog recover`.",
@@ -403,8 +403,15 @@ class Confirmer:
             return await client.swap(names.HEAD, notice, etag) is not None
         return False
 
-    async def _is_emptied(self) -> bool:
-        return await is_emptied(self._client, self._replica.known.head or await self._current_head())
+    async def _is_emptied(self, role: _Role) -> bool:
+        client, head = self._client, self._replica.known.head
+        if head is None and role is _Role.READER:  # it is within a poll, so it cannot wait for another
+            if isinstance(reply := await client.get(names.HEAD), Fetched):
+                with suppress(Corrupt):  # the next poll deals with it
+                    head = HeadBytes(reply.body).whole()
+            if head is None:
+                raise client.unavailable("read head")
+        return await is_emptied(client, head or await self._current_head())
 
     async def _is_still_in_log(self, frame: Frame) -> bool:
         if self._replica.has_seen_successor(frame):
