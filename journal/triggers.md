@@ -14,7 +14,8 @@ To react to a change, a user had to keep a `watch` running, store its place, and
 | **Each runner that defines the job sifts the rounds that it follows anyway. Submitting is a chore, taken in turns.** | Chosen. Only the runner whose turn it is reads the bucket's history, through the code of `log`. |
 
 Sifting passes only commits that certainly owe nothing. The chore moves the cursor even if it finds nothing, which is how the others learn to stop waiting.
-If the sifting stopped for want of a round or an attachment, turns are five times as long, so that a long read is not repeated by the whole line.
+If the sifting stopped for want of a round or an attachment, or long ago, turns are five times as long, so that a long read is not repeated by the whole line.
+For the same reason a range of over 32 MiB is read only as far as its first change, and its keys are not listed.
 
 A new runner holds only the rounds since the last snapshot. With the cursor further back, every start would read the history and make a commit. So the cursor is moved after each edit of the index.
 

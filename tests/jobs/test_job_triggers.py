@@ -4,12 +4,14 @@ import asyncio
 import io
 import json
 from itertools import pairwise
+from random import Random
 
 import pytest
 from job_world import start_runner, until
 from schedule_world import ScheduleWorld
 
 from bucketlog import InvalidInput, JobDefinition, Trigger, TriggerTerms, aio
+from bucketlog.jobs.triggers import lookout
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 
@@ -142,6 +144,20 @@ async def test_large_commits_and_imports_count_only_if_they_reach_the_prefix(wor
     ):
         await indexer.throw_away(world, f"after {(await step).commit}")
     assert indexer.keys == [["issues/7"], "many", "many"]
+
+
+@virtual
+async def test_a_long_range_is_not_listed_and_starts_no_job_unless_it_has_a_change(world, indexer, monkeypatch):
+    monkeypatch.setattr(lookout, "_MOST_LISTED_LOG_BYTES", 1000)
+    db, noise = await indexer.applied(world), Random(0)
+    for key, expected in ("other", []), ("issues/1", ["many"]):
+        await db.put(key, 1)
+        for number in range(40):
+            await db.put(f"other/{number}", noise.randbytes(10_000).hex())
+            await asyncio.sleep(1)
+        await db.snapshot()
+        await indexer.throw_away(world, key.strip("/1"))
+        assert indexer.keys == expected
 
 
 @pytest.mark.parametrize("fault", ["lost_reply", "applied_500", "unsent"])

@@ -80,7 +80,7 @@ class Chores:
         board, clock, now = self._board, self._checkout.clock, timing.now
         yield JobChore(self._scheduler.submit_slots, *self._scheduler.next_turn(now), notice_s=_CLOCK_LAG_S)
         for it, at in self.triggers.upcoming(now):
-            slowness = 1.0 if it.lookout.has_seen_change else _READING_SLOWNESS
+            slowness = _READING_SLOWNESS if it.lookout.may_read_long else 1.0
             yield JobChore(it.move_on, at, [mark_key(it.trigger.terms.job)], math.inf, slowness=slowness)
         if board.due_count and board.slots and self._is_recovering():  # so nobody can claim
             self._turns.start_again()

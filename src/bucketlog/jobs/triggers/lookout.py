@@ -17,6 +17,7 @@ from bucketlog.protocol.frames import Frame, Verdict
 
 _MOST_KEYS: Final = 100
 _MOST_KEYS_BYTES: Final = 10_000  # every checkout downloads a job's arguments
+_MOST_LISTED_LOG_BYTES: Final = 32 << 20  # while a runner reads more, others' turns come, and they read it too
 
 
 class Lookout:
@@ -27,8 +28,13 @@ class Lookout:
         self._range = key_range(trigger.terms.prefix)
         self.quiet_commit, self.quiet_round = trigger.cursor, trigger.round
         self.has_stopped = False
-        self.has_seen_change = False  # otherwise it stopped for want of a round or an attachment
+        self._has_seen_change = False  # otherwise it stopped for want of a round or an attachment
         self.has_passed_upkeep = False  # which may have put a snapshot after the cursor
+
+    @property
+    def may_read_long(self) -> bool:
+        behind = self._checkout.position.round - self.quiet_round
+        return not self._has_seen_change or behind > self._checkout.env.tuning.kept_rounds
 
     def sift(self, frames: Iterable[Frame], through_commit: int) -> None:
         """It makes no request."""
@@ -54,7 +60,7 @@ class Lookout:
             if at in changed or is_attached:
                 id = message_and_job(note.message)[1]
                 if not (id and self.trigger.has_shape_of_own(id)):
-                    self.has_seen_change = at in changed
+                    self._has_seen_change = at in changed
                     return False
         return True
 
@@ -69,11 +75,13 @@ class Lookout:
         for lineage in reversed(head.index.lineages[1:]):
             if lineage.commit > self.trigger.cursor:
                 return unlisted("rewind" if lineage.cause == "rewind" else "recover")
+        log_bytes = sum(it.size for it in head.index.segments if it.last_commit > self.quiet_commit)
         try:
             async with aclosing(self.owed(through.commit)) as commits:
                 async for commit in commits:
                     found.update(change.key for change in commit.changes)
-                    if commit.is_partial or len(found) > _MOST_KEYS or len(ledger.encode([*found])) > _MOST_KEYS_BYTES:
+                    is_long = commit.is_partial or log_bytes > _MOST_LISTED_LOG_BYTES
+                    if is_long or len(found) > _MOST_KEYS or len(ledger.encode([*found])) > _MOST_KEYS_BYTES:
                         return unlisted("many")
         except HistoryGone:
             return unlisted("history_gone")
