@@ -1,6 +1,6 @@
 """The large fleet in virtual time, while thousands of its runners start or leave at one moment.
 
-python -m bucketlog_lab.virtual_storms [SHARE [SEED [work,cold,leave]]]
+python -m bucketlog_lab.virtual_storms [SHARE [SEED [work,cold,wake,leave [mirror]]]]
 
 Unlike `virtual_fleet`, it weighs writes too, and a combiner counts each writer of the sample for all it stands for.
 """
@@ -26,7 +26,7 @@ from bucketlog_lab.bench.layout import CLOUD, LINKS, THROWAWAY
 from bucketlog_lab.bench.report import quantile
 from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.simulation import VirtualBucket, run, true_time
-from bucketlog_lab.simulation.bucket import Request
+from bucketlog_lab.simulation.bucket import EXPRESS_URL, Request
 from bucketlog_lab.simulation.world import Node
 from bucketlog_lab.virtual_fleet import VirtualFleet
 
@@ -69,7 +69,7 @@ class _Bucket(virtual_fleet._Bucket):
         now, site = true_time(), request.client.partition("-")[0]
         if (request.method, request.key) == ("PUT", names.HEAD):
             self._swapper = request.client
-        if not self.is_weighing:
+        if self.is_directory or not self.is_weighing:
             return VirtualBucket.admits(self, request, cost)
         kind = "read" if request.method in ("GET", "LIST") else "write"
         if request.client == self._combiner:
@@ -101,6 +101,11 @@ class StormyFleet(VirtualFleet):
         view = checkout_of(self._writers[False][-1].db).local.view()
         return [key for key, _, _ in view.scan(keys.IDLE, prefix_end(keys.IDLE))]
 
+    async def add_mirror(self) -> None:
+        owner = self._writers[False][0]
+        await owner.run(owner.db.set_mirror(EXPRESS_URL))
+        await asyncio.sleep(2 * _SHOWING_S)
+
     async def all_work(self) -> Storm:
         async def work(node: Node) -> None:
             self._begin_work(node)
@@ -121,6 +126,20 @@ class StormyFleet(VirtualFleet):
             await node.db.close()
 
         return await self._at_once(leave, list(self._work))
+
+    async def all_wake(self, away_s: float = 130.0) -> Storm:
+        """The laptops, which miss a layer for each half minute."""
+
+        async def wake(node: Node) -> None:
+            await (await node.open()).sync()
+            self._following[node] = node.spawn(self._follow(node, self._shown.setdefault(node, [])))
+
+        for node in (laptops := [node for node in self._following if self.kind_of(node) in LINKS]):
+            del self._shown[node]
+            self._following[node].cancel()
+            await node.run(node.db.close())
+        await asyncio.sleep(away_s)
+        return await self._at_once(wake, laptops)
 
     async def cold_starts(self) -> Storm:
         self.cold_starts_s.clear()
@@ -180,12 +199,14 @@ class StormyFleet(VirtualFleet):
             node.spawn(self._commit(node))
 
 
-async def _report(share: float = 0.04, seed: int = 0, storms: str = "work,cold,leave") -> None:
+async def _report(share: float = 0.04, seed: int = 0, storms: str = "work,cold,leave", mirror: str = "") -> None:
     with StormyFleet(share, seed, are_waiting="work" in storms) as fleet:
         await fleet.start()
+        if mirror:
+            await fleet.add_mirror()
         for name in storms.split(","):
             await asyncio.sleep(_SHOWING_S)
-            storm = await {"work": fleet.all_work, "cold": fleet.cold_starts, "leave": fleet.all_leave}[name]()
+            storm = await (fleet.cold_starts() if name == "cold" else getattr(fleet, f"all_{name}")())
             print(
                 f"{name}: took {quantile(storm.took_s, 0.5):.1f} s, and at most {max(storm.took_s):.1f};",
                 f"{storm.rounds_per_s:.1f} rounds a second, up to {storm.longest_gap_s:.1f} s apart;",
@@ -197,4 +218,4 @@ async def _report(share: float = 0.04, seed: int = 0, storms: str = "work,cold,l
 
 if __name__ == "__main__":
     allow_many_files()
-    run(_report(*(kind(text) for kind, text in zip((float, int, str), sys.argv[1:], strict=False))))
+    run(_report(*(kind(text) for kind, text in zip((float, int, str, str), sys.argv[1:], strict=False))))
