@@ -97,3 +97,17 @@ async def test_writes_that_need_the_traits_at_once_share_one_try_and_its_failure
     bucket.heal(refusal)
     assert await asyncio.gather(traits.get(1), traits.get(1)) == [Traits()] * 2
     assert bucket.count() == 3
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@virtual
+async def test_a_large_fleets_throttled_read_of_a_range_does_not_turn_to_the_whole_segment(is_large):
+    with World() as world:
+        node = await (counted_as_large(world, follow=False) if is_large else world.start("owner", follow=False))
+        await node.run(node.db.put("k", 1))
+        other = await world.start("other", follow=False)
+        await other.run(other.db.sync())
+        world.bucket.write("segment", b"0123456789")
+        world.bucket.inject("slow_down", "GET", "segment", count=3)
+        found = await other.run(checkout_of(other.db)._replica.objects.read_range("segment", range(2, 5), bytes))
+        assert found == (b"234" if is_large else b"")

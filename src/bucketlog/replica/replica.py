@@ -372,8 +372,8 @@ class Replica:
 
     async def _apply(self, found: Finding, held: CopyStatus | None, confirmation: Confirmation) -> None:
         self.applying += 1
-        are_polls_first = is_tight(found.header.pace_ms) and not found.header.mirror
-        self._client.refusals.pace_s = found.header.pace_ms / 1000 * are_polls_first
+        pace_s = found.header.pace_ms / 1000 * is_tight(found.header.pace_ms)
+        self._client.refusals.pace_s = pace_s / 3 if found.header.mirror else pace_s  # whose polls leave it all reads
         self._client.refusals.showing += found.step is Step.APPLY
         try:
             is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round

@@ -8,8 +8,8 @@ from typing import Final, TypeVar
 
 from xxhash import xxh3_128_hexdigest
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
-from bucketlog.bucket.interface import Fetched
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Action, BucketClient, Deadline, is_throttled
+from bucketlog.bucket.interface import Fetched, NotModified, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.local.machine_cache import PartPool, SharedFiles
 
@@ -62,11 +62,18 @@ class SharedObjects:
         return await self._once(key, decode, partial(read, key, lambda data: (data, decode(data))))
 
     async def read_range(self, key: str, span: range, decode: Callable[[bytes], T]) -> T:
-        """One try. Raises `Corrupt` after any failure, which then proves nothing."""
+        """One try, unless a large fleet is throttled. Raises `Corrupt` after any failure, which proves nothing."""
+        client = self._client
+
+        async def get(_: float) -> Fetched | NotModified | Unknown:
+            async with client.log_downloads.turn():
+                return await client.bucket.get(key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S)
+
+        def is_final(failure: Unknown) -> bool:
+            return not (client.refusals.pace_s and is_throttled(failure))
 
         async def download() -> tuple[bytes, T]:
-            async with (client := self._client).log_downloads.turn():
-                reply = await client.bucket.get(key, start=span.start, length=len(span), timeout_s=REQUEST_TIMEOUT_S)
+            reply = await client.ask(Action.READ, get, Deadline(client.env, client.patience_s / 2), is_final)
             data = reply.body if isinstance(reply, Fetched) else b""
             return data, decode(data)
 

@@ -3,14 +3,14 @@
 from contextlib import aclosing
 from typing import Final
 
-from bucketlog.bucket.client import Action, BucketClient
+from bucketlog.bucket.client import Action, BucketClient, is_throttled
 from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import stamp, stamp_offset
 
-_TRIES: Final = 6  # a throttled crowd must not turn to the segments
+_TRIES: Final = 6  # besides throttled ones, since a waking crowd must not turn to the segments
 
 
 async def is_stamped(client: BucketClient, head: Head, held: Position) -> bool:
@@ -23,7 +23,8 @@ async def is_stamped(client: BucketClient, head: Head, held: Position) -> bool:
 
     async def attempt() -> bool | Unknown:
         nonlocal tries_left
-        reply, tries_left = await tries.next(), tries_left - 1
+        reply = await tries.next()
+        tries_left -= not (client.refusals.pace_s and is_throttled(reply))
         if isinstance(reply, Unknown) and tries_left and not (reply.may_be_missing or reply.status == 416):
             return reply
         return isinstance(reply, Fetched) and reply.body == expected
