@@ -47,6 +47,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A model that throttles](a-model-that-throttles.md) | How the scale model meets the read limit, the census and teams, and what 0.4.0 does in it | |
 | [A fleet at the read limit](a-fleet-at-the-read-limit.md) | Why trouble no longer adds reads, and how often fleets of each size poll | |
+| [One pace for a fleet](one-pace-for-a-fleet.md) | Why the combiner sets a large fleet's slowdown, and where its reads and its bill go | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
 | [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | Writers [no longer look later](posted-writes-on-minio.md). |

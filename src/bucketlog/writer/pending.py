@@ -243,7 +243,7 @@ class PendingWrites:
         if write and write.seen and (decision := frame.decision_on(write.id, False)):
             asked = write.anchor_first and decision.verdict is not Verdict.CANCELLED  # anyone may cancel it
             lineage_before = write.seen.lineage if frame.is_reset else frame.lineage
-            looks = self._looks() if len(self._writes) == 1 else None  # nothing is posted meanwhile
+            looks = self._looks() if len(self._writes) == 1 else None  # the others' verdicts would wait too
             await self._log.confirmer.confirm_verdict(frame, lineage_before, write.began, looks, anchor_first=asked)
 
     async def read_decisions(self, through: Position) -> list[Write]:
