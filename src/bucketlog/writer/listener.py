@@ -118,6 +118,8 @@ class Listener:
         self._name_key = info.name_key or self._name_key
         if not timing.is_calm(max(crowd, self._crowd)):
             self._listing_until = now + _SHALLOW_LOOKBACK_S
+        if timing.is_listed(crowd, self._client.refusals.pace_s > 0):
+            self._listing_until = now + timing.FRESH_FOR_POST_S
         if timing.shards_for(max(crowd, self._crowd)) > 1:
             self._sharded_until = self._listing_until = now + timing.LOOKBACK_S
         self._crowd = crowd
@@ -188,7 +190,8 @@ class Listener:
             if is_calm and self._inbox_mode is InboxMode.SERVE and self._bell_reads < _MOST_BELL_READS:
                 self._start_reading_the_bell()
             self._start_listing(not is_calm or self._env.now() < self._listing_until)
-            gap_s = timing.bell_gap_s(self.room.crowd(self._env.now(), 0) if is_calm else 0, self._env.tuning)
+            is_rung = is_calm and not timing.is_listed(self._crowd, self._client.refusals.pace_s > 0)
+            gap_s = timing.bell_gap_s(self.room.crowd(self._env.now(), 0) if is_rung else 0, self._env.tuning)
             await asyncio.sleep(4 * self._env.tuning.listen_gap_s if self._is_throttled() else gap_s)
 
     def _is_throttled(self) -> bool:

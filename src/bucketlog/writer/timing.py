@@ -23,6 +23,7 @@ GATHERING_S: Final = 0.015  # for how long a carrier takes in its neighbours' po
 MOST_EXTRA_MS: Final = 3000  # that an overloaded combiner may ask writers to wait for it
 
 _RINGING_CROWD: Final = 40  # a larger one would only overwrite one another's rings
+_LISTED_CROWD: Final = 8
 _SHARDED_CROWD: Final = 100
 _CARRYING_CROWD: Final = 320
 _BACKLOG: Final = 4000  # proposals, which take a combiner under a second
@@ -48,6 +49,11 @@ MIRRORS_PACING: Final = Pacing(10_000, 36_000, ROUND_S / 3, ROUND_S)  # as many 
 def is_calm(crowd: int) -> bool:
     """Whether writers ring the bell. If not, the combiner lists the inbox without a pause."""
     return crowd < _RINGING_CROWD
+
+
+def is_listed(crowd: int, is_scarce: bool) -> bool:
+    """Whether a calm log's combiner lists without a pause too. A large fleet's never rests, so rings only cost."""
+    return is_scarce and crowd >= _LISTED_CROWD
 
 
 def bell_gap_s(crowd: int, tuning: Tuning) -> float:
