@@ -43,6 +43,7 @@ from bucketlog.writer.timing import (
     SCARCE_PACING,
     STORES_PACING,
     is_calm,
+    is_listed,
     post_gap_s,
     shards_for,
     shares_posts,
@@ -419,6 +420,7 @@ class Writer:
                 self.rounds.builder.get_ready(self._listener.room.proposals(), info)
             else:
                 self.rounds.builder.rest()
+        self._listener.is_listed = is_listed(self._replica.known.header)
         self._listener.listen(inbox_mode, info)
 
     def _note_post(self, post: Post) -> None:

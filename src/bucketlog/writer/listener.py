@@ -89,6 +89,7 @@ class Listener:
         self.recent: RecentRounds | None = None
         self.first_round = 0  # posts made at earlier ones are too old to look for
         self.is_fallback = False  # writers prefer another inbox, so this one is listed less while it has no posts
+        self.is_listed = False  # as `timing.is_listed` says of the newest header
         self._inbox_mode = InboxMode.OFF
         self._is_putting_off = self._is_deputys = False
         self._crowd, self._name_key = 0, b""  # as `head` gives them
@@ -117,9 +118,9 @@ class Listener:
         now, self._inbox_mode, crowd = self._env.now(), inbox_mode, info.crowd
         self._name_key = info.name_key or self._name_key
         if not timing.is_calm(max(crowd, self._crowd)):
-            self._listing_until = now + _SHALLOW_LOOKBACK_S
-        if timing.is_listed(crowd, self._client.refusals.pace_s > 0):
-            self._listing_until = now + timing.FRESH_FOR_POST_S
+            self._listing_until = max(self._listing_until, now + _SHALLOW_LOOKBACK_S)
+        if self.is_listed:
+            self._listing_until = now + timing.FRESH_FOR_POST_S + _SHALLOW_LOOKBACK_S
         if timing.shards_for(max(crowd, self._crowd)) > 1:
             self._sharded_until = self._listing_until = now + timing.LOOKBACK_S
         self._crowd = crowd
@@ -190,7 +191,7 @@ class Listener:
             if is_calm and self._inbox_mode is InboxMode.SERVE and self._bell_reads < _MOST_BELL_READS:
                 self._start_reading_the_bell()
             self._start_listing(not is_calm or self._env.now() < self._listing_until)
-            is_rung = is_calm and not timing.is_listed(self._crowd, self._client.refusals.pace_s > 0)
+            is_rung = is_calm and not self.is_listed
             gap_s = timing.bell_gap_s(self.room.crowd(self._env.now(), 0) if is_rung else 0, self._env.tuning)
             await asyncio.sleep(4 * self._env.tuning.listen_gap_s if self._is_throttled() else gap_s)
 

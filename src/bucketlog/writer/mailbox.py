@@ -89,7 +89,7 @@ class OutgoingPost:
         self.is_name_refused = False
         self._puts = [(key, body := post.encode(at), CREATE)]
         self.is_bulky = len(body) > timing.BULKY_BYTES
-        if timing.is_calm(crowd) and not timing.is_listed(crowd, client.refusals.pace_s > 0):
+        if timing.is_calm(crowd) and not timing.is_listed(header):
             ring = replace(post, key=key, entries=[])
             self._puts.insert(0, (names.BELL, ring.encode(at), WHATEVER))
         self.send_guard = SendGuard(posted, None)

@@ -7,7 +7,8 @@ import math
 from typing import Final, NamedTuple
 
 from bucketlog.protocol import names
-from bucketlog.protocol.head import CombinerInfo
+from bucketlog.protocol.head import CombinerInfo, HeadHeader
+from bucketlog.protocol.polling import is_tight
 from bucketlog.tuning import Tuning
 
 ROUND_S: Final = 0.07  # a swap at S3's latency, and the judging before it
@@ -51,9 +52,9 @@ def is_calm(crowd: int) -> bool:
     return crowd < _RINGING_CROWD
 
 
-def is_listed(crowd: int, is_scarce: bool) -> bool:
-    """Whether a calm log's combiner lists without a pause too. A large fleet's never rests, so rings only cost."""
-    return is_scarce and crowd >= _LISTED_CROWD
+def is_listed(header: HeadHeader | None) -> bool:
+    """Whether a calm log's writers need not ring. A large fleet's combiner would list without a pause anyway."""
+    return bool(header and is_tight(header.pace_ms) and not header.mirror and header.combining.crowd >= _LISTED_CROWD)
 
 
 def bell_gap_s(crowd: int, tuning: Tuning) -> float:
