@@ -83,6 +83,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [False reads](false-reads.md) | What proves damage or absence, and how slow is told from dead | |
 | [Old checkouts](old-checkouts.md) | What to do with a copy that history has passed | |
 | [Expiry](expiry.md) | How old a record is, and who deletes it | Except at Amazon, ages are [counted](counted-ages.md) too. |
+| [Files](files.md) | Where a file's bytes lie, and why collection cannot delete a saved one | |
 | [Counted ages](counted-ages.md) | When two dates are not enough to delete by | |
 | **Leases and jobs** | | |
 | [Leases](leases.md) | How to renew, and who watches | Watchers now [hold back after an outage](renewals.md#outages-that-are-nobodys-own-work), and leases [share heartbeats](shared-heartbeats.md). |

@@ -6,7 +6,7 @@ A value may have 4 MiB. Cut into records, 200 MB took 18 s against boto3's 1.9, 
 So a file's bytes must lie in objects of their own. The danger is then that collection deletes the bytes of a saved file.
 
 A file's record is `{"$file":{"id":"ROUND-RANDOM-COUNT","size":N,"sha256":"..."}}`, and any fields that `patch` adds after that.
-Its bytes are COUNT pieces of up to 8 MiB, at `lineages/files/ROUND-RANDOM.N`, each with a checksum. They need no multipart upload, and no new permission.
+Its bytes are COUNT pieces of up to 8 MiB, at `lineages/uploads/ROUND-RANDOM.N`, each with a checksum. They need no multipart upload, and no new permission.
 
 ## The rule
 
@@ -27,14 +27,18 @@ Every other way to name a file is refused: a `put` or an import of such a record
 | An upload that outlasts the floor's hour | It lands, since it has the length of the history. An erasure or a move makes it start again. An upload that is never committed waits as long. |
 | A paused revert or rewind | `HistoryGone`, if it names a file and its commit has left the history |
 | `keep`, a delete, an erasure | They only end records. The bytes go when the history does. |
-| A recovery | It copies the live files to a new place, and reports those that are gone. No pattern by which it deletes old objects matches a file's name. Its second pass asks rule 1. |
+| A recovery | It copies the live files to a new place, and reports those that are gone. No pattern by which it deletes old objects matches a file's name. Its second pass asks rule 1. It can go back to a dead file, so a collector looks at `head` before each 250 pieces, and stops if there has been one. That leaves [piece-01](bugs/piece-01-delete-after-a-recovery.md). |
+| A history that is shorter than the upload | It fails after three tries, and says why. |
 | Only throw-away runners | Rule 1 reads the bucket, and no local copy. |
 
 ## Finding the live files
 
 Each table lists the files in its records, and its `PartRef` points to that list. Each commit's note lists the files that it begins to name, and a reset's those that it carries.
 A segment's entry in the index has its oldest file's round. So a collection reads one range of each table that has files, and only the segments that name a file from before the history.
-In a store with no files it reads nothing more.
+In a store with no files it reads nothing more. If any list cannot be read, no file is deleted.
+
+A recovery and some writers list all of `lineages/`, which the first design would have filled with millions of pieces. A folder beside it would need a new permission, and a listing in every store.
+So pieces sort last, and such a listing ends at the first page that has one.
 
 ## The options
 

@@ -12,6 +12,7 @@ import msgspec
 from bucketlog.api import results, views
 from bucketlog.api.streams import AsyncListing
 from bucketlog.cli.rpc.methods import METHODS, Method
+from bucketlog.files import uploads
 from bucketlog.history import events
 from bucketlog.jobs import model
 from bucketlog.jobs.output.transcript import Output
@@ -46,6 +47,8 @@ PARAMETERS = {  # by name, for those that also take text or that the signature l
     "commit": "At",
     "amount": "number | bigint | Exact",
     "cancel id": "number",
+    **dict.fromkeys(["put_file file", "get_file to"], "string"),
+    "files": "{ [key: string]: string } | null",
     "jobs.logs id": "string",
     "scan fields": "string[] | null",
     "scan sort": "string[] | null",
@@ -53,7 +56,13 @@ PARAMETERS = {  # by name, for those that also take text or that the signature l
     "commit where": "{ [key: string]: Condition[] } | null",
 }
 PLAIN = {str: "string", int: "number", float: "number", bool: "boolean", NoneType: "null", Decimal: "bigint | Exact"}
-IMPORTED_FOR_TYPE_CHECKERS = {**vars(views), **vars(events), **vars(model), "AsyncListing": AsyncListing}
+IMPORTED_FOR_TYPE_CHECKERS = {
+    **vars(views),
+    **vars(events),
+    **vars(model),
+    **vars(uploads),
+    "AsyncListing": AsyncListing,
+}
 
 
 class Declarations:

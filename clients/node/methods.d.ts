@@ -25,6 +25,14 @@ export interface Methods {
     };
     result: Record;
   };
+  "get_file": {
+    params: {
+      key: string;
+      to: string;
+      at?: At | null;
+    };
+    result: Record;
+  };
   "log": {
     params: {
       prefix?: string | null;
@@ -104,6 +112,18 @@ export interface Methods {
     };
     result: Saved;
   };
+  "put_file": {
+    params: {
+      key: string;
+      file: string;
+      if_version?: number | null;
+      if_absent?: boolean;
+      message?: string;
+      lease?: string;
+      generation?: number;
+    };
+    result: Saved;
+  };
   "patch": {
     params: {
       key: string;
@@ -154,6 +174,7 @@ export interface Methods {
       remove?: { [key: string]: { [key: string]: unknown } } | null;
       where?: { [key: string]: Condition[] } | null;
       exists?: string[] | null;
+      files?: { [key: string]: string } | null;
       submit?: Submission[] | null;
       message?: string;
       lease?: string;

@@ -1173,3 +1173,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [kauri-04](kauri-04-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [retire-02](retire-02-second-failover-closes-the-first.md) | a mistaken second failover retires the real store | fixed |
 | [older-01](older-01-first-releases-recovery-proves-nothing.md) | `recover` refuses a store that the first release had recovered | partly fixed |
+| [piece-01](piece-01-delete-after-a-recovery.md) | a collector's last request can delete files that a recovery has gone back to | open |

@@ -92,6 +92,9 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True):
     import_worker_bytes: int = 4 << 20  # a chunk this large goes to a worker process
     import_merged_runs: int = 160  # read at once; at least 2
 
+    # Files
+    file_piece_bytes: int = 8 << 20
+
     # Jobs
     job_prune_interval_s: float = 3600.0
 

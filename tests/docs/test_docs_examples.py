@@ -93,7 +93,9 @@ def test_the_page_on_pipelines(url):
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
-@pytest.mark.parametrize("topic", ["import-export", "jobs", "leases", "mirror", "questions", "rules", "schedules"])
+@pytest.mark.parametrize(
+    "topic", ["files", "import-export", "jobs", "leases", "mirror", "questions", "rules", "schedules"]
+)
 def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
     run_page(f"docs/{topic}.md")

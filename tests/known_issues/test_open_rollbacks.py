@@ -4,12 +4,15 @@ from contextlib import suppress
 
 from copies.test_head_from_before_a_collection import go_on
 from copies.test_rival_rounds import in_step
-from open_bugs import expect, open_bug
+from files.stage import TUNING as FILE_TUNING
+from files.test_copied_files import recover_from_before_a_collection
+from open_bugs import expect, expect_no, open_bug
 
-from bucketlog import Error
+from bucketlog import Error, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.places import FIRST_ANCHOR
 from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
 
 
 @open_bug("review-04")
@@ -22,3 +25,12 @@ async def test_a_young_head_that_is_put_back_with_its_anchor_after_an_erasure_ta
     world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
     with suppress(Error):
         expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
+
+
+@open_bug("piece-01")
+@virtual
+async def test_a_delete_that_is_under_way_takes_no_file_from_a_recovery():
+    with World(tuning=FILE_TUNING) as world:
+        hold = world.bucket.inject("hold", "DELETE", "lineages/uploads/", client="b", count=1)
+        with expect_no(Unavailable, "Part of the file"):
+            await recover_from_before_a_collection(world, hold)

@@ -110,6 +110,7 @@ class _RecordWrites(_Blocking):
     _inner: AsyncWrites | AsyncWriteHandle
 
     put = _blocking(AsyncWrites.put)
+    put_file = _blocking(AsyncWrites.put_file)
     delete = _blocking(AsyncWrites.delete)
     delete_prefix = _blocking(AsyncWrites.delete_prefix)
     patch = _blocking(AsyncWrites.patch)
@@ -293,6 +294,7 @@ class Database(Writes, _StoreWrites):
     status = _blocking(AsyncDatabase.status)
     show = _blocking(AsyncDatabase.show)
     get_at = _blocking(AsyncDatabase.get_at)
+    get_file = _blocking(AsyncDatabase.get_file)
     leases = _blocking(AsyncDatabase.leases)
     work = _blocking(AsyncDatabase.work)
     export = _blocking(AsyncDatabase.export)

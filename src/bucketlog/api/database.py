@@ -17,6 +17,9 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 
+from msgspec import Raw
+from msgspec.structs import replace
+
 from bucketlog.api.administration import AsyncAdministration, erase_late_output, keep_up_if_overdue
 from bucketlog.api.guards import guard_methods
 from bucketlog.api.handles import tracked
@@ -58,6 +61,7 @@ from bucketlog.local.folder import kept_copies
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.divergence import require_kept, require_lineage
 from bucketlog.protocol.documents import (
+    decode_value,
     encode_key,
     encode_text,
     key_range,
@@ -68,7 +72,7 @@ from bucketlog.protocol.documents import (
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.position import RECOVERY_GAP
-from bucketlog.tasks import call_on, run_all, stop
+from bucketlog.tasks import Progress, call_on, run_all, stop
 
 if TYPE_CHECKING:
     from bucketlog.history.past import Past
@@ -414,6 +418,26 @@ class AsyncDatabase(AsyncAdministration):
     async def get_at(self, key: str, commit: At, *, type: Any = None) -> Record:
         """The record as it was at that commit. Raises `HistoryGone` if the bucket no longer keeps it."""
         return (await KeyList([key], type).read_past(await self._past(commit)))[0]
+
+    async def get_file(
+        self,
+        key: str,
+        to: str | os.PathLike[str] | IO[bytes],
+        *,
+        at: At | None = None,
+        progress: Progress | None = None,
+    ) -> Record:
+        """Write a file's bytes to a path, whole or not at all, or to a binary stream. Gives its record.
+
+        If that is absent, nothing is written.
+        """
+        from bucketlog.files.downloads import download, require_target
+
+        require_target(to)
+        if not (record := await (self.get(key, type=Raw) if at is None else self.get_at(key, at, type=Raw))):
+            return record
+        await download(self._checkout, key, stored := bytes(record.value), to, progress)
+        return replace(record, value=decode_value(stored))
 
     @ordered
     async def revert(

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
@@ -23,14 +24,17 @@ from bucketlog.checkout import (
     naming_writes,
     note_callers_code,
     one_timeout,
+    require_fences,
 )
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.history.messages import naming_job
 from bucketlog.leases.fences import ambient_fences, job_among
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.proposals import Request, parse_id
+from bucketlog.tasks import Progress
 
 if TYPE_CHECKING:
+    from bucketlog.files.uploads import Source, Uploads
     from bucketlog.jobs.model import Submission
 
 
@@ -57,10 +61,24 @@ class AsyncWrites:
         self, key: str, value: object, *, if_version: int | None = None, if_absent: bool = False, message: str = ""
     ) -> Saved:
         """Write one record. Raises `Conflict` unless it has `if_version` or, with `if_absent`, does not exist."""
-        if if_absent and if_version is not None:
-            raise InvalidInput("Give `if_version` or `if_absent`, not both.")
-        expect = _expect(key, 0 if if_absent else if_version)
+        expect = _expect(key, if_version, if_absent)
         return await self.commit(put={key: value}, expect=expect, message=message)
+
+    @ordered_as(Holds.UNTIL_VERDICT)
+    async def put_file(
+        self,
+        key: str,
+        file: "Source",
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        message: str = "",
+        progress: Progress | None = None,
+    ) -> Saved:
+        """Store a file of any size, from a path or a binary stream. Its record holds only its size and hash."""
+        expect = _expect(key, if_version, if_absent)
+        request = build_request(expect=expect, message=message, files={key: file})
+        return await (await self._uploaded({key: file}, progress)).save(self._save, request)
 
     @ordered_as(Holds.UNTIL_VERDICT)
     async def delete(self, key: str, *, if_version: int | None = None, force: bool = False, message: str = "") -> Saved:
@@ -138,6 +156,7 @@ class AsyncWrites:
         remove: Mapping[str, Mapping[str, object]] | None = None,
         where: Mapping[str, Iterable[Sequence[Any]]] | None = None,
         exists: Iterable[str] | None = None,
+        files: "Mapping[str, Source] | None" = None,
         submit: "Iterable[Submission] | None" = None,
         message: str = "",
     ) -> Saved:
@@ -146,6 +165,7 @@ class AsyncWrites:
         `delete_prefix`, `add` and `patch` work on whatever the records are at the commit's place in the order, and the
         prefixes go first. `at_least` and `at_most` bound numbers as they are after all of its changes. `append`,
         `remove` and `where` are as in `patch`, by key. `where` and `exists` are about the records before its changes.
+        `files` are stored as by `put_file`.
         """
         request = build_request(
             put,
@@ -161,13 +181,16 @@ class AsyncWrites:
             exists=exists,
             append=append,
             remove=remove,
+            files=files,
         )
         if submit is None:
-            return await self._save(request)
+            return await ((await self._uploaded(files)).save(self._save, request) if files else self._save(request))
         from bucketlog.jobs.ledger.submit import prepare, save_with
 
         self._checkout.hold_line(Holds.UNTIL_COMMIT, stands_at=b"")
-        return await save_with(self._checkout, request, prepare(self._checkout, submit), self._save)
+        jobs = prepare(self._checkout, submit)
+        save = partial((await self._uploaded(files)).save, self._save) if files else self._save
+        return await save_with(self._checkout, request, jobs, save)
 
     @ordered_as(Holds.NOT)
     async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
@@ -195,6 +218,23 @@ class AsyncWrites:
         id = job_among(fences := self._fences())
         return naming_job(message, id) if id else message, fences
 
+    async def _uploaded(self, files: "Mapping[str, Source]", progress: Progress | None = None) -> "Uploads":
+        from bucketlog.files.uploads import Uploads
+
+        line = self._checkout.hold_line(Holds.UNTIL_COMMIT, stands_at=b"").line
+
+        def note_progress(done: int, total: int) -> None:
+            if line:  # so that the writes behind it wait on
+                line.moves += 1
+            if progress:
+                progress(done, total)
+
+        uploads = Uploads(self._checkout, files, note_progress)
+        require_fences(self._fences())
+        await self._checkout.current_lineage()  # a rewind from now on refuses it
+        await uploads.store()
+        return uploads
+
     async def _save(self, request: Request) -> Saved:
         message, fences = self._signed(request.message)
         if message is not request.message:
@@ -206,6 +246,7 @@ class AsyncWriteHandle(Handle):
     """Makes one call, of which `settle` tells the outcome however it was interrupted."""
 
     put = tracked(AsyncWrites.put)
+    put_file = tracked(AsyncWrites.put_file)
     delete = tracked(AsyncWrites.delete)
     delete_prefix = tracked(AsyncWrites.delete_prefix)
     patch = tracked(AsyncWrites.patch)
@@ -214,6 +255,8 @@ class AsyncWriteHandle(Handle):
     transact = tracked(AsyncWrites.transact)
 
 
-def _expect(key: str, version: int | None) -> dict[str, int] | None:
+def _expect(key: str, version: int | None, if_absent: bool = False) -> dict[str, int] | None:
+    if if_absent and version is not None:
+        raise InvalidInput("Give `if_version` or `if_absent`, not both.")
     encode_key(key)  # refuse a bad key before it is used in a dict
-    return None if version is None else {key: version}
+    return {key: 0} if if_absent else None if version is None else {key: version}

@@ -37,7 +37,7 @@ from bucketlog.bucket.slowness import LARGE_UPLOAD_BYTES, Headway, OverlappingTr
 from bucketlog.bucket.timekeeping import Timekeeper
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
-from bucketlog.protocol.names import HEAD, SPOT_CHECK
+from bucketlog.protocol.names import FILES, HEAD, LINEAGES, SPOT_CHECK
 from bucketlog.tasks import set_to, start_lazily, stop
 
 T = TypeVar("T")
@@ -647,8 +647,13 @@ class BucketClient:
                 what = f"list {self.bucket.url}/{prefix}"
                 page = await self.until_answered(Action.LIST, what, tries.next, longest_pause_s)
             yield page.entries
-            if (token := page.next_token) is None:
+            if (token := page.next_token) is None or self._has_reached_files(prefix, page.entries):
                 return
+
+    def _has_reached_files(self, prefix: str, entries: list[Listed]) -> bool:
+        """There may be millions, so a listing of `lineages/` ends with the first page that has any."""
+        is_at_files = prefix == LINEAGES and bool(entries) and entries[-1].key.startswith(FILES)
+        return is_at_files and self.bucket.capabilities.sorted_listings
 
     async def listing(self, prefix: str, after: str = "") -> list[Listed]:
         """Raises unless every page was read."""
@@ -664,7 +669,7 @@ class BucketClient:
             after = ""
             while (entries := await self.listing(prefix, after)) and entries[-1].key > after:
                 found |= {entry.key: entry for entry in entries}
-                if not self.bucket.capabilities.sorted_listings:
+                if not self.bucket.capabilities.sorted_listings or self._has_reached_files(prefix, entries):
                     break
                 after = entries[-1].key
         return [found[key] for key in sorted(found)]

@@ -35,4 +35,5 @@ from bucketlog.writer.tracking import TrackedCall as TrackedCall
 from bucketlog.writer.tracking import note_whether_in_steps as note_whether_in_steps
 from bucketlog.writer.tracking import untracked as untracked
 from bucketlog.writer.tracking import untracked_if_inherited as untracked_if_inherited
+from bucketlog.writer.verdicts import files_gone as files_gone
 from bucketlog.writer.verdicts import lineage_ended as lineage_ended

@@ -35,6 +35,7 @@ from bucketlog.local.stamps import Stamps
 from bucketlog.places.aliases import ProbeDenied
 from bucketlog.places.residence import require_format
 from bucketlog.protocol import divergence
+from bucketlog.protocol.files import require_listed
 from bucketlog.protocol.frames import Decision, Frame, Verdict
 from bucketlog.protocol.head import Head, HeadHeader
 from bucketlog.protocol.index import SnapshotRef
@@ -552,6 +553,7 @@ class Checkout:
         if saved := self._saved_by_host:
             self._saved_by_host = None
             return self._noted(await self._committer.adopt(saved, request))
+        require_listed(request.writes, request.files)
         place, timeout_s = self._place(), timeout_s or self.timeout_s
         write, clocks = object(), [fence.clock for fence in fences if isinstance(fence, BorrowedFence)]
         if clocks:

@@ -40,7 +40,7 @@ from bucketlog.maintenance.unfinished import name_folders, uploads_among
 from bucketlog.places.departures import has_left
 from bucketlog.places.residence import has_remains
 from bucketlog.places.whereabouts import original_of
-from bucketlog.protocol import divergence, names
+from bucketlog.protocol import divergence, files, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import CombinerInfo, Head
@@ -49,11 +49,13 @@ from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head, recovery_reservation
 from bucketlog.protocol.segments import SegmentRef, decode_segment
 from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
+from bucketlog.resets.garbage import delete_garbage, list_with_files
 from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
 from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs, sound_outputs
 from bucketlog.resets.scratch_checkout import records_at
 from bucketlog.resets.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
+from bucketlog.stored_log.live_files import LOST_FILE_ADVICE, live_files
 from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import Progress, run_all, run_each, unreported
@@ -81,6 +83,8 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
         raise
     await copier.take_back()
     at, oldest, deleted = head.position, head.index.snapshots[0].commit, await copier.prune(head)
+    if lost := next((error for key, error in unread.items() if key.startswith(names.FILES)), None):
+        raise Unavailable(f"The backup holds commit {at.commit}, but not all files. {lost.problem}", advice=lost.advice)
     if error := next(iter(unread.values()), None):
         raise Unavailable(
             f"The backup holds commit {at.commit}, but not all of the jobs' output. {error.problem}",
@@ -95,7 +99,7 @@ async def back_up(checkout: Checkout, to: BucketClient, progress: Progress | Non
 class Copier:
     """Remembers which objects it has found sound at the target, so that each pass sends only what is new.
 
-    Given `unread`, it goes on without the trail, or a job's output, that the server will not give.
+    Given `unread`, it goes on without the trail, a job's output or a file that the server will not give.
     """
 
     def __init__(
@@ -139,7 +143,7 @@ class Copier:
         try:
             if self._uploads and (head := await self._live_head()):
                 is_garbage = await garbage_test(to, head, first_collected_round(self._checkout, head))
-                await to.delete(sorted(filter(is_garbage, self._uploads)))
+                await delete_garbage(to, head, sorted(filter(is_garbage, self._uploads)))
                 await to.delete(await of_pruned_jobs(self._checkout, sorted(self._uploads)))
         except Error as error:
             advice = f"If the store is now at {to.bucket.url}, run `bucketlog gc`"
@@ -294,7 +298,7 @@ class Copier:
         return self._encryption in ("", found.encryption) and self._kms_key in ("", found.kms_key)
 
     async def _list_target(self) -> list[Listed]:
-        return [entry for prefix in (names.LINEAGES, names.OUTPUTS) for entry in await self._to.listing(prefix)]
+        return await list_with_files(self._to) + await self._to.listing(names.OUTPUTS)
 
     def has_found(self, key: str) -> bool:
         """Whether the last survey listed that key at the target."""
@@ -302,7 +306,14 @@ class Copier:
 
     def lacking_bytes(self, head: Head) -> int:
         refs: list[SnapshotRef | SegmentRef] = [*head.index.snapshots, *head.index.segments]
-        return sum(ref.size for ref in refs if ref.key not in self._sound)
+        return sum(ref.size for ref in refs if ref.key not in self._sound) + self._lacking_file_bytes(head)
+
+    def _lacking_file_bytes(self, head: Head) -> int:
+        """A guess. It leaves out new files of one piece, which may never stop coming."""
+        first = head.frames[0].round if head.frames else math.inf
+        unread = [ref.key for ref in head.index.segments if ref.oldest_file is not None and ref.last_round < first]
+        pieces = [key for frame in head.frames for id in frame.file_ids() for key in files.piece_keys(id)[1:]]
+        return len({*unread, *pieces} - self._sound) * self._to.env.tuning.file_piece_bytes
 
     async def copy(self, head: Head) -> Head:
         """Raises `Missing` if upkeep has replaced something that `head` refers to."""
@@ -316,6 +327,7 @@ class Copier:
             parts.update({part.key: part for part in manifest.objects if part.key not in self._sound})
 
         await run_each(snapshots, copy_manifest)
+        await self._copy_files(head, parts.values())  # first, since those of a sound object count as copied
         segments = [ref for ref in index.segments if ref.key not in self._sound]
         self._total_bytes = self._done_bytes + sum(ref.size for refs in (parts.values(), segments) for ref in refs)
         # Segments are soonest replaced, so they go first.
@@ -327,6 +339,26 @@ class Copier:
             await self._copy_trail()
             self._trail_round = index.history_round
         return head
+
+    async def _copy_files(self, head: Head, tables: Iterable[PartRef]) -> None:
+        async def copy(key: str) -> None:
+            try:
+                size = len(await self._copy(key, partial(files.unwrap_piece, key)))
+            except (Missing, DamagedObject) as error:
+                if (await self._checkout.head()).index.history_round != head.index.history_round:
+                    raise Missing(error.problem) from error
+                lost = Unavailable(f"Part of a file is lost. {error.problem}", advice=LOST_FILE_ADVICE)
+                if self._unread is None:
+                    raise lost from error
+                self._unread[key] = lost
+            else:
+                self._sound.add(key)
+                self._done_bytes += size
+                self._progress(self._done_bytes, 0)
+
+        if ids := await live_files(self._source, head, tables, passed=self._sound):
+            keys = (key for id in sorted(ids) for key in files.piece_keys(id) if key not in self._sound)
+            await run_each(keys, copy)
 
     async def _copy_trail(self) -> None:
         """Without it, a checkout that was long away keeps its old copy."""
@@ -368,7 +400,7 @@ class Copier:
             doomed += [] if self.erased else self._unneeded_outputs
             if self._encryption:
                 await run_each(sorted({*unused, *self._unneeded_outputs}.difference(doomed)), self._encrypt_again)
-            await self._to.delete(doomed)
+            await delete_garbage(self._to, head, doomed)
             return len(doomed)
         return 0
 

@@ -14,7 +14,7 @@ from bucketlog.history.earlier import read_earlier_head
 from bucketlog.history.erasures import erased_through
 from bucketlog.maintenance.ages.rule import Ages
 from bucketlog.maintenance.collection import garbage_test
-from bucketlog.protocol import names
+from bucketlog.protocol import files, names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import EarlierHistory
 
@@ -45,7 +45,7 @@ async def earlier_need_test(to: BucketClient, head: Head, kept: Sequence[Earlier
         tests.append((each, await garbage_test(to, replace(old, index=replace(old.index, floor=head.index.floor)), 0)))
 
     def is_needed(key: str) -> bool:
-        round = names.round_of(key)
+        round = files.round_in(key) if key.startswith(names.FILES) else names.round_of(key)
         return key in keys or any(
             round is not None and round <= it.last_round and not is_garbage(key) for it, is_garbage in tests
         )

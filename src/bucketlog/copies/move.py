@@ -52,6 +52,7 @@ from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
 from bucketlog.resets.erased import delete_left_behind, kept_by_move, rounds_below
+from bucketlog.resets.garbage import delete_garbage, list_with_files
 from bucketlog.resets.handovers import has_opened, shed_handover
 from bucketlog.resets.head_status import (
     HeadStatus,
@@ -108,7 +109,7 @@ async def _drop_collected(checkout: Checkout, new: BucketClient, last: Head) -> 
     try:
         with suppress(Missing):  # the new place has had a collection of its own
             is_garbage = await garbage_test(new, last, first_collected_round(checkout, last))
-            await new.delete([entry.key for entry in await new.listing(names.LINEAGES) if is_garbage(entry.key)])
+            await delete_garbage(new, last, [it.key for it in await list_with_files(new) if is_garbage(it.key)])
     except Unavailable as error:
         logger.warning("Run `bucketlog gc`, or %s may keep what was erased during the move: %s", new.bucket.url, error)
 

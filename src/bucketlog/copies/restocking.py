@@ -10,12 +10,17 @@ from bucketlog.maintenance.collection import garbage_test
 from bucketlog.places.residence import new_home
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
+from bucketlog.resets.garbage import list_with_files
 from bucketlog.resets.scratch_checkout import records_at
 
 
 async def find_gone(copier: Copier, to: BucketClient, prefix: str) -> set[str]:
     expected = copier.copied(prefix) | ({names.ANCHOR} if prefix == names.LINEAGES else set())
-    return expected and expected - {entry.key for entry in await to.listing(prefix)}
+    if not expected:
+        return expected
+    return expected - {
+        entry.key for entry in await (list_with_files(to) if prefix == names.LINEAGES else to.listing(prefix))
+    }
 
 
 async def restock(checkout: Checkout, copier: Copier, to: BucketClient, gone: set[str], head: Head) -> None:

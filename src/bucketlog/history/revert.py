@@ -21,6 +21,7 @@ from bucketlog.history.events import Reverted
 from bucketlog.history.later_writes import REVERTS, LaterWrites
 from bucketlog.local.merge import select
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.files import files_in
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import SYSTEM, Changes, Writes, version_of
@@ -220,6 +221,7 @@ class Revert:
         writes.keys.append(self._marker)
         writes.values.append(None)
         request = Request(writes, [*expect], message=self._message, lineage=view.position.lineage)
+        request.files, request.files_held_at = files_in(writes.values), self._commit - 1
         absent = frozenset(key for key, version in expect if not version)
         return _Plan(request, Untouched(absent, view.position) if absent else None, changed, rivals, no_erasure)
 

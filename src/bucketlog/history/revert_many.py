@@ -23,6 +23,7 @@ from bucketlog.history.past import Past, TooLarge
 from bucketlog.history.undone_values import UndoneValue
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, MAX_COMMIT_RECORDS, MAX_VALUE_BYTES
 from bucketlog.protocol.expiry import EXPIRING
+from bucketlog.protocol.files import files_in
 from bucketlog.protocol.frames import Decision, Frame, Note
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.proposals import Expectation, Request
@@ -184,6 +185,7 @@ class RevertMany:
         request = Request(
             writes, [*versions, no_erasure], message=self._message, lineage=at.lineage, is_forced=self._force
         )
+        request.files, request.files_held_at = files_in(writes.values), self._base
         absent = frozenset(key for key, version in versions if not version)
         return await self._checkout.commit(request, self._fences, large=Untouched(absent, at) if absent else None)
 

@@ -5,6 +5,7 @@ from msgspec import Raw, Struct
 
 from bucketlog.protocol.conditions import labels_of
 from bucketlog.protocol.fields import decode_decimally
+from bucketlog.protocol.files import file_in
 from bucketlog.protocol.json_text import encode_decoded
 
 _decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
@@ -21,13 +22,18 @@ class UndoneValue(Struct, gc=False):
     def note(self, value: Value, version: int, is_undone: bool, by_field: bool) -> None:
         if not is_undone:
             # A deletion stands, even of what was absent. So does a write that changed nothing: it may mean any field.
-            if by_field and value and not _is_same(self.value, value):
+            if by_field and value and not _is_same(self.value, value) and self._keeps_files_whole(value):
                 self.wanted, is_built_on = _merged(self.wanted, self.value, value)
             else:
                 is_built_on = not (_is_same(self.wanted, self.value) or _is_same(self.wanted, value))
                 self.wanted = value
             self.is_built_on |= is_built_on
         self.value, self.version = value, version if value else 0
+
+    def _keeps_files_whole(self, value: bytes) -> bool:
+        """A merge could mix two files' sizes and hashes, or put `$file` after another field."""
+        file = file_in(value)
+        return file == file_in(self.value) and bool(file or not file_in(self.wanted))
 
     @property
     def differs(self) -> bool:

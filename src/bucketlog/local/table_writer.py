@@ -16,6 +16,7 @@ from bucketlog.local.merge import Stream, concatenate, cut
 from bucketlog.local.table import BLOCK_BYTES, MAGIC, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.encoding import pack
+from bucketlog.protocol.files import RECORD_START, files_in
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.records import SYSTEM, Changes, digest_bytes
 from bucketlog.protocol.tables import POINTER, FilterBuilder, IndexPage
@@ -34,6 +35,7 @@ class _Block(Struct, gc=False):
     digest: int = 0
     imported: int = 0
     keys: list[bytes] = []  # for a filter
+    files: Sequence[str] = ()
 
 
 _Describe = Callable[[_Block, Changes], None]
@@ -99,6 +101,8 @@ def _encode(records: Changes, compressor: ZstdCompressor, describe: _Describe | 
         return
     # Copied, because zstandard's result keeps a buffer of the uncompressed size.
     block = _Block(bytes(memoryview(compressor.compress(packed))), keys[0], keys[-1], len(keys), len(packed))
+    if RECORD_START in packed:
+        block.files = files_in(records.values)
     if describe:
         describe(block, records)
     yield block
@@ -138,6 +142,7 @@ def _write(table_set: TableSet, blocks: Iterable[_Block], filter: FilterBuilder 
     blocks = chain([first], blocks)
     root = IndexPage([], b"")
     count = digest = imported = 0
+    files: list[str] = []
     with disk_errors(table_set.path):
         file = _File(table_set)
         while True:
@@ -146,15 +151,17 @@ def _write(table_set: TableSet, blocks: Iterable[_Block], filter: FilterBuilder 
                 page.last_keys.append(block.last)
                 page.pointers += file.add(block.data)
                 count, digest, imported = count + block.count, digest + block.digest, imported + block.imported
+                files += block.files
             if not page.last_keys:
                 break
             root.last_keys.append(page.last_keys[-1])
             root.pointers += file.add(pack(page))
         if filter is not None:
             root.filter = file.add(filter.words.tobytes())
+        listed = file.add(pack(files)) if files else b""
         pointer = file.add(pack(root))
         sums = digest_bytes(digest), digest_bytes(imported) if imported else b""
-        ref = PartRef(file.flush(), file.size, pointer, first.first, root.last_keys[-1], count, *sums)
+        ref = PartRef(file.flush(), file.size, pointer, first.first, root.last_keys[-1], count, *sums, files=listed)
         file.path.replace(table_set.path_of(ref))
     return ref
 

@@ -39,7 +39,7 @@ from bucketlog.maintenance.snapshots_due import is_base_old
 from bucketlog.maintenance.spared import erased_among_spared
 from bucketlog.maintenance.unfinished import Remains, name_folders, unfinished_recoveries
 from bucketlog.places.departures import none_since
-from bucketlog.protocol import names
+from bucketlog.protocol import files, names
 from bucketlog.protocol.dates import DateTable
 from bucketlog.protocol.expiry import rules_in, timed_rules
 from bucketlog.protocol.head import Head
@@ -50,12 +50,14 @@ from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
 from bucketlog.resets.erased import finish_purge
+from bucketlog.resets.garbage import delete_garbage, list_with_files
 from bucketlog.resets.handovers import shed_former_handovers
 from bucketlog.resets.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.stored_log.late_uploads import spare_unsealed
+from bucketlog.stored_log.live_files import dead_piece_test
 from bucketlog.stored_log.rot import with_way_out
-from bucketlog.stored_log.snapshots import live_objects
+from bucketlog.stored_log.snapshots import keys_of, live_tables
 from bucketlog.stored_log.spares import spares_of_unsealed
 from bucketlog.stored_log.trail import Stretch, extend_trail
 
@@ -277,7 +279,7 @@ class _Collector:
             await spare_unsealed(self._client, head)
         if any("/segments/" in key for key in keys):
             await state_floor(self._checkout, head, will_delete=True)
-        await self._client.delete(keys)
+        await delete_garbage(self._client, head, keys)
 
     async def _change_history(self, is_asked_for: bool, dates: DateTable) -> None:
         span, old_span = spell_span(self._history_s), spell_span(self._before.index.history_s)
@@ -345,7 +347,7 @@ class _Collector:
     async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
         async def find(head: Head) -> tuple[Head, list[Listed]]:
             is_garbage = await garbage_test(self._client, head := edited(head), self._spared_below(head))
-            return head, [entry for entry in await self._client.listing(names.LINEAGES) if is_garbage(entry.key)]
+            return head, [entry for entry in await list_with_files(self._client) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
         erases = self._is_erasure or second_passes.LATE_UPLOADS in self._passes
@@ -387,12 +389,14 @@ def ends_sparing(checkout: Checkout, head: Head, history_s: float) -> bool:
 
 async def garbage_test(client: BucketClient, head: Head, spared_below: int) -> Callable[[str], bool]:
     """Raises unless every manifest was read."""
-    index = head.index
-    needed = {segment.key for segment in index.segments} | await live_objects(client, index.snapshots)
+    tables = await live_tables(client, (index := head.index).snapshots)
+    needed = {segment.key for segment in index.segments} | keys_of(index.snapshots, tables)
     needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
-    is_unused = await unused_test(client, head)
+    is_unused, is_dead_piece = await unused_test(client, head), await dead_piece_test(client, head, tables)
 
     def is_garbage(key: str) -> bool:
+        if (round := files.round_in(key)) is not None:
+            return spared_below <= round and is_dead_piece(key)
         if (round := names.round_of(key)) is None or not spared_below <= round < index.floor:
             return False
         return is_unused(key) if "/attachments/" in key else key not in needed

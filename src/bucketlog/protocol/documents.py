@@ -5,6 +5,7 @@ from decimal import Decimal
 from typing import Any, Final, TypeGuard
 
 from bucketlog.errors import InvalidInput
+from bucketlog.protocol.files import NOT_YET_STORED
 from bucketlog.protocol.json_text import RepeatedField, decode_input
 from bucketlog.protocol.json_text import decode_value as decode_value
 from bucketlog.protocol.proposals import Request
@@ -23,7 +24,7 @@ MAX_CONDITIONS: Final = 32  # on one key: each decodes its record
 MAX_MESSAGE_BYTES: Final = 4096
 MAX_VERSION: Final = 2**63 - 1
 
-_CHANGES: Final = "put", "delete", "delete_prefix", "add", "patch", "append", "remove"
+_CHANGES: Final = "put", "delete", "delete_prefix", "add", "patch", "append", "remove", "files"
 _TRANSACTION_FIELDS: Final = "expect", "where", "exists", *_CHANGES, "at_least", "at_most", "submit", "message"
 
 
@@ -77,7 +78,9 @@ def build_request(
     exists: Iterable[str] | None = None,
     append: Mapping[str, Mapping[str, object]] | None = None,
     remove: Mapping[str, Mapping[str, object]] | None = None,
+    files: Mapping[str, object] | None = None,
 ) -> Request:
+    """It cannot be committed until the records of its `files` have been filled in."""
     put, expect, add = _mapping(put, "put"), _mapping(expect, "expect"), _mapping(add, "add")
     patch, at_least, at_most = _mapping(patch, "patch"), _mapping(at_least, "at_least"), _mapping(at_most, "at_most")
     deleted = list(dict.fromkeys(map(encode_key, _list(delete, "delete", "keys"))))
@@ -94,12 +97,15 @@ def build_request(
     if len(set(writes.keys)) < len(writes.keys):  # as from a multi-dict
         last = dict(zip(writes.keys, writes.values, strict=True))
         writes = Writes(list(last), list(last.values()))
+    if files is not None:
+        writes.keys += map(encode_key, _mapping(files, "files"))
+        writes.values += [NOT_YET_STORED] * len(files)
     writes.keys += deleted
     writes.values += [None] * len(deleted)
     adds, patches = _amounts(add), [(encode_key(key), encode_patch(key, fields)) for key, fields in patch.items()]
     if append is not None or remove is not None:
         patches = _with_list_edits(patches, _mapping(append, "append"), _mapping(remove, "remove"))
-    if adds or patches or (put and deleted):
+    if adds or patches or files or (put and deleted):
         _require_distinct(writes.keys + [key for key, _ in adds + patches])
     message = require_message(message)
     expectations = [(encode_key(key), require_commit_number(n, f"version of {key!r}")) for key, n in expect.items()]
@@ -226,5 +232,7 @@ def _require_distinct(keys: list[bytes]) -> None:
     seen: set[bytes] = set()
     for key in keys:
         if key in seen:
-            raise InvalidInput(f"{key.decode()!r} is in more than one of put, delete, add and patch. Give it once.")
+            raise InvalidInput(
+                f"{key.decode()!r} is in more than one of put, delete, add, patch and files. Give it once."
+            )
         seen.add(key)

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from hashlib import sha256
 from itertools import repeat
+from operator import attrgetter
 from typing import Final
 
 from msgspec import Raw, Struct, field
@@ -46,7 +47,7 @@ _MARKED: Final = 4  # the body holds every change, and the frame ends with a `ke
 _NO_SYSTEM_KEYS: Final = 8
 _CARRIES_ALL: Final = 16
 _SPLIT_IDS: Final = 32  # ids' first halves, of which a round has few different ones, are given once
-# 64 is taken: format 3 set it where a store did not wait for spares, and set 128 in most other rounds.
+_LISTS_FILES: Final = 64  # format 3 set it where a store did not wait for spares, and set 128 in most other rounds
 _END_WAS_FREE: Final = 128  # in a recovery's round: no later round of the old log had a spare
 _HALF: Final = ID_BYTES // 2
 _MARK_BYTES: Final = 2
@@ -91,6 +92,7 @@ class Note(Struct, array_like=True, gc=False, omit_defaults=True):
     outline: AttachmentOutline | None = None  # release 0.1.0 leaves it out
     deleted: int = 0  # records that its attachment deleted for being under its prefixes
     rewritten: int = 0  # records under its prefixes that it also wrote or deleted by key
+    files: tuple[str, ...] = ()  # the ids of those that it begins to name, or in a reset carries
 
 
 class Decision(Struct, frozen=True):
@@ -333,6 +335,9 @@ class Frame(Struct, frozen=True, gc=False):
             return []
         return [note.attachment for _, note in self.commit_notes() if note.attachment]
 
+    def file_ids(self) -> list[str]:
+        return [id for note in self.notes() for id in note.files] if self.flags & _LISTS_FILES else []
+
     def changes(self, attachments: Mapping[str, bytes]) -> Changes:
         """Everything to apply, in order. `attachments` has the payload for each of `attachment_keys()`."""
         body = self._body()
@@ -407,6 +412,7 @@ class Draft(Struct):
                 flags, body = flags | _MARKED, body + b"".join(map(key_mark, self.changes.keys))
             else:
                 body += (filter := round_filter(set(map(key_mark, self.changes.keys))))
+        flags |= _LISTS_FILES * any(map(attrgetter("files"), self.notes))
         split = _split(self.ids)
         flags, rest = flags | _SPLIT_IDS * bool(split), (split or b"".join(self.ids)) + bytes(self.verdicts) + body
         size = _PREFIX.size + len(rest)

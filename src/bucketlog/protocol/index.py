@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol import names
+from bucketlog.protocol import files, names
 from bucketlog.protocol.encoding import checksum_of
 from bucketlog.protocol.features import Features
 from bucketlog.protocol.manifest import Manifest, decode_manifest, root_pointer
@@ -114,6 +114,20 @@ class Index(Struct, frozen=True, array_like=True):
     def history_round(self) -> int:
         """The history is the rounds after this one."""
         return self.snapshots[0].position.round if self.snapshots else 0
+
+    @property
+    def file_floor(self) -> int:
+        """Collection leaves alone the files that are named from this round on. So an upload may take that long."""
+        return min(self.floor, self.history_round + 1)
+
+    def keeps(self, commit: int) -> bool:
+        return commit >= self.snapshots[0].commit
+
+    def may_name(self, ids: list[str], held_at: int | None = None) -> bool:
+        """Whether a commit may begin to name those files. One from before a move may lie at the old place."""
+        if held_at is not None:
+            return self.keeps(held_at)
+        return min(map(files.round_of, ids)) >= max(self.file_floor, self.opened_round)
 
     @property
     def base(self) -> SnapshotRef:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bucketlog.protocol import names
 from bucketlog.protocol.budget import BYTES_PER_READ, READS_PER_SCAN, UNLIMITED, Budget, Overspent, decoding_cost
 from bucketlog.protocol.features import FEATURES_KEY, unknown
+from bucketlog.protocol.files import OUT_OF_REACH, changes_file
 from bucketlog.protocol.frames import Draft, Frame, Note, Verdict
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.json_text import merge_patch
@@ -178,6 +179,8 @@ def derive(
             failures.append((Verdict.NOT_A_LIST, key))
         elif len(result) > MAX_VALUE_BYTES:
             failures.append((Verdict.CONFLICT, key))
+        elif changes_file(target, result):
+            failures.append((Verdict.MALFORMED, key))
     after = {**written, **derived} if request.at_least or request.at_most else {}
     for wrong_side, bounds in (-1, request.at_least), (1, request.at_most):
         for key, bound in bounds:
@@ -339,6 +342,8 @@ class Judge:
             draft.decide(proposal.id, Verdict.COLLECTED, Note())
         elif remainder and remainder.rules != (it.fingerprint if (it := self._admission(proposal, request)) else b""):
             draft.decide(proposal.id, Verdict.RULES_CHANGED, Note())
+        elif request.files and not index.may_name(request.files, request.files_held_at):
+            self._refuse(draft, proposal, Verdict.CONFLICT, OUT_OF_REACH)
         elif remainder:
             self._spend(remainder.settled.inline.size())
             index = self._commit_listing(draft, proposal, request, {request.attachment: remainder.attached}, index)
@@ -407,6 +412,8 @@ class Judge:
         if not self._apply(all_keys, all_values, commit, size):
             return self._refuse(draft, proposal, Verdict.MALFORMED, None)
         note = Note(proposal.author, request.message, request.attachment, rewritten=rewritten)
+        if request.files:
+            note.files = tuple(request.files)
         if uploaded:
             note.outline = AttachmentOutline.of(uploaded, request.attachment_index)
             draft.attached_changes += len(uploaded.keys)

@@ -38,6 +38,7 @@ class PartRef(Struct, frozen=True, array_like=True, gc=False):
     imported: bytes = b""
     version: int = 0
     key: str = ""  # of the object in the bucket; set by whoever uploads it
+    files: bytes = b""  # points to the list of the files that its records name, if there are any
 
     def at_version(self, version: int) -> "PartRef":
         """The part once the import that wrote it has its commit number. Other parts stay as they are."""

@@ -13,6 +13,8 @@ ANCHOR: Final = LINEAGES + "anchor"
 # Older releases take this for the newest segment, so their `recover` stops at its format.
 UPGRADE_GUARD: Final = LINEAGES + "0000000000000000/segments/999999999999999-0000000000000004"
 GUARDS: Final = UPGRADE_GUARD, UPGRADE_GUARD[:-1] + "0", LINEAGES + "00/segments/999999999999999-upgraded"  # so far
+# Files' pieces sort last, so a listing can stop at them. `round_of` takes none, so no other rule deletes one.
+FILES: Final = LINEAGES + "uploads/"
 OUTPUTS: Final = "output/"
 INBOX: Final = "inbox/"
 BELL: Final = INBOX + "bell"

@@ -87,6 +87,8 @@ class Request(Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     conditions: list[tuple[bytes, bytes]] = []  # a key, and what its value must meet. See `conditions.py`
     is_forced: bool = False  # it passes freezes and schemas
     submits: list[str] = []  # the names of the jobs that its caller submits
+    files: list[str] = []  # the ids of those that its writes name. See `files.py`
+    files_held_at: int | None = None  # unless they are its own uploads: a commit at or after which records held them
 
     def changes(self) -> list[bytes]:
         """The keys that it changes, apart from its attachment's and those under its prefixes."""

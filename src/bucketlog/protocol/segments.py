@@ -7,7 +7,7 @@ from msgspec import Struct
 from xxhash import xxh3_64_digest
 
 from bucketlog.errors import Corrupt
-from bucketlog.protocol import names
+from bucketlog.protocol import files, names
 from bucketlog.protocol.encoding import PAYLOAD_AT, Kind, compress, expand, pack, unpack, unwrap, wrap
 from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.outlines import Outline, SegmentOutline
@@ -26,15 +26,15 @@ class SegmentRef(Struct, frozen=True, array_like=True, gc=False):
     last_time: float
     size: int
     oldest_attachment: int | None  # the lowest round in the names of the attachments that it refers to
+    oldest_file: int | None = None  # and of the files that its notes list
 
 
 def encode_segment(key: str, store_id: bytes, frames: Sequence[Frame]) -> tuple[SegmentRef, bytes]:
     last = frames[-1]
     data = wrap(Kind.SEGMENT, store_id, last.lineage, b"".join(frame.data for frame in frames))
-    ref = SegmentRef(
-        key, frames[0].round, last.round, last.commit, last.chain, last.time, len(data), oldest_attachment(frames)
-    )
-    return ref, data
+    oldest_file = min((files.round_of(id) for frame in frames for id in frame.file_ids()), default=None)
+    oldest = oldest_attachment(frames), oldest_file
+    return SegmentRef(key, frames[0].round, last.round, last.commit, last.chain, last.time, len(data), *oldest), data
 
 
 def decode_segment(ref: SegmentRef, store_id: bytes, data: bytes) -> list[Frame]:

@@ -20,6 +20,7 @@ from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.places import STOP_NOTICE, Forward, forward_in, handover_in
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.records import Writes
+from bucketlog.resets.garbage import delete_dead_files
 from bucketlog.resets.head_status import examine, sound_head
 from bucketlog.stored_log.trail import read_collected_rounds
 
@@ -56,7 +57,7 @@ def ends_by(last: int, key: str, round: int) -> bool:
 
 
 class Purge(Struct, frozen=True):
-    """What a recovery deletes at its place, once it has landed and so refers to nothing older."""
+    """What a recovery deletes at its place, once it has landed and so refers to nothing older but files."""
 
     first_round: int
 
@@ -72,9 +73,15 @@ class Purge(Struct, frozen=True):
         stated = _StatedPurge(time, home_id, self.first_round, held_round, floor)
         return Writes([RECOVERED_PLACE], [json.encode(stated)])
 
-    async def run(self, client: BucketClient, floor: int) -> None:
+    async def delete_files(self, client: BucketClient, head: Head, floor: int, erased: int) -> None:
+        """An earlier try may have brought erased ones, which keep their old names."""
+        await delete_dead_files(client, client, head, lambda it: it < floor and (self.takes(it) or it <= erased))
+
+    async def run(self, client: BucketClient, landed: Head, erased: int) -> None:
+        floor = landed.position.round - 1
         try:
             await client.delete(list(await self.find(client, floor)))
+            await self.delete_files(client, landed, floor, erased)
         except Unavailable as error:
             raise Unfinished(
                 f"The store is recovered, but {client.bucket.url} may still hold erased values. {error.problem}",
@@ -100,9 +107,15 @@ async def finish_purge(checkout: Checkout) -> None:
     if stated.lineages is not None:
         return
     async with aclosing(checkout.client.at(checkout.url)) as place:  # which follows no move
-        if (home := (await checkout.head()).index.home) and (home.id, home.url) == (stated.home, place.bucket.url):
+        if (home := (head := await checkout.head()).index.home) and (home.id, home.url) == (
+            stated.home,
+            place.bucket.url,
+        ):
             found = await Purge(stated.first_round).find(place, stated.floor)
             await place.delete([key for key, round in found.items() if not stated.may_be_a_late_spare(key, round)])
+            await Purge(stated.first_round).delete_files(
+                place, head, stated.floor, await checkout.read(erased_through, None)
+            )
 
 
 def plan_purge(
@@ -144,6 +157,7 @@ async def delete_left_behind(checkout: Checkout, client: BucketClient, ours: Hea
     last = found.last_head or await kept_by_move(client, forward, rounds)
     is_ours = await checkout.read(lambda view: has_left(view, client.bucket.url, forward, last), None)
     if is_ours and not dropped.spares(forward.round) and dropped.is_held_by(rounds, last):
+        await delete_dead_files(client, checkout.client, ours, lambda round: round <= forward.round)
         await client.delete([key for key in rounds if "/heads/" not in key])
         await client.delete([key for key in rounds if "/heads/" in key])  # last, since a rerun needs it
     else:

@@ -13,6 +13,7 @@ from bucketlog.errors import InvalidInput, Unavailable
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
 from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs
+from bucketlog.resets.recovered_files import RecoveredFiles
 from bucketlog.resets.succession import Place, look_at
 from bucketlog.resets.survey import RecoverySurvey
 from bucketlog.resets.waivers import Waivers
@@ -41,6 +42,7 @@ class RecoveredOutputs:
     def __init__(self, checkout: Checkout, survey: RecoverySurvey, ledger: JobOutputs, source: Place | None) -> None:
         self._checkout, self._survey, self._ledger, self._source = checkout, survey, ledger, source
         self._places = [*survey.predecessors.places, *([source] if source else [])]
+        self.files = RecoveredFiles(checkout, survey, self._places)
 
     async def finding(self) -> str:
         if not (lacking := set(await self._shared())):

@@ -15,6 +15,7 @@ from bucketlog.bucket.probe import require_conditional_writes
 from bucketlog.bucket.traits import Traits
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Corrupt, Error, Unavailable
+from bucketlog.history.erasures import erased_through
 from bucketlog.places.departures import note_departure, recorded_places
 from bucketlog.places.residence import new_home
 from bucketlog.places.whereabouts import listed_name, note_whereabouts, original_of
@@ -94,7 +95,7 @@ async def recover(
                 was_left = to.bucket.url in recorded_places(surveyor.local.view())
                 await settle_encryption(to, places, encryption, is_new=survey.is_target_new, was_left=was_left)
             taken = RecoveredOutputs(surveyor, survey, outputs, source)
-            survey.on_outputs = await taken.finding()
+            survey.on_outputs = await taken.finding() + await taken.files.finding()
             if dry_run:
                 return survey.report(found)
             report = await _Recovery(checkout, origin, survey, taken).run(found, message, fences)
@@ -160,6 +161,7 @@ class _Recovery:
         on_trail = await self._extend_trail(held)
         new_head = partial(plan.head, records, uploaded, home, Note(env.author(), message), time, on_trail)
         await self._outputs.take()
+        await self._outputs.files.take()
         write = WriteState()
         write.id = plan.id
         with naming_writes(write):
@@ -176,9 +178,10 @@ class _Recovery:
             write.decide(landed.frames[-1].decision_on(plan.id))
             opening = Opening(landed.index.lineages, landed.position, sorted(survey.left_out.traces))
             await state_opening(client, held.store_id, opening)
+            await self._outputs.files.look_again()
             await self._follow(home)
             if purge := survey.due_purge:
-                await purge.run(client, plan.start.round)
+                await purge.run(client, landed, erased_through(view))
                 report = replace(report, replaced_head=None) if purge.takes(held.round) else report
         return replace(report, commit=plan.commit, lineage=plan.start.lineage.hex(), dry_run=False)
 

@@ -124,6 +124,11 @@ class Replacement:
         """The tables still have the values that the carried changes replace."""
         return bool(self._carried) and self._folded_round < index.history_round
 
+    def may_name_collected_files(self, index: Index) -> bool:
+        if self.went_back_to is None or index.keeps(self.went_back_to):
+            return False
+        return any(table.ref.files for table in (*self.parts, *self._tables.runs))
+
     def fold_carried(self, checkout: Checkout, at: Position, stop: threading.Event) -> None:
         """Folds the carried changes in, to spare the round them. It must have taken in the log up to `at`."""
         table_set, expected = checkout.local.scratch(), self.digest(1)

@@ -12,7 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
-from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, naming_writes, outlast_doubt
+from bucketlog.checkout import Checkout, Fence, LargeWrite, Overtaken, files_gone, naming_writes, outlast_doubt
 from bucketlog.errors import Error, Unavailable
 from bucketlog.history.erasures import is_erased, require_unerased
 from bucketlog.history.reading import replanning
@@ -20,6 +20,7 @@ from bucketlog.local.merge import Stream
 from bucketlog.local.view import LocalView
 from bucketlog.local.workers import until
 from bucketlog.protocol.admission import admission_at
+from bucketlog.protocol.files import files_in
 from bucketlog.protocol.frames import Decision, Draft, Note, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Index, Lineage, SnapshotRef
@@ -42,7 +43,8 @@ _CARRIED_IN_THREAD = 1000
 
 def decide_reset(draft: Draft, id: bytes, note: Note, uploaded: Uploaded) -> None:
     """The note names the manifest, so that a recovery can pass this round without `head`."""
-    draft.decide(id, Verdict.COMMITTED, replace(note, key=uploaded.key.encode()))
+    files = tuple(files_in(draft.carried.values if draft.carried else ()))
+    draft.decide(id, Verdict.COMMITTED, replace(note, key=uploaded.key.encode(), files=files))
 
 
 class _Stale(Unavailable):
@@ -115,6 +117,8 @@ class Reset(LargeWrite):
             await self._uploader.delete_unused(head.index)
             if records.went_back_to is not None:
                 await checkout.read(partial(require_unerased, head=head, commit=records.went_back_to), None)
+                if records.may_name_collected_files(head.index):
+                    raise files_gone(records.went_back_to)
             await checkout.while_progressing(self.advance(checkout, head.position))
             carries_much = records.carried_bytes > self._env.tuning.carried_bytes and refolds < _REFOLDS
             if carries_much or records.may_hold_erased(head.index):
@@ -147,6 +151,7 @@ class Reset(LargeWrite):
             or not uploaded.is_safe_from_collection(index)
             or records.carried_bytes > _MOST_CARRIED_BYTES
             or records.may_hold_erased(index)
+            or records.may_name_collected_files(index)
             or (records.went_back_to is not None and is_erased(view, index, records.went_back_to))
         ):
             raise _Stale

@@ -5,6 +5,7 @@ import re
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.traits import TRAITS
 from bucketlog.protocol import names
+from bucketlog.protocol.files import stem_in
 from bucketlog.resets.head_status import occupied
 
 _FIXED_KEYS = names.HEAD, TRAITS, names.TRAIL, names.ANCHOR, names.BELL, names.SPOT_CHECK, *names.GUARDS
@@ -20,4 +21,5 @@ async def require_no_strangers(client: BucketClient) -> None:
 
 def _is_ours(key: str) -> bool:
     patterns = names.SHARED_OUTPUT, names.LINEAGE_NOTE, names.EARLIER_HEAD, names.RECOVERY_CLAIM, _PASSING_KEYS
-    return key in _FIXED_KEYS or names.round_of(key) is not None or any(each.fullmatch(key) for each in patterns)
+    is_named_by_round = names.round_of(key) is not None or stem_in(key) is not None
+    return key in _FIXED_KEYS or is_named_by_round or any(each.fullmatch(key) for each in patterns)

@@ -1,6 +1,6 @@
 """Checks every byte of a local copy, or of everything that the store needs in the bucket."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
@@ -10,7 +10,7 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, DiskError, Unavailable
 from bucketlog.local.fold import recounted_digest
 from bucketlog.places.whereabouts import original_of
-from bucketlog.protocol import divergence, names
+from bucketlog.protocol import divergence, files, names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.frames import Frame, attachment_writes, decode_frames
 from bucketlog.protocol.head import Head, HeadBytes
@@ -24,6 +24,7 @@ from bucketlog.snapshots.folding import in_thread
 from bucketlog.snapshots.kept_records import require_kept_records
 from bucketlog.snapshots.live_records import require_live_records
 from bucketlog.snapshots.reports import Verification
+from bucketlog.stored_log.live_files import LOST_FILE_ADVICE, live_files
 from bucketlog.stored_log.put_back import require_not_put_back
 from bucketlog.stored_log.rounds import read_attachments, read_segment
 from bucketlog.stored_log.snapshots import read_manifest, read_numbered_manifest, read_part
@@ -122,6 +123,7 @@ class Inspection:
             await self.noting("the log", partial(self._chain, head))
             await self.noting("the newest snapshot", partial(self._replay, head))
             await self.noting("the newest snapshot", partial(self._live_records, index.snapshots[-1]))
+            await self.noting("a list of files", partial(self._files, head, parts.values()))
         await run_each([TRAIL, *_spare_keys(head)], lambda key: self.noting(key, partial(self._reserve, key)))
 
     async def noting(self, what: str, check: Callable[[], Awaitable[object]], advice: str = _REPAIR) -> bool:
@@ -141,6 +143,18 @@ class Inspection:
             self.sizes[ref.key] = ref.size
             self._done_bytes += ref.size
             self._progress(self._done_bytes, self._total_bytes)
+
+    async def _files(self, head: Head, tables: Iterable[PartRef]) -> None:
+        async def read(key: str) -> None:
+            self.sizes[key] = len(await self._client.read(key, partial(files.unwrap_piece, key)))
+            self._done_bytes += self.sizes[key]
+            self._progress(self._done_bytes, 0)
+
+        async def inspect(piece: tuple[str, str]) -> None:
+            await self.noting(f"the file with the id {piece[0]}", partial(read, piece[1]), LOST_FILE_ADVICE)
+
+        if ids := sorted(await live_files(self._client, head, tables)):
+            await run_each(((id, key) for id in ids for key in files.piece_keys(id) if key not in self.sizes), inspect)
 
     async def _reserve(self, key: str) -> None:
         """The trail or a spare. A sound store may lack either."""

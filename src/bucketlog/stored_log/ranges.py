@@ -67,7 +67,7 @@ class RangeReader:
             async with self._large if size >= _LONGEST_SPAN_BYTES // 2 else self._small:
                 if self._pace:
                     await self._pace(size)
-                if span != WHOLE and (data := await self._read(source.key, span)):
+                if span != WHOLE and (data := await read_span(self._client, source.key, span)):
                     source.store(span.start, data)
                 else:
                     source.store(0, await self._client.read(source.key, source.verified))
@@ -78,22 +78,23 @@ class RangeReader:
         finally:
             self._under_way.pop((source, span)).set_result(failure)
 
-    async def _read(self, key: str, span: Span) -> bytes | None:
-        """None if the object may be lost or damaged, which only a read of all of it can show."""
-        client, doubts = self._client, 0
 
-        async def attempt() -> bytes | Unknown | None:
-            nonlocal doubts
-            reply = await tries.next()
-            if isinstance(reply, Fetched) and span.is_in(reply.body):
-                return reply.body
-            doubts += not isinstance(reply, Unknown) or reply.may_be_missing or reply.status == 416
-            if doubts >= _DOUBTS_BEFORE_WHOLE:
-                return None
-            return reply if isinstance(reply, Unknown) else garbled(key, Corrupt("a piece fails its checksum"))
+async def read_span(client: BucketClient, key: str, span: Span) -> bytes | None:
+    """None if the object may be lost or damaged, which only a read of all of it can show."""
+    doubts = 0
 
-        async with aclosing(client.tries_at_range(key, span.start, span.end - span.start)) as tries:
-            return await client.until_answered(Action.READ, f"read {key}", attempt)
+    async def attempt() -> bytes | Unknown | None:
+        nonlocal doubts
+        reply = await tries.next()
+        if isinstance(reply, Fetched) and span.is_in(reply.body):
+            return reply.body
+        doubts += not isinstance(reply, Unknown) or reply.may_be_missing or reply.status == 416
+        if doubts >= _DOUBTS_BEFORE_WHOLE:
+            return None
+        return reply if isinstance(reply, Unknown) else garbled(key, Corrupt("a piece fails its checksum"))
+
+    async with aclosing(client.tries_at_range(key, span.start, span.end - span.start)) as tries:
+        return await client.until_answered(Action.READ, f"read {key}", attempt)
 
 
 def _joined(spans: Iterable[Span]) -> Iterator[Span]:

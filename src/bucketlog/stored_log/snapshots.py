@@ -1,6 +1,6 @@
 """Reads a snapshot's manifest and parts."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.protocol.index import SnapshotRef
@@ -19,15 +19,23 @@ async def read_numbered_manifest(client: BucketClient, snapshot: SnapshotRef) ->
     return (await read_manifest(client, snapshot)).at_version(snapshot.reset_commit)
 
 
-async def live_objects(client: BucketClient, snapshots: Iterable[SnapshotRef]) -> set[str]:
+async def live_objects(client: BucketClient, snapshots: Sequence[SnapshotRef]) -> set[str]:
     """The keys of their manifests, and of all that those refer to. Raises unless every manifest was read whole."""
-    keys = set[str]()
+    return keys_of(snapshots, await live_tables(client, snapshots))
+
+
+async def live_tables(client: BucketClient, snapshots: Sequence[SnapshotRef]) -> list[PartRef]:
+    tables = list[PartRef]()
 
     async def add(snapshot: SnapshotRef) -> None:
-        keys.update([snapshot.key, *(ref.key for ref in (await read_manifest(client, snapshot)).objects)])
+        tables.extend((await read_manifest(client, snapshot)).objects)
 
     await run_each(snapshots, add)
-    return keys
+    return tables
+
+
+def keys_of(snapshots: Sequence[SnapshotRef], tables: Sequence[PartRef]) -> set[str]:
+    return {ref.key for ref in snapshots} | {ref.key for ref in tables}
 
 
 async def read_part(client: BucketClient, ref: PartRef) -> bytes:

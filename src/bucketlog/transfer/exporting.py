@@ -65,7 +65,7 @@ def is_descriptor(path: Path) -> bool:
 
 
 @contextmanager
-def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
+def replacing(path: Path, env: Environment, *, may_gzip: bool = True) -> Iterator[IO[bytes]]:
     """A file that appears whole or not at all, gzipped if its name ends in .gz. A device or pipe is just written to."""
     with disk_errors(path):
         is_special = is_descriptor(path) or (path.exists() and not path.is_file())
@@ -78,7 +78,7 @@ def replacing(path: Path, env: Environment) -> Iterator[IO[bytes]]:
                 stream: IO[bytes] = files.enter_context(draft.open("ab" if is_special else "wb"))
                 if is_replacing:
                     os.chmod(draft, target.stat().st_mode)
-                if path.suffix.lower() == ".gz":
+                if may_gzip and path.suffix.lower() == ".gz":
                     stream = files.enter_context(_gzipped(stream))
                 yield stream
             if not is_special:

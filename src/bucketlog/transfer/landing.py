@@ -16,6 +16,7 @@ from bucketlog.local.merge import Stream, merge
 from bucketlog.local.table import Table
 from bucketlog.local.view import LocalView
 from bucketlog.protocol import names
+from bucketlog.protocol.files import copied_record
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.index import Index
 from bucketlog.protocol.manifest import PartRef
@@ -56,6 +57,8 @@ class Landing:
         self._noted_at = self._env.now()
 
     async def commit(self, message: str = "", fences: Sequence[Fence] = ()) -> Decision:
+        if any(run.ref.files for run in self._runs):
+            raise copied_record("One of the values")
         checkout, builds = self._checkout, 0
         lineage = await checkout.current_lineage()
         await self._recall_uploads(lineage)

@@ -16,6 +16,7 @@ from bucketlog.errors import Conflict, HistoryGone, InvalidInput, Unavailable
 from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_commit_size, require_deletable
 from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES
+from bucketlog.protocol.files import changes_file
 from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame
 from bucketlog.protocol.index import Index
@@ -164,7 +165,8 @@ class PatchedAhead:
         versions: dict[bytes, int] = {}
         for key, patch in request.patches:
             old, version = view.get(key) or (b"null", 0)
-            result = patched(b"null" if prefixes.over(key) else old, patch) or b""  # the round refuses that
+            result = patched(target := b"null" if prefixes.over(key) else old, patch) or b""
+            result = b"" if changes_file(target, result) else result  # the round refuses an empty one's patch
             require_commit_size(0, size := size + len(key) + len(result))
             if self.guessed.get(key, version) != version or expect.get(key, version) != version:
                 self._busy.add(key)

@@ -2,8 +2,9 @@
 
 from msgspec.structs import replace
 
-from bucketlog.errors import Conflict, Error, InvalidInput, LeaseLost, NotLive, Unavailable
+from bucketlog.errors import Conflict, Error, HistoryGone, InvalidInput, LeaseLost, NotLive, Unavailable
 from bucketlog.protocol.features import cannot_write
+from bucketlog.protocol.files import OUT_OF_REACH, OVERTAKEN_UPLOAD
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, SYSTEM, show_key
@@ -25,6 +26,10 @@ def refusal(decision: Decision, request: Request) -> Error:
 def _error_for(decision: Decision, request: Request) -> Error:
     key = None if decision.key is None else show_key(decision.key)
     match decision.verdict:
+        case Verdict.CONFLICT if decision.key == OUT_OF_REACH and request.files_held_at is not None:
+            return files_gone(request.files_held_at)
+        case Verdict.CONFLICT if decision.key == OUT_OF_REACH:
+            return Conflict(OVERTAKEN_UPLOAD, key)
         case Verdict.CONFLICT if decision.key and (faults := _faults(decision.key, request)):
             return Conflict(f"{key!r} {faults}, so nothing was written.", key)
         case Verdict.CONFLICT if key is not None:
@@ -43,6 +48,10 @@ def _error_for(decision: Decision, request: Request) -> Error:
             return Conflict(f"{key!r} does not meet {which}, so nothing was written: {', '.join(asked)[:1000]}.", key)
         case Verdict.NOT_A_LIST:
             return Conflict(f"{key!r} holds something other than a list in that field, so nothing was written.", key)
+        case Verdict.MALFORMED if any(patched == decision.key for patched, _ in request.patches):
+            return InvalidInput(
+                f"The patch of {key!r} is not valid JSON or would change `$file`, so nothing was written."
+            )
         case Verdict.MALFORMED:
             return InvalidInput(f"{repr(key) if key else 'A record'} is not valid JSON, so nothing was written.")
         case Verdict.FORBIDDEN | Verdict.FROZEN:
@@ -63,6 +72,10 @@ def _error_for(decision: Decision, request: Request) -> Error:
             )
         case _:
             return Unavailable("The write was withdrawn before it landed, so nothing was written. Try again.")
+
+
+def files_gone(commit: int) -> HistoryGone:
+    return HistoryGone(f"Commit {commit} has left the history, so its files cannot be put back. Nothing was written.")
 
 
 def lineage_ended() -> Conflict:

@@ -35,7 +35,7 @@ class Stage:
     is_fault_phase: bool = True
     is_bucket_lost: bool = False  # until it has been recovered
     was_bucket_lost: bool = False
-    lost_outputs: dict[str, StoredObject] = field(default_factory=dict)  # of jobs, to a rollback
+    lost_outputs: dict[str, StoredObject] = field(default_factory=dict)  # and files, to a rollback
     is_history_shortened: bool = False  # somebody has asked collection to keep less than the default
     snapshot_commit: int = 0  # the newest of which somebody has asked for a snapshot, and got it
     erased_round: int = 0  # the last before an erasure that has finished
@@ -44,6 +44,8 @@ class Stage:
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs
     keeps: dict[str, tuple[str, ...]] = field(default_factory=dict)  # of laptops, by member
+    file_writers: dict[str, "Client"] = field(default_factory=dict)  # by the write's id
+    pieces: dict[str, StoredObject] = field(default_factory=dict)  # of files: all that were ever stored
     retried_jobs: set[str] = field(default_factory=set)
     pipeline_jobs: list[str] = field(default_factory=list)
     recorded: int | None = None  # events and requests when the run ended, before its tasks were unwound

@@ -28,6 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--on-demand", action="store_true", help="have some or all checkouts fetch records on demand")
     parser.add_argument("--channels", action="store_true", help="give each store channels, and check every section")
     parser.add_argument("--rules", action="store_true", help="keep changing each store's schemas, freezes and `writes`")
+    parser.add_argument("--files", action="store_true", help="store and fetch files too, and check that none is lost")
     parser.add_argument("--disasters", action="store_true", help="in place of faults, chains of losses and recoveries")
     parser.add_argument("--fingerprints", action="store_true", help="print each seed's, to compare across a change")
     parser.add_argument("--verbose", action="store_true", help="with --seed, print every request, fault and answer")
@@ -51,6 +52,7 @@ def run(args: argparse.Namespace) -> int:
     options = {"is_mixed": not args.plain, "has_mirror": args.mirror, "has_on_demand": args.on_demand}
     options["has_channels"] = args.channels
     options["has_rules"] = args.rules
+    options["has_files"] = args.files
     story: Callable[..., Result] = simulate_chain if args.disasters else partial(simulate, **options)
     if args.seed is not None:
         result = story(args.seed, verbose=args.verbose)
@@ -84,5 +86,6 @@ def run(args: argparse.Namespace) -> int:
     if failed:
         flags = " --plain" * args.plain + " --mirror" * args.mirror + " --on-demand" * args.on_demand
         flags += " --channels" * args.channels + " --rules" * args.rules + " --disasters" * args.disasters
+        flags += " --files" * args.files
         print(f"Replay one with: bucketlog-lab simulate{flags} --seed {min(failed)} --verbose")
     return 1 if failed else 0

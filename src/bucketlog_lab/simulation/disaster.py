@@ -42,6 +42,7 @@ async def lose_and_recover(stage: Stage, plan: Plan, fleet: Fleet) -> None:
     if is_rolled_back:
         stage.note("the bucket is rolled back")
         stage.lost_outputs = {key: bucket.objects[key] for key in bucket.keys(names.OUTPUTS) if key not in backup}
+        stage.lost_outputs |= {key: piece for key, piece in stage.pieces.items() if key not in backup}
         bucket.objects = backup
         # Until the recovery, a checkout that is behind could give old commit numbers new contents. Nothing can
         # prevent that but shutting writers out, as the operator does here.

@@ -244,6 +244,13 @@ class Plan:
             is_like_minio=self.is_like_minio and rng.random() < 0.15,  # where none is narrow
         )
 
+    def with_files(self, activities: Iterable[str], piece_bytes: int, only: Collection[str]) -> "Plan":
+        """With all that may end a file, or bring one back."""
+        weight = sum(self.activities.values()) / 6 or 1.0
+        beside = [] if only or self.theme in STRICT_THEMES else ["collect", "snapshot", "revert", "rewind"]
+        doing = dict.fromkeys(beside, weight / 2) | dict.fromkeys(activities, weight)
+        return self.fixing(activities=self.activities | doing, file_piece_bytes=piece_bytes)
+
     def mixed(self, seed: int) -> "Plan":
         """On a server like MinIO, with expiry and throw-away runners, and far more often rewound, lost or moved."""
         rng = Random(f"mixed {seed}")

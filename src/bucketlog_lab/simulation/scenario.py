@@ -24,6 +24,7 @@ from bucketlog_lab.checker.events import Calm, JobEnded, Kept, encode
 from bucketlog_lab.checker.offers import recording_offers
 from bucketlog_lab.checker.renewals import recording_renewals
 from bucketlog_lab.simulation import (
+    files,
     holding,
     laptops,
     mirror,
@@ -74,6 +75,7 @@ def simulate(
     has_mirror: bool = False,
     has_on_demand: bool = False,
     has_channels: bool = False,
+    has_files: bool = False,
     is_mixed: bool = False,
     **settings: Any,
 ) -> Result:
@@ -84,6 +86,7 @@ def simulate(
         has_on_demand |= Random(f"has on demand {seed}").random() < 0.5
         has_mirror |= Random(f"has mirror {seed}").random() < 0.5
     plan = plan.with_channels(seed, sections.ACTIVITIES, only) if has_channels else plan
+    plan = plan.with_files(files.ACTIVITIES, files.PIECE_BYTES, only) if has_files else plan
     plan = plan.with_on_demand(seed, on_demand.FAULTS, only) if has_on_demand else plan
     plan = (plan.with_mirror(seed, mirror.ACTIVITIES, mirror.FAULTS, only) if has_mirror else plan).fixing(**settings)
     bucket = VirtualBucket(seed, profile=None if plan.latency_s else "s3", latency_s=plan.latency_s or 0)
@@ -98,6 +101,7 @@ def simulate(
         World(seed, plan.tuning, bucket) as world,
         recording_renewals((stage := Stage(world)).events.append, true_time, lambda env: env.author()),
         recording_offers(stage.events.append, true_time),
+        files.recording_files(stage),
     ):
         crowds = mock.patch.multiple(
             timing,
@@ -129,7 +133,9 @@ def simulate(
 async def _faults_then_calm(stage: Stage, plan: Plan) -> None:
     running_loop().before_close.append(stage.end)
     Witness(stage)
-    fleet = Fleet(stage, plan, ACTIVITIES | mirror.ACTIVITIES | sections.ACTIVITIES | laptops.ACTIVITIES)
+    fleet = Fleet(
+        stage, plan, ACTIVITIES | mirror.ACTIVITIES | sections.ACTIVITIES | laptops.ACTIVITIES | files.ACTIVITIES
+    )
     founder = fleet.members[0]
     await (node := founder.machine.new_node()).run(node.init())
     if plan.mirror_copies:

@@ -1,8 +1,10 @@
 """Reads each snapshot that `head` lists, record by record, without the product's merging."""
 
-from collections.abc import Iterator, Mapping
+import json
+from collections.abc import Iterable, Iterator, Mapping
 
 from bucketlog.protocol.encoding import expand, unpack
+from bucketlog.protocol.files import piece_keys
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import LIVE_RANGES, PartRef
@@ -20,6 +22,7 @@ class SnapshotAudit:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         self._covered: dict[str, list[bytes]] = {"": []}  # by manifest: the keys that have a value under a later change
+        self.pieces: dict[str, set[str]] = {"": set()}  # likewise: those of the files that its records name
 
     def check(self, place: VirtualBucket, head: Head) -> None:
         for snapshot in head.index.snapshots:
@@ -32,6 +35,7 @@ class SnapshotAudit:
         manifest = snapshot.decode_manifest(place.objects[snapshot.key].body).at_version(snapshot.reset_commit)
         rows = [row for ref in manifest.tables for row in _rows(ref, place.objects[ref.key].body)]
         newest = {row[0]: row for row in rows}
+        self.pieces[snapshot.key] = pieces_named(row[1] for row in rows)
         if not snapshot.reset_commit and _digest(newest) != snapshot.position.digest:
             self._stage.fail("wrong snapshot", f"the records of {snapshot.key} are not those of the log")
         if manifest.live is not None:
@@ -43,6 +47,12 @@ class SnapshotAudit:
             kind = "a reset's" if snapshot.reset_commit else "merged" if manifest.layers[-1].merges else "added"
             self._stage.reached[f"layer: {kind}"] += 1
         return [row[0] for row in rows if row[1] and row != newest[row[0]]]
+
+
+def pieces_named(values: Iterable[bytes | None]) -> set[str]:
+    """From the records themselves, and none of the product's lists."""
+    ids = [json.loads(value)["$file"]["id"] for value in values if value and b'"$file"' in value]
+    return {key for id in ids for key in piece_keys(id)}
 
 
 def _digest(newest: Mapping[bytes, _Row]) -> bytes:

@@ -29,7 +29,7 @@ from bucketlog_lab.simulation.loop import running_loop, true_time
 from bucketlog_lab.simulation.relocation import BACKUP, COPY, FOREIGN, PLACES
 from bucketlog_lab.simulation.rules import for_the_checker
 from bucketlog_lab.simulation.sections import check_sections
-from bucketlog_lab.simulation.snapshot_audit import SnapshotAudit
+from bucketlog_lab.simulation.snapshot_audit import SnapshotAudit, pieces_named
 
 _GRANTS = lease_key("")
 _RAISED = b"ValueError: "  # and a message, which may have been masked
@@ -50,6 +50,7 @@ class Witness:
         self._unclaimed: dict[bytes, bytes] = {}  # each recovery's `head`, by the claim that would make it count
         self._parts: dict[str, list[str]] = {}  # by manifest
         self._attachments: dict[int, list[str]] = {}  # by round
+        self._pieces: dict[int, set[str]] = {}  # of the files that each round writes
         self._needed: set[str] = set()
         self._snapshots = SnapshotAudit(stage)
         self._slots: set[str] = set()  # the ids of scheduled jobs
@@ -68,6 +69,8 @@ class Witness:
             self._stage.reached[f"written: {_folder(key)}"] += 1
             if key.startswith("output/") and SECRET.encode() in body:
                 self._stage.fail("secret shared", f"{key} holds the value of a secret variable")
+            if key.startswith(names.FILES):
+                self._stage.pieces[key] = place.objects[key]
             self._log_rival_if_it_wins(place, key, body)
             if names.RECOVERY_CLAIM.fullmatch(key) and (counted := self._unclaimed.pop(body, None)):
                 self._on_head(place, counted)
@@ -98,6 +101,7 @@ class Witness:
         self._stage.reached.update(f"verdict: {verdict}" for verdict in verdicts)
         self._count_changes(before, head)
         self._attachments[frame.round] = frame.attachment_keys()
+        self._note_files(place, head, frame)
         self._needed = self._require_objects(place, head)
         self._require_history(before, head)
         if head.sections_end:
@@ -206,6 +210,21 @@ class Witness:
             self._stage.fail("live object deleted", f"round {head.position.round} needs {missing} at {place.url}")
         else:
             self._snapshots.check(place, head)
+            needed |= self._require_files(place, head)
+        return needed
+
+    def _note_files(self, place: VirtualBucket, head: Head, frame: Frame) -> None:
+        keys, store_id = frame.attachment_keys(), head.position.store_id
+        if self._stage.pieces and all(key in place.objects for key in keys):
+            attached = {key: attachment_payload(store_id, place.objects[key].body) for key in keys}
+            self._pieces[frame.round] = pieces_named(frame.changes(attached).values)
+
+    def _require_files(self, place: VirtualBucket, head: Head) -> set[str]:
+        rounds = range(head.index.history_round + 1, head.position.round + 1)
+        needed = {key for ref in head.index.snapshots for key in self._snapshots.pieces[ref.key]}
+        needed.update(key for round, keys in self._pieces.items() if round in rounds for key in keys)
+        if missing := sorted(needed - place.objects.keys() - self._stage.lost_outputs.keys()):
+            self._stage.fail("live object deleted", f"round {head.position.round} needs {missing} at {place.url}")
         return needed
 
     def _require_outputs(self, place: VirtualBucket, head: bytes) -> None:

@@ -79,6 +79,7 @@ from bucketlog.resets.reset import Replacement
 from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
 from bucketlog.snapshots.uploads import Uploaded
+from bucketlog.stored_log import live_files
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.stored_log.snapshots import read_manifest
 from bucketlog.writer import naming
@@ -852,10 +853,15 @@ def a_layer_drops_its_deletions(write_layer, table_set, stream, digest):
     return write_layer(table_set, without_deletions(stream), digest)
 
 
-@plant(collection, "live_objects", breaks=["live object deleted"], needs=SNAPSHOTS, collect_every_s=2.0, **LAYERING)
-async def collection_overlooks_layers(live_objects, client, snapshots):
+@plant(collection, "live_tables", breaks=["live object deleted"], needs=SNAPSHOTS, collect_every_s=2.0, **LAYERING)
+async def collection_overlooks_layers(live_tables, client, snapshots):
     layered = {ref.key for each in snapshots for ref in (await read_manifest(client, each)).layer_tables}
-    return await live_objects(client, snapshots) - layered
+    return [ref for ref in await live_tables(client, snapshots) if ref.key not in layered]
+
+
+@plant(live_files, "live_files", breaks=["live object deleted"], needs=["snapshot", "collect"], has_files=True)
+async def collection_overlooks_the_files_in_snapshots(find, client, head, tables, *args, **options):
+    return await find(client, head, [], *args, **options)
 
 
 @plant(collection, "lacks_base", breaks=["erased value kept"], needs=[*SNAPSHOTS, "collect"], **LAYERING)

@@ -53,6 +53,13 @@ def test_no_write_passes_a_rule():
     assert all(reached[f"verdict: {verdict}"] for verdict in ("forbidden", "frozen", "rules_changed"))
 
 
+def test_no_file_is_lost():
+    results = list(simulate_all(CHANNEL_SEEDS, len(os.sched_getaffinity(0)), is_mixed=True, has_files=True))
+    assert [explain(result, "--verbose --files") for result in results if result.violations] == []
+    reached = sum((result.reached for result in results), Counter())
+    assert all(reached[path] for path in ("file fetched", "deleted: uploads", "log: rewind"))
+
+
 def test_a_seed_replays_exactly_whatever_the_hash_seed_and_whatever_ran_before():
     seeds = [1, 2, 3, 4, 5, 6, 7]
     code = (

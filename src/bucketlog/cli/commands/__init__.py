@@ -40,6 +40,8 @@ GROUPS = {
         Command("add", "writes.add", "Add to a number, and print the total"),
         Command("del", "writes.delete", "Delete a record, or every record with a prefix"),
         Command("txn", "writes.txn", "Make one atomic commit from a document on standard input"),
+        Command("file put", "stored_files.put", "Store a file of any size under a key"),
+        Command("file get", "stored_files.get", "Download a file (exit 3 if it is absent)"),
         Command("outcome", "writes.outcome", "Settle a write whose outcome was unknown"),
         Command("import", "files.import_file", "Write every record of a file in one commit"),
         Command("export", "files.export", "Print records as JSON Lines that `import` reads"),

@@ -82,7 +82,7 @@ async def import_file(session: Session) -> None:
 )
 async def export(session: Session) -> None:
     args, console = session.args, session.console
-    path = None if _is_standard_output(args.output) else args.output
+    path = None if is_standard_output(args.output) else args.output
     session.is_offline |= args.held
     async with session.open() as db:
         done = await db.export(
@@ -100,7 +100,7 @@ async def export(session: Session) -> None:
             session.note_count(done.records, "record", done.commit, done.lineage)
 
 
-def _is_standard_output(name: str | None) -> bool:
+def is_standard_output(name: str | None) -> bool:
     if name and name != "-":
         with suppress(OSError):
             return is_descriptor(Path(name)) and os.path.samestat(os.stat(name), os.fstat(STDOUT))

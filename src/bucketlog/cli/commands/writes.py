@@ -14,15 +14,16 @@ from bucketlog.errors import InvalidInput
 from bucketlog.protocol import documents
 
 _MAX_INPUT_BYTES = 4 * documents.MAX_COMMIT_BYTES  # room for indentation and escapes
-_IF_VERSION = Option("--if-version N", "only if the record has this version", type=whole_number, excludes="condition")
+IF_VERSION = Option("--if-version N", "only if the record has this version", type=whole_number, excludes="condition")
+IF_ABSENT = Option("--if-absent", "only if there is no such record", excludes="condition")
 _MEMBER: dict[str, Any] = {"type": list_member, "action": "append"}
 
 
 @takes(
     KEY,
     Option("VALUE", "a JSON document, or - to read it from standard input"),
-    _IF_VERSION,
-    Option("--if-absent", "only if there is no such record", excludes="condition"),
+    IF_VERSION,
+    IF_ABSENT,
     Option("-s --string", "store VALUE as a string, instead of reading it as JSON"),
     MESSAGE,
     example="""bucketlog put builds/api/17 '{"ok": true}'""",
@@ -45,7 +46,7 @@ async def put(session: Session) -> None:
     Option("--remove FIELD=VALUE", "take this out of that list; may be repeated", **_MEMBER),
     Option("--if CONDITION", "only if this holds, as in --where; may be repeated", dest="where", **WHERE.settings),
     Option("--if-exists", "only if there is such a record"),
-    _IF_VERSION,
+    IF_VERSION,
     MESSAGE,
     example="""bucketlog patch issues/7 '{"assignee": "me"}' --if 'assignee missing' --append labels=taken""",
 )
@@ -97,7 +98,7 @@ async def add(session: Session) -> None:
 
 @takes(
     KEY,
-    _IF_VERSION,
+    IF_VERSION,
     Option("--prefix", "delete every key that starts with KEY; past a million, in steps", excludes="condition"),
     Option("--force", "pass a freeze"),
     DRY_RUN,

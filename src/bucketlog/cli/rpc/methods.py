@@ -32,7 +32,7 @@ _READS_OF_THE_COPY: Final = {
     "jobs.watch",
     *_ALWAYS_CURRENT,
 }
-_IN_LINE: Final = {"put", "patch", "add", "delete", "delete_prefix", "commit"}  # any other write waits for their ends
+_IN_LINE: Final = {"put", "put_file", "patch", "add", "delete", "delete_prefix", "commit"}  # others wait for their ends
 _PLACES: Final = "at", "after"  # the parameters that turn such a read to the log
 _SPANS: Final = "delay", "ttl", "wait", "timeout", "max_staleness"
 
@@ -60,7 +60,7 @@ class Method:
     ) -> None:
         self.kind, self.function, self.owner, self.is_fenceable = kind, function, owner, is_fenceable
         self._parameters = dict(list(inspect.signature(function).parameters.items())[1:])
-        for for_python_only in "type", "on_step":
+        for for_python_only in "type", "on_step", "progress":
             self._parameters.pop(for_python_only, None)
         self._required = [name for name, it in self._parameters.items() if it.default is it.empty]
         self._names = [*self._parameters, "max_staleness", *("lease", "generation") * is_fenceable]
@@ -160,7 +160,7 @@ def _turn_spans_to_seconds(fields: object) -> None:
 
 def _keys_of(method: str, params: dict[str, Any]) -> set[str] | None:
     """None unless it can reach only keys that it names."""
-    if method in ("get", "put", "patch", "add", "delete"):
+    if method in ("get", "get_file", "put", "put_file", "patch", "add", "delete"):
         return {params["key"]}
     if method not in ("get_many", "commit") or params.get("delete_prefix") or params.get("submit"):
         return None
@@ -252,11 +252,11 @@ def _of_runners(kind: Kind, *names: str) -> dict[str, Method]:
 
 
 METHODS: Final = {
-    **_of_database(Kind.READ, "get", "get_many", "get_at", "log", "show", "status", "leases"),
+    **_of_database(Kind.READ, "get", "get_many", "get_at", "get_file", "log", "show", "status", "leases"),
     "sync": Method(Kind.READ, _sync),
     "scan": Method(Kind.READ, _scan),
     "ls": Method(Kind.READ, _ls),
-    **_of_database(Kind.WRITE, "put", "patch", "delete", "delete_prefix", "commit", is_fenceable=True),
+    **_of_database(Kind.WRITE, "put", "put_file", "patch", "delete", "delete_prefix", "commit", is_fenceable=True),
     "add": Method(Kind.WRITE, _add, is_fenceable=True),
     **_of_database(Kind.WRITE, "outcome", "freeze", "unfreeze"),
     **_of_database(Kind.WAIT, "watch"),

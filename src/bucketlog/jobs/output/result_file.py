@@ -70,6 +70,14 @@ class ResultFile:
         self._fresh.symlink_to(folder := Path(tempfile.mkdtemp(prefix=_FRESH)))
         return folder
 
+    def file_at(self, path: Path) -> Path:
+        """One that the result names. Code in a container must not have the runner upload what only that can read."""
+        home = Path(os.path.realpath(self._fresh if self._fresh.is_symlink() else self._checkout.folder.parent))
+        found = Path(os.path.realpath(home / path))
+        if not (found.is_relative_to(home) or found.is_relative_to(os.path.realpath(self.path.parent))):
+            raise InvalidInput(f"The file {str(path)!r} must be in the job's own folder, or beside BUCKETLOG_RESULT.")
+        return found
+
     def _remove_fresh_folder(self) -> None:
         with suppress(OSError):
             if (folder := self._fresh.readlink()).name.startswith(_FRESH) and not folder.is_symlink():

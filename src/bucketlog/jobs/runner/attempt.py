@@ -30,6 +30,7 @@ from bucketlog.errors import (
     NotFetched,
     Unavailable,
 )
+from bucketlog.files.uploads import Uploads
 from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger import keys, ledger, routes, submit
 from bucketlog.jobs.ledger.holds import is_contention, released_by
@@ -469,13 +470,27 @@ class LiveAttempt:
             return
         uploading = asyncio.create_task(race(self._upload_output(), until=self._is_too_late_to_upload))
         try:
-            while True:
-                await race(self._custody.lease.lost(), uploading)
-                if uploading.done() or not await self._custody.regain():
-                    break
+            await self._keep_lease_during(uploading)
             await uploading
         finally:
             await stop(uploading)
+
+    async def _store_files(self, uploads: Uploads) -> None:
+        uploading = asyncio.create_task(uploads.store())
+        try:
+            await self._keep_lease_during(uploading)
+            if not uploading.done():
+                raise Unavailable("The job is no longer this runner's.")  # as the completion's next try will find
+            await uploading
+        finally:
+            await stop(uploading)
+
+    async def _keep_lease_during(self, uploading: asyncio.Task[None]) -> None:
+        """Returns once that has ended, or the lease is lost for good."""
+        while True:
+            await race(self._custody.lease.lost(), uploading)
+            if uploading.done() or not await self._custody.regain():
+                return
 
     async def _upload_output(self) -> None:
         """The completion waits for it through an outage, but not while the bucket takes other writes."""
@@ -500,7 +515,7 @@ class LiveAttempt:
             return Verdict(stopped_as, ending.error if stopped_as == "lost" else "")
         if ending.succeeded or ending.result is not None:
             try:
-                return verdict_on(self._checkout, ending.result, self._transcript.secrets)
+                return verdict_on(self._checkout, ending.result, self._transcript.secrets, ending.result_file)
             except InvalidInput as refusal:
                 return Verdict("failed", ending.refusal(refusal))
             except (Exception, SystemExit) as error:  # a result may run the job's own code, as a generator does
@@ -523,13 +538,17 @@ class LiveAttempt:
         except RunnerFenced:
             return await self._close("stopped", "The job or lease that its runner ran under has ended.")
 
-    async def _close(self, outcome: Outcome, error: str, result: Result | None = None) -> Attempt:
+    async def _close(
+        self, outcome: Outcome, error: str, result: Result | None = None, uploads: Uploads | None = None
+    ) -> Attempt:
         """The attempt as the ledger has it: a completion whose outcome was unknown may have landed after all."""
         custody, board, plans = self._custody, self._runner.board, itertools.count()
 
         async def completion(job: OwnJob) -> tuple[JobRecord, Request]:
             await self._share_output()
-            now, is_cancelled = self._checkout.clock.job_time(), job.stored.state == "cancelled"
+            if not (is_cancelled := job.stored.state == "cancelled") and uploads:
+                await self._store_files(uploads)
+            now = self._checkout.clock.job_time()
             attempt = custody.claim.attempt(
                 "cancelled" if is_cancelled else outcome,
                 now,
@@ -542,6 +561,7 @@ class LiveAttempt:
             terms = self._retry_delay_s(), self._ending.was_signalled
             stored = record_after(self._checkout, job.stored, custody.claim, attempt, *terms)
             saved, jobs = result if result and not is_cancelled else (Request(), {})
+            saved = uploads.named_in(saved) if uploads and not is_cancelled else saved
             view = await submit.view_for(self._checkout, jobs, None) if jobs else job.view
             # Jobs that end together would admit the same one, so those that lose leave the room to the chore.
             may_have_ties, admits = board.may_have_ties(self.id, view), next(plans) == 0

@@ -1,14 +1,17 @@
 """What an attempt's end makes of its job, and the commit that says so."""
 
 import asyncio
+import os
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
-from bucketlog.errors import Conflict, Frozen
+from bucketlog.errors import Conflict, Frozen, InvalidInput
+from bucketlog.files.uploads import Uploads
 from bucketlog.history.messages import naming_job
 from bucketlog.jobs.ledger import hooks, keys, ledger, submit
 from bucketlog.jobs.ledger.holds import HoldsEdit, is_contention
@@ -16,7 +19,7 @@ from bucketlog.jobs.ledger.ledger import JobClaim, JobEntry, JobRecord
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import OUTPUT_BYTES, Attempt, Outcome
 from bucketlog.jobs.output.masking import Secrets
-from bucketlog.jobs.output.result_file import split_result
+from bucketlog.jobs.output.result_file import ResultFile, split_result
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.admission import admission_at
 from bucketlog.protocol.documents import build_request, require_commit_size
@@ -33,14 +36,26 @@ class Verdict(NamedTuple):
     outcome: Outcome
     error: str = ""
     result: Result | None = None
+    uploads: Uploads | None = None  # of the result's files
 
 
-def verdict_on(checkout: Checkout, document: Any, secrets: Secrets) -> Verdict:
+def verdict_on(checkout: Checkout, document: Any, secrets: Secrets, result_file: ResultFile | None) -> Verdict:
     """Of code that has left that result. Raises `InvalidInput` if it is malformed."""
     fields, failure = split_result(document)
     jobs = submit.prepare(checkout, fields.pop("submit", None) or [])
     result = build_request(**fields), jobs
-    return Verdict("done", "", result) if failure is None else Verdict("failed", secrets.masked(failure), result)
+    paths = {key: _path_of(file, result_file) for key, file in (fields.get("files") or {}).items()}
+    uploads = Uploads(checkout, paths) if paths else None
+    if failure is None:
+        return Verdict("done", "", result, uploads)
+    return Verdict("failed", secrets.masked(failure), result, uploads)
+
+
+def _path_of(file: object, result_file: ResultFile | None) -> Path:
+    """A stream could not be read again, as after an outage."""
+    if not isinstance(file, str | os.PathLike) or "\0" in str(file):
+        raise InvalidInput("Each of a result's `files` must be a path.")
+    return result_file.file_at(Path(file)) if result_file else Path(file).absolute()
 
 
 def record_after(

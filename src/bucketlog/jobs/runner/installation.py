@@ -12,6 +12,7 @@ from xxhash import xxh3_128
 _PACKAGE: Final = Path(__file__).parents[2]
 # All that a runner may import on first use. The rest is loaded before it starts, or only by other processes.
 _USED_LATER: Final = (
+    "files",
     "history",
     "jobs",
     "jobs.triggers",

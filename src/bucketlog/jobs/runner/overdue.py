@@ -103,7 +103,7 @@ async def _verdict(checkout: Checkout, result_file: ResultFile, ending: Ending) 
             return Verdict("stopped", "It was told to stop along with its runner.")
         return Verdict("failed", ending.error)
     try:
-        return verdict_on(checkout, ending.result, ending.transcript.secrets)
+        return verdict_on(checkout, ending.result, ending.transcript.secrets, result_file)
     except InvalidInput as refusal:
         return Verdict("failed", ending.refusal(refusal))
 
@@ -115,12 +115,14 @@ async def _complete(checkout: Checkout, child: Child, ending: Ending, verdict: V
     refused: Request | None = None
     while held := await checkout.read(lambda view: _held(view, child), 0):
         entry, claim, grant = held
-        outcome, error, result = Verdict("cancelled") if entry.stored.state == "cancelled" else verdict
+        outcome, error, result, uploads = Verdict("cancelled") if entry.stored.state == "cancelled" else verdict
+        if uploads:
+            await uploads.store()
         attempt = claim.attempt(outcome, checkout.clock.job_time(), exit_status=ending.exit_status, error=short(error))
         stored = record_after(checkout, entry.stored, claim, attempt, child.retry_delay_s)
         saved, jobs = result or (Request(), {})
         holds = await checkout.read(partial(consequences, checkout, entry=entry, stored=stored, jobs=jobs), None)
-        saved = named(saved, jobs, child.id, outcome)
+        saved = named(uploads.named_in(saved) if uploads else saved, jobs, child.id, outcome)
         request = ledger.joined(saved, holds, ledger.transition(entry, stored, f"job {child.id}: {outcome}"))
         try:
             grants, parents = (child.fences, child.parents) if result else ([], [])

@@ -1,0 +1,182 @@
+"""Stores the bytes of a commit's files, before the commit."""
+
+import asyncio
+import hashlib
+import io
+import mmap
+import os
+import stat
+import threading
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import IO, Final, TypeVar
+
+from msgspec.structs import replace
+
+from bucketlog.bucket.client import UploadTooLarge
+from bucketlog.checkout import Checkout
+from bucketlog.errors import Conflict, InvalidInput, Unavailable
+from bucketlog.local.disk import raise_if_interruption
+from bucketlog.protocol import files
+from bucketlog.protocol.documents import encode_key
+from bucketlog.protocol.files import File
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import Writes, show_key
+from bucketlog.snapshots.folding import in_thread
+from bucketlog.tasks import Progress, run_all, run_each, unreported
+from bucketlog.transfer.streams import read_until_stopped
+
+T = TypeVar("T")
+Source = str | os.PathLike[str] | IO[bytes]
+
+_PIECES_AT_ONCE: Final = 8
+_FILES_AT_ONCE: Final = 8
+_READ_BYTES: Final = 1 << 20
+_TRIES: Final = 3
+
+
+class Uploads:
+    """The files of one commit, however often that is planned. Only collection deletes those of one that fails."""
+
+    def __init__(self, checkout: Checkout, sources: Mapping[str, Source], progress: Progress | None = None) -> None:
+        self._checkout = checkout
+        self._sources = {encode_key(key): source for key, source in sources.items()}
+        self._total_bytes = sum(map(_size_of, self._sources.values()))
+        self._done_bytes = 0
+        self._progress = progress or unreported
+        self._stored: dict[bytes, File] = {}
+        self._begun: set[bytes] = set()
+        self._may_be_stale = False
+        self._room = asyncio.Semaphore(_PIECES_AT_ONCE)  # which bounds the memory
+
+    async def store(self) -> None:
+        """Uploads those that a commit could not name now."""
+        checkout = self._checkout
+        if len(self._stored) == len(self._sources) and not self._may_be_stale:
+            return
+        head = await checkout.head()  # and not the local copy, which another process may have taken past a move
+        await checkout.require_home()
+        self._stored = {key: file for key, file in self._stored.items() if head.index.may_name([file.id])}
+        lacking = [key for key in self._sources if key not in self._stored]
+        try:
+            await run_each(lacking, partial(self._store, head.position.round), _FILES_AT_ONCE)
+        except UploadTooLarge as error:  # a caller that waits out `Unavailable` would wait for ever
+            raise InvalidInput(f"Nothing was written. {error.problem}", advice=error.advice) from error
+        self._may_be_stale = False
+
+    def named_in(self, request: Request) -> Request:
+        """Once they are stored. `build_request` must have been given their keys."""
+        self._may_be_stale, stored, writes = True, self._stored, request.writes
+        pairs = zip(writes.keys, writes.values, strict=True)
+        values = [stored[key].record() if key in stored else value for key, value in pairs]
+        return replace(request, writes=Writes(writes.keys, values), files=[file.id for file in stored.values()])
+
+    async def save(self, commit: Callable[[Request], Awaitable[T]], request: Request) -> T:
+        for _ in range(_TRIES):
+            await self.store()
+            try:
+                return await commit(self.named_in(request))
+            except Conflict as conflict:
+                if conflict.is_at_users_key or conflict.key != show_key(files.OUT_OF_REACH):
+                    raise
+        raise Unavailable(files.OVERTAKEN_UPLOAD)
+
+    async def _store(self, round: int, key: bytes) -> None:
+        checkout, source = self._checkout, self._sources[key]
+        if key in self._begun and not isinstance(source, str | os.PathLike):
+            raise Unavailable(files.OVERTAKEN_UPLOAD)
+        self._begun.add(key)
+        stem, in_order = f"{round:015d}-{checkout.env.random.randbytes(8).hex()}", asyncio.Lock()
+
+        async def send_pieces() -> None:
+            while await send_piece():
+                pass
+
+        async def send_piece() -> bool:
+            async with self._room:
+                async with in_order:
+                    if not (piece := await cutter.next_piece(checkout)):
+                        return False
+                await checkout.client.create(*piece)
+            self._done_bytes += len(piece[1])
+            self._progress(self._done_bytes, self._total_bytes)
+            return True
+
+        with _opened(source) as stream:
+            cutter = _Cutter(stream, stem, checkout.env.tuning.file_piece_bytes, _name_of(source))
+            await run_all(send_pieces() for _ in range(_PIECES_AT_ONCE))
+        self._stored[key] = cutter.file()
+
+
+class _Cutter:
+    """An empty file has one piece too, so that none is read from no object."""
+
+    def __init__(self, stream: IO[bytes], stem: str, piece_bytes: int, name: str) -> None:
+        self._stream, self._stem, self._piece_bytes, self._name = stream, stem, piece_bytes, name
+        self._hash, self._size, self._count = hashlib.sha256(), 0, 0
+        self._has_ended = False
+
+    async def next_piece(self, checkout: Checkout) -> tuple[str, bytes] | None:
+        """Its key and its object. No thread allocates that, since each would keep the memory for itself."""
+        buffer, key = mmap.mmap(-1, self._piece_bytes), files.piece_key(self._stem, self._count)
+        size = 0 if self._has_ended else await in_thread(checkout, partial(self._fill, buffer))
+        if self._count and not size:
+            return None
+        self._size, self._count = self._size + size, self._count + 1
+        return key, files.wrap_piece(key, memoryview(buffer)[:size])
+
+    def _fill(self, buffer: mmap.mmap, stop: threading.Event) -> int:
+        with _reading(self._name):
+            while (room := len(buffer) - buffer.tell()) and not self._has_ended:
+                buffer.write(chunk := read_until_stopped(self._stream, stop, min(room, _READ_BYTES)))
+                self._hash.update(chunk)
+                self._has_ended = not chunk
+        return buffer.tell()
+
+    def file(self) -> File:
+        return File(f"{self._stem}-{self._count}", self._size, self._hash.hexdigest())
+
+
+def _name_of(source: Source) -> str:
+    return repr(os.fspath(source)) if isinstance(source, str | os.PathLike) else "the stream"
+
+
+@contextmanager
+def _reading(name: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, ValueError) as error:
+        if isinstance(error, OSError):
+            raise_if_interruption(error)
+        reason = getattr(error, "strerror", None) or error
+        raise InvalidInput(f"Could not read {name} ({reason}), so nothing was written.") from error
+
+
+def _size_of(source: Source) -> int:
+    """0 if it is unknown. Raises for what is no file."""
+    if not isinstance(source, str | os.PathLike):
+        if not hasattr(source, "read") or isinstance(source, io.TextIOBase):
+            raise InvalidInput(f"A file must be a path or a binary stream, not {type(source).__name__}.")
+        return 0
+    with _reading(_name_of(source)):
+        status = os.stat(source)
+    if not stat.S_ISREG(status.st_mode):  # a pipe could not be read again, and might never open
+        raise InvalidInput(f"{_name_of(source)} is not an ordinary file, so nothing was written. Pack a folder first.")
+    return status.st_size
+
+
+@contextmanager
+def _opened(source: Source) -> Iterator[IO[bytes]]:
+    """Raises at the end if a path's file has changed meanwhile."""
+    if not isinstance(source, str | os.PathLike):
+        yield source
+        return
+    with ExitStack() as stack:
+        with _reading(_name_of(source)):
+            stream = stack.enter_context(open(source, "rb", buffering=0))
+        before = os.fstat(stream.fileno())
+        yield stream
+        after = os.fstat(stream.fileno())
+    if (before.st_size, before.st_mtime_ns) != (after.st_size, after.st_mtime_ns):
+        raise InvalidInput(f"{_name_of(source)} changed while it was read, so nothing was written.")

@@ -1,0 +1,67 @@
+"""A job's files are saved in the commit that ends it."""
+
+import asyncio
+
+import pytest
+from files.stage import SECRET, TUNING, erase, fetched, on_disk
+from upkeep_helpers import fill, standing_still
+
+from bucketlog import JobDefinition
+from bucketlog.protocol.names import FILES
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def start_job(world, result):
+    async def build(job):
+        return result
+
+    await world.start("a")
+    await (runner := world.machine("runner").new_node()).join(on_demand=True)
+    db = await runner.run(runner.open())
+    await runner.run(db.jobs.submit("build", id="one"))
+    return runner, runner.spawn(db.work({"build": JobDefinition(function=build)}, ttl=6, until_idle=True))
+
+
+@pytest.mark.parametrize("trouble", ["outage", "slow upload", "erasure", "rewind"])
+@virtual
+async def test_a_job_runs_once_whatever_its_upload_meets(trouble):
+    with World(tuning=TUNING) as world:
+        hold = world.bucket.inject("hold", "PUT", FILES, count=1)
+        runner, working = await start_job(world, {"files": {"f": on_disk(world, SECRET * 10)}, "put": {"k": 1}})
+        db = (await world.start("b", follow=False)).db
+        await hold.reached()
+        if trouble == "outage":
+            outage = world.bucket.inject("outage")
+            await asyncio.sleep(100)
+            world.bucket.heal(outage)
+        elif trouble == "slow upload":
+            world.bucket.inject("latency", "PUT", FILES, seconds=4)
+        else:
+            with standing_still(runner):
+                await fill(db, 2)
+                await (erase(db) if trouble == "erasure" else db.rewind(db.position.commit - 1))
+        hold.release()
+        await working
+        await db.sync()
+        assert [attempt.outcome for attempt in (await db.jobs.show("one")).attempts] == ["done"]
+        assert await fetched(db, "f") == SECRET * 10
+        assert (await db.get("f")).version == (await db.get("k")).version
+
+
+@pytest.mark.parametrize("files", [{"f": "absent"}, {"f": 3}, ["f"], {"k": __file__}])
+@virtual
+async def test_a_result_with_a_bad_file_saves_nothing(files):
+    with World(tuning=TUNING) as world:
+        runner, working = await start_job(world, {"files": files, "put": {"k": 1}})
+        await working
+        assert "Its result was not saved" in (await runner.db.jobs.show("one")).attempts[0].error
+        assert not await runner.db.get("k")
+
+
+@virtual
+async def test_a_job_that_says_why_it_failed_keeps_its_files():
+    with World(tuning=TUNING) as world:
+        runner, working = await start_job(world, {"fail": "3 tests failed", "files": {"f": on_disk(world, SECRET)}})
+        await working
+        assert ((await runner.db.jobs.show("one")).state, await fetched(runner.db, "f")) == ("failed", SECRET)
