@@ -6,9 +6,8 @@ from functools import partial
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Unavailable
-from bucketlog.local.fold import with_tail_as_run
 from bucketlog.protocol import files, names
-from bucketlog.protocol.records import show_key
+from bucketlog.protocol.records import SYSTEM, show_key
 from bucketlog.resets.succession import Place
 from bucketlog.resets.survey import RecoverySurvey
 from bucketlog.tasks import run_each
@@ -72,12 +71,11 @@ class RecoveredFiles:
 
     def _find_needed(self) -> dict[str, bytes]:
         """The tables' own lists would also give files that later changes have replaced."""
-        view = (local := self._checkout.local).view()
-        tables = with_tail_as_run(local.scratch(), view)
-        if not (refs := [table.ref for table in (*tables.parts, *tables.runs) if table.ref.files]):
-            return {}
-        needed: dict[str, bytes] = {}
-        for batch in view.stream(min(ref.first for ref in refs), max(ref.last for ref in refs) + b"\0"):
+        view, needed = self._checkout.local.view(), dict[str, bytes]()
+        spans = [(it.ref.first, it.ref.last) for it in (*view.tables.parts, *view.tables.runs) if it.ref.files]
+        tail = (batch for layer in view.layers for batch in layer.stream(b"", SYSTEM))
+        spans += [(batch.keys[0], batch.keys[-1]) for batch in tail if files.files_in(batch.values)]
+        for batch in view.stream(min(spans)[0], max(last for _, last in spans) + b"\0") if spans else ():
             for key, file in zip(batch.keys, map(files.file_in, batch.values), strict=True):
                 if file:
                     needed |= dict.fromkeys(files.piece_keys(file.id), key)
