@@ -78,17 +78,19 @@ async def test_a_file_that_only_a_round_names_is_live(later_commits):
 async def test_a_file_that_only_an_import_carries_is_live():
     with at_amazon(tuning=TUNING) as world:
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-        hold = world.bucket.inject("hold", "PUT", LINEAGES, client="a", count=1)
+        hold = world.bucket.inject("hold", "PUT", client="a", when=lambda key: "/snapshots/" in key, count=1)
         importing = a.spawn(bulk_import(a.db, {"imported": 1}))
         await hold.reached()
         await b.run(put(b.db, "f", SECRET))
         hold.release()
         imported = await importing
         await asyncio.sleep(20)
-        await b.db.put("later", 1)
+        await b.db.sync()
+        await b.db.delete("f")
         await b.db.gc(keep_history=5)
         assert head_of(world).index.snapshots[0].commit == imported
-        assert await fetched(b.db, "f") == SECRET
+        assert head_of(world).index.file_floor > 0
+        assert await fetched(b.db, "f", at=imported) == SECRET
 
 
 @pytest.mark.parametrize("overtaken_by", ["nothing", "history"])
@@ -97,16 +99,19 @@ async def test_a_file_that_only_an_import_carries_is_live():
 async def test_a_file_is_put_back_only_while_the_history_holds_it(errand, overtaken_by):
     with at_amazon(tuning=TUNING) as world:
         a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-        stored, deletion = await put(a.db, "f", SECRET), (await a.db.delete("f")).commit
+        stored, mistake = await put(a.db, "f", SECRET), (await a.db.put("f", 1)).commit
+        await b.db.snapshot(full=True)
+        await asyncio.sleep(20)
+        await a.db.put("later", 1)
         await asyncio.sleep(1)
         hold = world.bucket.inject("hold", "PUT", LINEAGES if errand == "rewind" else "head", client="a", count=1)
         undoing = a.spawn(
-            a.db.rewind(stored) if errand == "rewind" else a.db.revert(deletion, by_field="field" in errand)
+            a.db.rewind(stored) if errand == "rewind" else a.db.revert(mistake, by_field="field" in errand)
         )
         await hold.reached()
         if overtaken_by == "history":
             with standing_still(a):
-                await b.run(drop_history_up_to_now(b.db))
+                await b.run(b.db.gc(keep_history=5))
             assert not holds_secret(world.bucket)
         hold.release()
         if overtaken_by == "history":
@@ -115,7 +120,7 @@ async def test_a_file_is_put_back_only_while_the_history_holds_it(errand, overta
         else:
             await undoing
         await erase(b.db)
-        assert await fetched(b.db, "f") == (SECRET if overtaken_by == "nothing" else None)
+        assert (await fetched(b.db, "f") == SECRET) if overtaken_by == "nothing" else (await b.db.get("f")).value == 1
 
 
 @virtual
