@@ -233,3 +233,22 @@ async def test_a_listing_of_the_log_stops_at_the_files():
         await db.delete("f")
         await erase(db)
         assert not world.bucket.keys(FILES)
+
+
+@pytest.mark.parametrize("is_in_a_base", [False, True])
+@virtual
+async def test_upkeep_deletes_an_ended_file_however_short_the_log(is_in_a_base):
+    with at_amazon(tuning=TUNING) as world:
+        db = (await world.start("a", follow=False)).db
+        await put(db, "f", SECRET)
+        if is_in_a_base:
+            await erase(db)
+        await db.delete("f")
+        for day in range(1, 19):
+            world.bucket.clock_error_s = world.machine("a").clock.wall_error_s = day * 86400
+            db = (await world.start("a", follow=False)).db
+            await db.put("day", day)
+            await db.keep_up()
+            await db.close()
+            assert day > 14 or holds_secret(world.bucket)
+        assert not holds_secret(world.bucket)

@@ -67,6 +67,13 @@ def _overdue_bytes(snapshot: SnapshotRef, tuning: Tuning) -> float:
     return max(tuning.snapshot_least_bytes * OVERDUE, snapshot.size / OVERDUE)
 
 
+def _has_files(head: Head) -> bool:
+    """In the newest base, or since."""
+    base = head.index.base
+    sealed = (ref.oldest_file is not None for ref in head.index.segments if ref.last_round > base.position.round)
+    return base.has_files or any(sealed) or any(frame.file_ids() for frame in head.unsealed())
+
+
 def is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> bool:
     """Where layers serve, only so that the history can move on, or because they have grown large."""
     index, base, newest = head.index, head.index.base, head.index.snapshots[-1]
@@ -75,6 +82,8 @@ def is_base_due(head: Head, now: float, tuning: Tuning, only_overdue: bool) -> b
     age_s, factor = abs(now - base.time), OVERDUE if only_overdue else 1
     if not newest.is_base and age_s >= max(index.history_s, DEFAULT_HISTORY_S) * factor:
         return True  # or a quiet store would keep what its layers have deleted for ever
+    if is_base_old(head, now, max(index.history_s, DEFAULT_HISTORY_S) * factor, tuning) and _has_files(head):
+        return True  # however short the log, it may have ended gigabytes of them
     is_spaced = is_base_old(head, now, index.history_s * factor, tuning)
     covering_bytes = newest.layer_bytes + head.replay_bytes()  # an import's layer is in no round of the log
     is_outgrown = covering_bytes >= base.size * tuning.layers_share

@@ -53,6 +53,7 @@ class SnapshotRef(Struct, frozen=True, array_like=True):
     checksum: bytes = b""  # of the manifest; older formats have none
     root: bytes = b""  # points to the manifest's root, if it is in pieces
     is_provisional: bool = False  # a layered one that was made during other upkeep, so a slow base may yet replace it
+    has_files: bool = False  # only says when a base is due
 
     @property
     def commit(self) -> int:

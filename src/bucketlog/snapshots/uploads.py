@@ -30,6 +30,7 @@ class Uploaded(Struct, frozen=True):
     def edit(self, position: Position, index: Index, time: float, reset_commit: int = 0) -> AddSnapshot:
         snapshot = SnapshotRef(self.key, position, self.manifest.size, reset_commit, index.attached_bytes, time)
         snapshot = replace(snapshot, layer_bytes=self.manifest.layer_bytes, checksum=self.checksum, root=self.root)
+        snapshot = replace(snapshot, has_files=any(ref.files for ref in self.manifest.tables))
         return AddSnapshot(snapshot, self.oldest_upload, self.borrows_from)
 
     def is_safe_from_collection(self, index: Index) -> bool:
