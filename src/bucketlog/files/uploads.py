@@ -87,7 +87,7 @@ class Uploads:
         if key in self._begun and not isinstance(source, str | os.PathLike):
             raise Unavailable(files.OVERTAKEN_UPLOAD)
         self._begun.add(key)
-        stem, in_order = f"{round:015d}-{checkout.env.random.randbytes(8).hex()}", asyncio.Lock()
+        stem = f"{round:015d}-{checkout.env.random.randbytes(8).hex()}"
 
         async def send_pieces() -> None:
             while await send_piece():
@@ -95,9 +95,8 @@ class Uploads:
 
         async def send_piece() -> bool:
             async with self._room:
-                async with in_order:
-                    if not (piece := await cutter.next_piece(checkout)):
-                        return False
+                if not (piece := await cutter.next_piece(checkout)):
+                    return False
                 await checkout.client.create(*piece)
             self._done_bytes += len(piece[1])
             self._progress(self._done_bytes, self._total_bytes)
@@ -113,24 +112,30 @@ class _Cutter:
     """An empty file has one piece too, so that none is read from no object."""
 
     def __init__(self, stream: IO[bytes], stem: str, piece_bytes: int, name: str) -> None:
-        self._stream, self._stem, self._piece_bytes, self._name = stream, stem, piece_bytes, name
+        self._stream, self._stem, self._name = stream, stem, name
+        self._buffer = mmap.mmap(-1, piece_bytes)  # of which a small file touches little
+        self._cutting, self._hashing = asyncio.Lock(), asyncio.Lock()  # pieces pass both in order
         self._hash, self._size, self._count = hashlib.sha256(), 0, 0
         self._has_ended = False
 
     async def next_piece(self, checkout: Checkout) -> tuple[str, bytes] | None:
         """Its key and its object. No thread allocates that, since each would keep the memory for itself."""
-        buffer, key = mmap.mmap(-1, self._piece_bytes), files.piece_key(self._stem, self._count)
-        size = 0 if self._has_ended else await in_thread(checkout, partial(self._fill, buffer))
-        if self._count and not size:
-            return None
-        self._size, self._count = self._size + size, self._count + 1
-        return key, files.wrap_piece(key, memoryview(buffer)[:size])
+        async with self._cutting:
+            size = 0 if self._has_ended else await in_thread(checkout, self._fill)
+            if self._count and not size:
+                return None
+            key = files.piece_key(self._stem, self._count)
+            stored = files.wrap_piece(key, memoryview(self._buffer)[:size])
+            self._size, self._count = self._size + size, self._count + 1
+        async with self._hashing:
+            await checkout.env.offload(partial(self._hash.update, memoryview(stored)[:size]))
+        return key, stored
 
-    def _fill(self, buffer: mmap.mmap, stop: threading.Event) -> int:
+    def _fill(self, stop: threading.Event) -> int:
+        (buffer := self._buffer).seek(0)
         with _reading(self._name):
             while (room := len(buffer) - buffer.tell()) and not self._has_ended:
                 buffer.write(chunk := read_until_stopped(self._stream, stop, min(room, _READ_BYTES)))
-                self._hash.update(chunk)
                 self._has_ended = not chunk
         return buffer.tell()
 
