@@ -6,21 +6,24 @@ import pytest
 from files.stage import SECRET, TUNING, erase, fetched, on_disk
 from upkeep_helpers import fill, standing_still
 
-from bucketlog import JobDefinition
+from bucketlog import Frozen, JobDefinition
 from bucketlog.protocol.names import FILES
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
-async def start_job(world, result):
+async def start_job(world, result, **terms):
     async def build(job):
         return result
 
     await world.start("a")
     await (runner := world.machine("runner").new_node()).join(on_demand=True)
     db = await runner.run(runner.open())
+    definitions = {"build": JobDefinition(function=build, **terms)}
+    if terms:
+        await runner.run(db.apply(definitions))
     await runner.run(db.jobs.submit("build", id="one"))
-    return runner, runner.spawn(db.work({"build": JobDefinition(function=build)}, ttl=6, until_idle=True))
+    return runner, runner.spawn(db.work(definitions, ttl=6, until_idle=True))
 
 
 @pytest.mark.parametrize("trouble", ["outage", "slow upload", "erasure", "rewind"])
@@ -65,3 +68,29 @@ async def test_a_job_that_says_why_it_failed_keeps_its_files():
         runner, working = await start_job(world, {"fail": "3 tests failed", "files": {"f": on_disk(world, SECRET)}})
         await working
         assert ((await runner.db.jobs.show("one")).state, await fetched(runner.db, "f")) == ("failed", SECRET)
+
+
+@virtual
+async def test_a_freeze_refuses_a_file_and_holds_back_a_result():
+    with World(tuning=TUNING) as world:
+        db, path = (await world.start("b", follow=False)).db, on_disk(world, SECRET)
+        await db.freeze("artifacts/")
+        with pytest.raises(Frozen):
+            await db.put_file("artifacts/f", path)
+        stored = len(world.bucket.keys(FILES))
+        _, working = await start_job(world, {"files": {"artifacts/f": path}})
+        await asyncio.sleep(60)
+        assert await fetched(db, "artifacts/f") is None
+        await db.unfreeze("artifacts/")
+        await working
+        assert await fetched(db, "artifacts/f") == SECRET
+        assert len(world.bucket.keys(FILES)) == 2 * stored
+
+
+@pytest.mark.parametrize("key", ["artifacts/f", "f"])
+@virtual
+async def test_a_job_saves_files_only_where_it_may_write(key):
+    with World(tuning=TUNING) as world:
+        runner, working = await start_job(world, {"files": {key: on_disk(world, SECRET)}}, writes=["artifacts/"])
+        await working
+        assert await fetched(runner.db, key) == (None if key == "f" else SECRET)
