@@ -1,7 +1,7 @@
 """`bench large-fleet` in virtual time, where requests and waits do not depend on the host. It has no batches.
 
 python -m bucketlog_lab.virtual_fleet [SHARE [SEED]]
-python -m bucketlog_lab.virtual_fleet SHARE SEED teams|channel    # laptops keep their teams' prefixes, behind links
+python -m bucketlog_lab.virtual_fleet SHARE SEED teams|channel [mirror] [x10]    # laptops keep their teams' prefixes
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from bucketlog_lab.bench.large_fleet import absent, practice, teams
 from bucketlog_lab.bench.large_fleet.plan import FULL_SIZE, STARTING_TOGETHER
 from bucketlog_lab.bench.layout import CHECKOUTS_A_MACHINE, CLOUD, LINKS, THROWAWAY
 from bucketlog_lab.simulation import VirtualBucket, run, true_time
-from bucketlog_lab.simulation.bucket import Downlink, Request
+from bucketlog_lab.simulation.bucket import EXPRESS_URL, Downlink, Request
 from bucketlog_lab.simulation.world import Node, World
 
 READS_PER_S: Final = 5500
@@ -39,6 +39,7 @@ _COMMITS_PER_S: Final = 65  # with those of jobs
 _VALUE_BYTES: Final = 50  # so that the log grows by about 17 kB a second
 _PEAK_FACTOR, _PEAK_S = 15, 2
 _NARROWING_S: Final = 30.0
+_HEADER_BYTES, _LINK_STEP_S = 500, 0.05
 _STAND_INS: Final = 4
 _SEEDED_RECORDS: Final = 100_000
 _SETTLING_S: Final = 8.0  # a real fleet does not start all at once
@@ -65,7 +66,7 @@ class _Bucket(VirtualBucket):
         self._listed_at: dict[str, float] = {}
 
     def admits(self, request: Request, cost: int) -> bool:
-        if request.method not in ("GET", "LIST") or not self.is_weighing:
+        if request.method not in ("GET", "LIST") or not self.is_weighing or self.is_directory:
             return super().admits(request, cost)
         now, site = true_time(), request.client.partition("-")[0]
         kind = found[0] if (found := _KINDS.search(request.key)) else "other"
@@ -81,15 +82,24 @@ class _Bucket(VirtualBucket):
 
 
 class _Metered(Downlink):
-    """One machine's use of its site's link."""
+    """One machine's use of its site's link, which replies share equally, as under TCP."""
 
-    def __init__(self, shared: Downlink) -> None:
-        super().__init__(shared.bytes_per_s)
-        self._shared = shared
+    def __init__(self, bytes_per_s: float, under_way: list[Downlink]) -> None:
+        super().__init__(bytes_per_s)
+        self._under_way = under_way
 
     async def carry(self, size: int, traffic: Traffic) -> None:
-        self.carried_bytes += size
-        await self._shared.carry(size, traffic)
+        left = size + _HEADER_BYTES
+        self._under_way.append(self)
+        try:
+            while left:
+                bytes_per_s = self.bytes_per_s / len(self._under_way)
+                step = min(left, math.ceil(_LINK_STEP_S * bytes_per_s))
+                await asyncio.sleep(step / bytes_per_s)
+                left, self.carried_bytes = left - step, self.carried_bytes + step
+                traffic.moved_bytes += step
+        finally:
+            self._under_way.remove(self)
 
 
 class Spell(NamedTuple):
@@ -106,7 +116,6 @@ class VirtualFleet:
     def __init__(self, share: float, seed: int = 0, *, has_teams: bool = False, has_channel: bool = False) -> None:
         self._has_teams, self._has_channel = has_teams, has_channel
         self._teams: dict[Node, list[int]] = {}
-        self.readers: list[Node] = []  # every other laptop of a fleet with teams, which reads only what it keeps
         self.commits_per_s: float = _COMMITS_PER_S
         self.bucket = _Bucket(seed, share)
         self.world = World(seed, bucket=self.bucket)
@@ -115,7 +124,7 @@ class VirtualFleet:
         self._share, self._random = share, Random(seed)
         self._line = mock.patch.object(election, "_FEW_IN_LINE", election._FEW_IN_LINE * share)
         self._writers: dict[bool, list[Node]] = {True: [], False: []}  # by whether they are of the sample
-        self._links: dict[str, Downlink] = {}
+        self._links: dict[str, list[Downlink]] = {}
         self._shown: dict[Node, list[tuple[int, float]]] = {}
         self._saved: list[tuple[float, int]] = []  # when each commit was called, and its number
 
@@ -151,6 +160,9 @@ class VirtualFleet:
         await asyncio.sleep(_SETTLING_S)
         self.bucket.is_weighing = True
 
+    async def add_mirror(self) -> None:
+        await (first := self._writers[False][0]).run(first.db.set_mirror(EXPRESS_URL))
+
     async def storm(self) -> None:
         await self._add(THROWAWAY, STARTING_TOGETHER)
 
@@ -170,10 +182,10 @@ class VirtualFleet:
         return Spell(per_s, refused_per_s / per_s.total(), {site: _p99(each) for site, each in waits_s.items()})
 
     def kind_of(self, node: Node) -> str:
-        return node.name.partition("-")[0] + " readers" * (node in self.readers)
+        return node.name.partition("-")[0]
 
     def downloads(self) -> dict[Node, int]:
-        """The bytes of bodies, by laptop."""
+        """By laptop, with headers."""
         return {node: self.bucket.downlinks[node.machine.name].carried_bytes for node in self._teams}
 
     async def _add(self, site: str, at_full_size: int) -> None:
@@ -188,9 +200,8 @@ class VirtualFleet:
             node = machine.new_node()
             if self._has_teams and site in LINKS:
                 self._teams[node] = teams.laptops_teams(self._random)
-                self.readers += [node] * (number % 2)
-                link = Downlink(LINKS[site].bytes_per_s * self._share)
-                self.bucket.downlinks[machine.name] = _Metered(self._links.setdefault(site, link))
+                under_way = self._links.setdefault(site, [])
+                self.bucket.downlinks[machine.name] = _Metered(LINKS[site].bytes_per_s * self._share, under_way)
             starts.append(node.spawn(self._start(node, site)))
         await asyncio.gather(*starts)
 
@@ -205,7 +216,7 @@ class VirtualFleet:
                 await db.get(f"seeded/{self._random.randrange(_SEEDED_RECORDS):06d}{suffix}")
             await self._commit(node)
             self.cold_starts_s.append(true_time() - began_at)
-        elif node not in self.readers:
+        else:
             self._writers[True].append(node)
             if node in self._teams:
                 node.spawn(self._keep_reading(node))
@@ -271,12 +282,15 @@ async def _report(share: float, seed: int) -> None:
         print(f"the slowest start took {max(fleet.cold_starts_s):.1f} s", flush=True)
 
 
-async def _report_laptops(share: float, seed: int, has_channel: bool) -> None:
-    with VirtualFleet(share, seed, has_teams=True, has_channel=has_channel) as fleet:
+async def _report_laptops(share: float, seed: int, options: Sequence[str]) -> None:
+    with VirtualFleet(share, seed, has_teams=True, has_channel="channel" in options) as fleet:
         await fleet.start()
+        if "mirror" in options:
+            await fleet.add_mirror()
         await asyncio.sleep(_NARROWING_S)
         spells = []
-        for name, seconds, factor in ("calm", 90, 1), ("peak", _PEAK_S, _PEAK_FACTOR), ("after", 20, 1):
+        usual = ("calm", 60, 1), ("peak", _PEAK_S, _PEAK_FACTOR), ("after", 20, 1)
+        for name, seconds, factor in (("rising", 15, 10), ("ten times", 45, 10)) if "x10" in options else usual:
             began_at, before, fleet.commits_per_s = true_time(), fleet.downloads(), factor * _COMMITS_PER_S
             await asyncio.sleep(seconds)
             rates: dict[str, list[float]] = {}
@@ -293,4 +307,4 @@ async def _report_laptops(share: float, seed: int, has_channel: bool) -> None:
 
 if __name__ == "__main__":
     size = float(sys.argv[1]) if sys.argv[1:] else 0.02, int(sys.argv[2]) if sys.argv[2:] else 0
-    run(_report_laptops(*size, sys.argv[3] == "channel") if sys.argv[3:] else _report(*size))
+    run(_report_laptops(*size, sys.argv[3:]) if sys.argv[3:] else _report(*size))
