@@ -83,11 +83,11 @@ class Log:
     async def fetch_outside(self, miss: Outside) -> None:
         view = cast("ThinView", miss.view)
         if miss.key is None or not await self._recent_keys.look_up(view, miss.key):
-            await self.widen(view)
+            with self.poller.narrowing.staying_wide(lingers=miss.key is None):  # the next key may well be found
+                await self._widen(view)
 
-    async def widen(self, view: "ThinView") -> None:
+    async def _widen(self, view: "ThinView") -> None:
         """Give it the rest of the records at its position."""
-        self.poller.narrowing.widen()
         under, at = await self.fetcher.view_to_widen(view), view.position
         await self.sync()
         try:

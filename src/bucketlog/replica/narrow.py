@@ -217,7 +217,8 @@ class Narrowing:
         own = sum(rows[scope.id].bytes_per_s for scope in scopes)
         pace_s = header.mirror.pace_ms / 1000 if header.mirror else self._replica.known.pace_s(tuning)
         added = len(scopes) * POLL_BYTES / pace_s
-        if max(own, (own + added) / _MOST_SHARES) > tuning.narrow_share * log_bytes_per_s:
+        is_outrun = self._replica.requests.is_behind(self._replica.known)  # then any saving is worth the requests
+        if max(own * (not is_outrun), (own + added) / _MOST_SHARES) > tuning.narrow_share * log_bytes_per_s:
             return "its channel is too much of the log"
         self._follow([(scope, rows[scope.id].offset) for scope in scopes])
         return ""

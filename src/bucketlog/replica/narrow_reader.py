@@ -38,7 +38,7 @@ _RATE_S: Final = 6.0  # of the log, over which a section's rate is taken. A peak
 _ROUND_S: Final = 0.1  # by which a poll may find more than the time since the last
 _COMMIT_BYTES, _DEVIATIONS = 500, 1.4  # commits come at random, and the guess allows for so many more
 _SLACK_BYTES: Final = 100
-_AGAIN_FACTOR: Final = 1.3
+_AGAIN_FACTOR, _MOST_GROWTH = 1.3, 2.0
 
 
 class Source(Protocol):
@@ -65,7 +65,8 @@ class _Cursor(Struct):
     sent_at: float = 0.0  # of the request that last confirmed that
     totals: list[tuple[float, int]] = []  # the log's time and `channel_bytes` at its last polls
     was_short: bool = False  # its last poll was, so the rate may have risen
-    least_bytes: int = 0  # that the next request is known to need
+    least_bytes: int = 0  # that the next request is known to need,
+    least_at: float = 0.0  # by one that was sent then
 
     def note(self, header: SectionHeader, etag: str, sent_at: float) -> None:
         time = header.head.position.time
@@ -82,7 +83,8 @@ class _Cursor(Struct):
             seconds = min(_RATE_S, max(0.0, now - self.sent_at - (held.time - time))) + _ROUND_S
             usual = seconds * max((total - before) / max(_ROUND_S, time - at) for at, before in starts)
         usual += SECTION_HEADER_ROOM + _DEVIATIONS * math.sqrt(usual * _COMMIT_BYTES)
-        return int(max(usual, _AGAIN_FACTOR * self.least_bytes)) + _SLACK_BYTES
+        growth = (now - self.sent_at) / max(_ROUND_S, self.least_at - self.sent_at)  # since, if the rate has held
+        return int(max(usual, _AGAIN_FACTOR * min(max(1.0, growth), _MOST_GROWTH) * self.least_bytes)) + _SLACK_BYTES
 
 
 async def fetch_directory(requests: Source, scope_count: int) -> dict[bytes, Row] | Unknown:
@@ -162,9 +164,9 @@ class SectionReader:
                     cursor.note(reading.header, etag, sent.at)
                     return reading, sent
                 case Short():
-                    cursor.least_bytes = reading.length
+                    cursor.least_bytes, cursor.least_at = reading.length, sent.at
                 case Moved():
-                    cursor.offset, cursor.least_bytes = reading
+                    (cursor.offset, cursor.least_bytes), cursor.least_at = reading, sent.at
                 case Lacking.SECTION if not has_looked_up:
                     if isinstance(rows := await fetch_directory(source, self._scope_count), Unknown):
                         return rows

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _DOZE_S: Final = 4.0, 5.0
 _LEAST_DOZERS, _MOST_DOZERS = 8, 20  # checkouts on a machine. Among so many, one is always about to look
+_YIELD_FACTOR, _LONGEST_YIELD_S = 5, 1.0
 _SPIKE_S: Final = 0.3
 _REPEATING_S: Final = 2.0  # for so long, a lone process that hears nothing new polls without planning
 _READING_S: Final = 3.0  # after its last read, a process that is not watched leaves the news until its next
@@ -358,6 +359,9 @@ class Poller:
         facts.is_busy = True  # so that polls take turns, and only one fills a gap
         facts.stamp, facts.idle_gap_s = stamp, self.narrowing.longest_gap_s
         facts.distance_s, facts.latency_s = client.distance_s, client.latency_s
+        if self._serving:  # on a full link, its quick polls' spare bytes would starve the largest teams
+            queued_s = min(self._took_s) - client.distance_s
+            facts.advance_gap_s = min(_LONGEST_YIELD_S, _YIELD_FACTOR * queued_s)
         return facts
 
     def serving_mirror(self) -> "Mirror | None":

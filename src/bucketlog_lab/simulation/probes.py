@@ -54,7 +54,7 @@ _CALLS = {
     "narrow: frame sought in a segment": (RecentKeys, "_sealed"),
     "narrow: write posted": (Machine, "step_narrowly"),
     "narrow: taken from the mirror": (SectionFollower, "take_mirrored"),
-    "narrow: view widened": (Log, "widen"),
+    "narrow: view widened": (Log, "_widen"),
     "narrow: moved to a snapshot": (on_demand_stage, "run_of_users_kept"),
     "narrow: watched": (LocalCopy, "thin_after"),
     "on demand: fetched": (RangeReader, "fetch_missed"),
