@@ -66,12 +66,14 @@ class _Bucket(VirtualBucket):
         self._listed_at: dict[str, float] = {}
 
     def admits(self, request: Request, cost: int) -> bool:
-        if request.method not in ("GET", "LIST") or not self.is_weighing or self.is_directory:
+        if request.method not in ("GET", "LIST") or not self.is_weighing:
             return super().admits(request, cost)
         now, site = true_time(), request.client.partition("-")[0]
         kind = found[0] if (found := _KINDS.search(request.key)) else "other"
         if request.method == "LIST" and kind in ("inbox", "leases"):
             self._listed_at[request.client] = now
+        if self.is_directory:
+            return True
         is_serving = now < self._listed_at.get(request.client, -math.inf) + _SERVING_S
         weight = 1.0 if is_serving else 0.0 if site == "rest" else 1 / self._share
         if is_admitted := self._full_until <= now + 1:
