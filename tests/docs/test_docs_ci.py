@@ -15,9 +15,9 @@ import bucketlog
 
 # The reader's own scripts. Every shard of "old" hangs, and so does the first sound try at shard 1. Shard 2 fails.
 SCRIPTS = {
-    "build.sh": 'echo "$1" > dist.tgz; echo "$1" > "$SEEN/built"',
+    "build.sh": 'echo "$1" > dist.tgz',
     "test.sh": """
-        revision=$(cat "$SEEN/built")
+        revision=$(cat dist.tgz)
         if [ "$revision" = old ] || { [ "$1" = 1 ] && mkdir "$SEEN/once"; }; then
             touch "$SEEN/$revision hangs on $BUCKETLOG_AUTHOR"; exec sleep 600
         fi
