@@ -46,7 +46,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Settling once](settling-once.md) | How thousands of abandoned writes share one pass over the log | |
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A model that throttles](a-model-that-throttles.md) | How the scale model meets the read limit, the census and teams, and what 0.4.0 does in it | |
-| [A fleet at the read limit](a-fleet-at-the-read-limit.md) | Why trouble no longer adds reads, and how often fleets of each size poll | |
+| [A fleet at the read limit](a-fleet-at-the-read-limit.md) | Why trouble no longer adds reads, and how often fleets of each size poll | Its pause of 2.5 s is [now graded](storms.md). |
+| [Storms](storms.md) | Who insists and who gives way when thousands start, leave or wake, and how jobs pass killed runners | |
 | [One pace for a fleet](one-pace-for-a-fleet.md) | Why the combiner sets a large fleet's slowdown, and where its reads and its bill go | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
 | [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |

@@ -145,7 +145,6 @@ The tester `hazel`, a model, saw these in runners, hooks and the page.
 
 The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are from virtual time.
 
-- In a large fleet whose seated sweepers die with a holder, refused reads delay the takeover more than before. With half refused, it came a median of 25 s after the TTL, and once over 60 s, against 4 s and 6 s. With 30% it was 6 s against 3. There were twelve seeds, and three bystanders. By reading, the polls' own back-off makes `Reprieve` take its test of the bucket for an outage.
 - With a TTL of 10 s and half of all reads refused, one takeover in ten had not come 60 s after the TTL, though the sweepers lived. The old code's took 3 s at most.
 - `recover` needed `--discard` after 57 of 231 losses of `head` beside writers that stall, against 33 of 155 before writers asked ahead. That is buoy-07.
 - If `store.json` is damaged and the bucket has lost `head`, `recover` says to run `join`, and `join` says to run `recover`. `export --offline` refuses too.

@@ -22,7 +22,7 @@ In virtual time. The laptop keeps 27 MB under two prefixes, and about 5% of the 
 A night is far more log than that. The bytes then grow with the kept keys that changed, once for each layer that has them. The requests follow the number of layers and prefixes.
 
 **Three thousand together** (modelled from those figures) make 138,000 reads after a new base, and 84,000 without one. That is 25 s of the whole read limit, or 86 s of the 1,600 a second that polls leave.
-Nothing paces them, so if they wake within less than that, the bucket throttles them and everyone else. The far site's thousand fill its link for 36 s, in place of 15 minutes.
+If they wake within less than that, the bucket throttles them, and they [give way](storms.md#three-thousand-laptops-wake). The far site's thousand fill its link for 36 s, in place of 15 minutes.
 
 ## Passing a base
 

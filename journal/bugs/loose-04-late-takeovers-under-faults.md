@@ -10,7 +10,7 @@ remain.
 Cause: The closing commit or the revocation took 10 to 21 s to get through its retries. See [loosened
 tests](../loosened-tests.md).
 
-Tried: No fix.
+Tried: In a fleet of thousands, watchers [no longer pause](../storms.md#a-takeover-under-refusals) after a 503. A small fleet is unchanged.
 
 Left to try: Shorter pauses between those retries. That would make it rarer, but no bound holds for every run of random
 failures.
