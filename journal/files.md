@@ -52,3 +52,30 @@ Only the last was built.
 | Scan the records | 30 GB an hour |
 | Let any value name a file, and have the judge look for a witness | It reads every value in the combiner, and an import has no witness to give. |
 | **Lists in tables and notes, and two ways to begin naming a file** | Chosen |
+
+## What building it showed
+
+- **A quiet store never let a file go.** A base was due only after 2 MiB of log, which is about 10,000 files, and history moves only from base to base. With files, one is now due every 56 hours.
+- **A revert by field could mix two files,** taking the size from one and the hash from another. A write that changes `$file` now counts as a change of the whole record.
+- **A large commit's patches are applied by its writer,** and so passed the judge's check. The writer now leaves such a patch to the round.
+- Each of thirteen guards was removed in turn. At first three removals passed every test, since other checks refused those stories first. The tests now aim at them.
+
+## Measured
+
+`tools/time_files.py`: whole processes, alternating, against MinIO on the same machine, with its data in memory. The machine's 32 cores had a load of 45 to 90, so the times scatter.
+These are medians of three, with the range, and the highest peak of memory. No real S3 was timed.
+
+| Size | `file put` | boto3 | `file get` | boto3 |
+|---|---|---|---|---|
+| 100 kB | 0.19 s (0.18-0.27), 37 MB | 0.33 s (0.31-0.39), 51 MB | 0.16 s (0.15-0.17), 35 MB | 0.35 s (0.32-0.35), 52 MB |
+| 200 MB | 0.94 s (0.68-0.99), 136 MB | 0.75 s (0.67-0.85), 81 MB | 0.66 s (0.44-0.77), 109 MB | 0.67 s (0.65-0.67), 106 MB |
+| 5 GB | 12.2 s (8.3-12.7), 179 MB | 9.0 s (8.9-16.8), 83 MB | 7.4 s (7.4-12.0), 133 MB | 9.6 s (8.0-12.7), 126 MB |
+
+**Missed:** the aim was 1.2 times boto3, and the medians of a large `file put` are 1.25 and 1.36. It takes about 1.4 times the CPU, since each byte is hashed for the record, the signature and Content-MD5.
+
+| Change | Gain, for `file put` |
+|---|---|
+| No thread allocates a piece, since glibc keeps what each thread frees | From 185-264 MB at 500 MB, to 110-115 MB at 5 GB |
+| One buffer for each file, and a piece is hashed while the next is read | 5 GB took 1.5 to 1.6 times boto3's time in each pair of runs, and then 0.75 to 1.4. It costs 60 MB. |
+
+On the test store's link of 1 MB/s and 200 ms, 45 MB went up in 56 s and down in 46 s, under a lease of 6 s that was kept. That link shares itself fairly, and a real one may not.

@@ -44,7 +44,7 @@ class Stage:
     holders: dict[Any, "Client"] = field(default_factory=dict)  # by lease
     grants_held: Counter[str] = field(default_factory=Counter)  # by process, of locks and jobs
     keeps: dict[str, tuple[str, ...]] = field(default_factory=dict)  # of laptops, by member
-    file_writers: dict[str, "Client"] = field(default_factory=dict)  # by the write's id
+    file_writers: dict[str, tuple["Client", float]] = field(default_factory=dict)  # by id, with when it began
     pieces: dict[str, StoredObject] = field(default_factory=dict)  # of files: all that were ever stored
     retried_jobs: set[str] = field(default_factory=set)
     pipeline_jobs: list[str] = field(default_factory=list)

@@ -33,7 +33,7 @@ async def put_file(client: Client) -> None:
     others = {f"bulk/{number}": client.new_id() for number in range(client.rng.choice((0, 0, 25)))}
 
     def send(id: str) -> Any:
-        client.stage.file_writers[id] = client
+        client.stage.file_writers[id] = client, client.now()
         return client.node.db.commit(files={key: path}, put=others, message=id)
 
     await client.write(send)
@@ -69,7 +69,8 @@ def recording_files(stage: Stage) -> Iterator[None]:
     def recorded(uploads: Uploads, request: Request) -> Request:
         writes = (request := named_in(uploads, request)).writes
         put = {key.decode(): json.loads(value or b"") for key, value in zip(writes.keys, writes.values, strict=True)}
-        stage.file_writers[request.message].record(Sent, id=request.message, put=put)
+        client, began_at = stage.file_writers[request.message]
+        client.record(Sent, id=request.message, put=put, at=began_at)  # a rewind refuses the call from its start
         return request
 
     with mock.patch.object(Uploads, "named_in", recorded):
