@@ -94,7 +94,7 @@ class Writer:
         self._lookout = Lookout(client, log, lambda: self.machine.id)
         self._pending = PendingWrites(log, local, env, self._work, self._lookout.for_successor)
         self.machine = Machine(env.tuning, env.random, env.now())
-        self.rounds = Rounds(client, local, log, self._pending, self._work, sync_notes)
+        self.rounds = Rounds(client, local, log, self._pending, self._work, sync_notes, self._serve_as_named)
         self._children, self._listening = Children(), Children()
         self._answerer = Answerer(client, log, self._children)
         self._answer_fetcher = AnswerFetcher(client, local, log, self._pending, self.machine.lag, self._work)
@@ -422,6 +422,11 @@ class Writer:
                 self.rounds.builder.rest()
         self._listener.is_listed = is_listed(self._replica.known.header)
         self._listener.listen(inbox_mode, info)
+
+    def _serve_as_named(self, info: CombinerInfo) -> None:
+        """Writers post as its round says from now on, so it listens for them while it stores that round's spare."""
+        if info.combiner == self.machine.id:
+            self._listen(InboxMode.SERVE, info)
 
     def _note_post(self, post: Post) -> None:
         self.rounds.builder.read_ahead(post)

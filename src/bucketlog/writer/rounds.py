@@ -1,5 +1,6 @@
 """The PUT of `head`: makes one round of this process's writes and others' proposals."""
 
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Hint, Stored
+from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Error
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.holding import Miss
@@ -47,11 +49,12 @@ class Rounds:
         pending: PendingWrites,
         work: Flag,
         sync_notes: SyncNotes,
+        on_swapped: Callable[[CombinerInfo], None],
     ) -> None:
         self._client, self._env = client, client.env
         self._local = local
         self._log, self._replica = log, log.replica
-        self._pending, self._sync_notes = pending, sync_notes
+        self._pending, self._sync_notes, self._on_swapped = pending, sync_notes, on_swapped
         self.builder = RoundBuilder(client, local, log, work)
         self._large_round = -1  # the last that this process made for a large write
         self._work, self.syncs = work, Children()
@@ -133,7 +136,7 @@ class Rounds:
             return is_fresh and self._client.time() < expires and send_guard.may_send()
 
         anchor_first = any(proposal.anchor_first for proposal in agenda.proposals)
-        confirm: ConfirmSwap = partial(self._log.confirmer.confirm_swap, anchor_first=anchor_first)
+        confirm: ConfirmSwap = partial(self._confirm_swap, anchor_first=anchor_first)
         if mirror := self._log.mirror.current():
             confirm = mirror.copying_with(confirm)
         reply = await self._replica.swap(new_head, etag, attachments, may_send, confirm)
@@ -150,6 +153,10 @@ class Rounds:
         if reply.hint is Hint.THROTTLED or (reply.hint is Hint.RACED and has_no_winner):
             return SwapResult(RequestResult.CONTENDED)
         return SwapResult(RequestResult.LOST if reply.hint is Hint.RACED else RequestResult.FAILED)
+
+    async def _confirm_swap(self, head: Head, etag: str, sent: Moment, anchor_first: bool) -> None:
+        self._on_swapped(head.combining)
+        await self._log.confirmer.confirm_swap(head, etag, sent, anchor_first=anchor_first)
 
     def _already_synced(self, writes: list[Write]) -> list[Write]:
         """The rest wait for a later round, so that a slow disk holds up no other writer."""
