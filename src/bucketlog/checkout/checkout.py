@@ -70,7 +70,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _FROZEN_S = 2.0
-_STAMP_EVERY_S = 0.5
+_STAMP_EVERY_S, _CROWDED_STAMP_EVERY_S = 0.5, 4.0
 _QUICK_S = 0.5  # for a reply
 
 borrowing_writes: dict[object, Sequence[Fence]] = {}  # under way in any of this process's checkouts, with their fences
@@ -264,9 +264,15 @@ class Checkout:
     async def keep_stamping(self) -> None:
         """It waits first, so that a stamp holds up no read."""
         while True:
-            await asyncio.sleep(_STAMP_EVERY_S)
+            await asyncio.sleep(self._stamp_gap_s)
             if not self._stamp():
                 await self.changed.wait()
+
+    @property
+    def _stamp_gap_s(self) -> float:
+        """Each stamp wakes the process, and in a burst every process on a machine has one to make."""
+        is_burst = self._replica.known.combining.crowd >= self.env.tuning.burst_crowd
+        return _CROWDED_STAMP_EVERY_S if is_burst else _STAMP_EVERY_S
 
     def _stamp(self) -> bool:
         return not is_amazon(self.bucket.endpoint) and self.stamps.add()
@@ -589,7 +595,7 @@ class Checkout:
         self._local.owed.add(saved.round, next(chains, b""))
         if self._local.owed.is_unnoted and self._may_be_read_before(saved.round):
             raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
-        if (now := self.env.now()) >= self._write_stamped_at + _STAMP_EVERY_S:  # the process may end at once
+        if (now := self.env.now()) >= self._write_stamped_at + self._stamp_gap_s:  # the process may end at once
             self._write_stamped_at = now
             self._stamp()
         return saved
