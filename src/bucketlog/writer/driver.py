@@ -33,6 +33,7 @@ from bucketlog.writer.narrow_writes import suit_a_narrow_checkout
 from bucketlog.writer.order import CANCELLATION_TURNS
 from bucketlog.writer.outbox import Outbox
 from bucketlog.writer.pending import PendingWrites, SyncNotes, Write
+from bucketlog.writer.races import Races
 from bucketlog.writer.rounds import Rounds
 from bucketlog.writer.starvation import Starvation
 from bucketlog.writer.timing import (
@@ -99,6 +100,7 @@ class Writer:
         self._answerer = Answerer(client, log, self._children)
         self._answer_fetcher = AnswerFetcher(client, local, log, self._pending, self.machine.lag, self._work)
         self._turns = Turns(client, log.replica, self._children, self._work)
+        self._races = Races(env, log.replica)
         self._upload_delay = UploadDelay(client, self._children)
         self._driving: asyncio.Task[None] | None = None
         self._listener: MirroredListener | None = None
@@ -527,6 +529,8 @@ class Writer:
         if not self.rounds.builder.sections.can_follow(head):
             with self._replica.wanting_sections():
                 return await self._read(whole=True)
+        if self.machine.state is State.RACING and self._races.leave_to_a_neighbour(head.position):
+            return self.machine.swap_ended(RequestResult.LOST, self._env.now())
         await self.rounds.prepare(head, swap.may_be_last, checks)
         if self._replica.known.round > head.position.round:  # a far writer that never lost would never post
             return self.machine.swap_ended(RequestResult.OUTDATED, self._env.now())
