@@ -10,7 +10,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.replica.log import Log
 from bucketlog.replica.shortcuts import Looks
-from bucketlog.writer.timing import FAR_S, KEEP_ALIVE_S, ROUND_S, SPARE_S, is_calm
+from bucketlog.writer.timing import FAR_S, KEEP_ALIVE_S, ROUND_S, SPARE_S, is_calm, round_gap_s
 
 _BUSY_CROWD: Final = 8  # so many have posted during the last two rounds that another will follow at once
 _CROWDS_LOOKS_S: Final = 0.1, 0.05  # the first after the poll that showed the round, and the gap
@@ -58,7 +58,8 @@ class Lookout:
         known, self._asked_after = self._replica.known, None
         info, slowdown = known.combining, self._schedule.slowdown
         is_alone_in_crowd = not (is_calm(info.crowd) or self._shares_checks)
-        is_scarce = is_alone_in_crowd or known.is_tight or slowdown > 1
+        is_quick = round_gap_s(info.crowd, self._replica.latest) < KEEP_ALIVE_S  # or its looks would cost more
+        is_scarce = (is_alone_in_crowd and is_quick) or known.is_tight or slowdown > 1
         if not (is_scarce and info.combiner and info.crowd >= _BUSY_CROWD) or info.deputy == self._writer_id():
             return None
         first_s, gap_s = _THRIFTY_LOOKS_S if known.is_tight else _CROWDS_LOOKS_S

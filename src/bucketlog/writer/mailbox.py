@@ -58,6 +58,7 @@ class OutgoingPost:
         name_key: bytes,
         wants_answer: bool,
         is_staying: bool,
+        round_gap_s: float,
         endpoints: tuple[str, ...],
     ) -> None:
         self._inbox, self._env = inbox, client.env
@@ -78,7 +79,8 @@ class OutgoingPost:
         post.expires += client.env.tuning.proposal_lifetime_s if posted else _TURN_LIFETIME_S + 4 * client.latency_s
         # Named for the round that the log may have reached on its arrival, so that listings need not look far back.
         upload_s = timing.WINDOW_S * (sum(write.size for write in posted) > timing.BULKY_BYTES)
-        ahead = int((min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) + upload_s) / timing.ROUND_S)
+        late_s = min(timing.LOOKBACK_S, now - known.confirmed_at + client.distance_s) + upload_s
+        ahead = int((late_s + (round_gap_s - timing.ROUND_S) / 2) / round_gap_s)
         # A post is left unread once the write in its name is decided, as one that was sent before may already be.
         named = next((entry for entry, write in zip(post.entries, posted, strict=False) if write.sends == 1), None)
         first_id, shards = (named or post.entries[0]).id, timing.shards_for(crowd)

@@ -4,9 +4,12 @@ They follow from the time of a round, a process's distance from the bucket, and 
 """
 
 import math
+from collections.abc import Sequence
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 from bucketlog.protocol import names
+from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, HeadHeader
 from bucketlog.protocol.polling import is_tight
 from bucketlog.tuning import Tuning
@@ -55,6 +58,12 @@ def is_calm(crowd: int) -> bool:
 def is_listed(header: HeadHeader | None) -> bool:
     """Whether a calm log's writers need not ring. A large fleet's combiner would list without a pause anyway."""
     return bool(header and is_tight(header.pace_ms) and not header.mirror and header.combining.crowd >= _LISTED_CROWD)
+
+
+def round_gap_s(crowd: int, latest: Sequence[Frame]) -> float:
+    """The least that is to be expected between rounds. A crowd's follow one another as fast as its combiner can go."""
+    gaps = [] if is_calm(crowd) else [later.time - earlier.time for earlier, later in pairwise(latest[-4:])]
+    return max(ROUND_S, min(gaps, default=0))
 
 
 def bell_gap_s(crowd: int, tuning: Tuning) -> float:
