@@ -179,6 +179,7 @@ class Post(Struct, array_like=True, gc=False):
     can_deputise: bool = False  # its writer is staying, and is about as near the bucket as the combiner
     endpoints: tuple[str, ...] = ()  # its writer's names for the server. The store must list one, if there are any
     knows: tuple[str, ...] = field(default_factory=lambda: tuple(features.KNOWN))  # its writer's features
+    lacks_cores: bool = False  # its writer's host
 
     def encode(self, at: Position, format: int = FORMAT_VERSION) -> bytes:
         return wrap(Kind.POST, at.store_id, at.lineage, pack(self), format)

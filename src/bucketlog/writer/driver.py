@@ -473,8 +473,8 @@ class Writer:
         name_key = header.combining.name_key if self._seals_names else b""
         terms = self.machine.id, round_s, name_key, ahead is not None, self.machine.is_staying(self._env.now())
         inbox, endpoints = self._inbox_for(writes, header.combining), self._replica.residence.endpoints
-        gap_s = round_gap_s(header.combining.crowd, self._replica.latest)
-        outgoing = OutgoingPost(self._client, inbox, self._pending, writes, known, header, *terms, gap_s, endpoints)
+        load = self._poller.advance_gap_s > 0, round_gap_s(header.combining.crowd, self._replica.latest)
+        outgoing = OutgoingPost(self._client, inbox, self._pending, writes, known, header, *terms, *load, endpoints)
         moved_at = self._client.moved_at
         await outgoing.send_guard.wait_for_notes(self._sync_notes)
         outbox = None if ahead else self._outbox_for(writes, header)

@@ -182,6 +182,7 @@ class Listener:
             room.volunteer(),
             room.blocked,
             round(100 * self._inbox.refused_share),
+            room.starved_share,
         )
 
     async def _beat(self) -> None:

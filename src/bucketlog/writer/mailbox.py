@@ -58,6 +58,7 @@ class OutgoingPost:
         name_key: bytes,
         wants_answer: bool,
         is_staying: bool,
+        lacks_cores: bool,
         round_gap_s: float,
         endpoints: tuple[str, ...],
     ) -> None:
@@ -66,6 +67,7 @@ class OutgoingPost:
         at, crowd, now = header.position, header.combining.crowd, client.env.now()
         posted = [write for write in writes if not write.is_large]
         post = Post(writer, 0.0, [pending.posted(write, at) for write in posted], wants_answer=wants_answer)
+        post.lacks_cores = lacks_cores
         is_near = not timing.is_clearly_nearer(header.combining.distance_ms / 1000, round(1000 * client.distance_s))
         post.can_deputise, post.endpoints = is_staying and is_near and not wants_answer, endpoints
         if large_write := next((write for write in writes if write.is_large), None):

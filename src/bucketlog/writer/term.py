@@ -13,6 +13,7 @@ _LONE_POSTS: Final = 8  # in a row from one writer, who is then better off swapp
 _COUNTING_S: Final = 1.0  # until then, it is too soon to have heard from everyone
 _STANDING_TRIPS: Final = 7  # from one of a writer's posts until its next is heard, on the slowest links
 _STARVED_S: Final = 0.5
+_MOSTLY_STARVED: Final = 0.5  # of the writers, and then a successor would probably be no quicker
 _DEPUTY_S: Final = 15.0
 _UNCOUNTED_STALL: Final = 0.3  # beyond it, writers who have not been heard from may still be there
 _FALLING_BACK_S: Final = 1.0  # a crowd whose posts fail at the mirror seems small for so long, and must not then ring
@@ -49,6 +50,7 @@ class Term:
         may_leave = leave_at < math.inf and not (heard.is_unread or replace(old, crowd=crowd).is_shared)
         is_needless = heard.lone_posts >= _LONE_POSTS and not (facts.writes or heard.turn)
         is_starved = not is_calm(old.crowd) and facts.starved_s > _STARVED_S * (8 if is_heir else 1)
+        is_starved &= heard.starved_share < _MOSTLY_STARVED
         is_unfit = is_starved or (heard.stall > 1 and not is_calm(old.crowd))
         if now >= retire_at or may_leave or is_needless or is_unfit:  # a crowd's first in line takes over
             info = CombinerInfo() if is_calm(crowd) else CombinerInfo(crowd=crowd, deputy=old.deputy)

@@ -64,6 +64,7 @@ class Heard(NamedTuple):
     volunteer: bytes = b""  # a writer that is waiting, and could be the deputy
     blocked: int = 0  # proposals that follow one which has not been found, so that only a listing can bring them on
     refused_percent: int = 0  # of its recent reads
+    starved_share: float = 0.0  # of recent posts, whose writers are short of cores
 
 
 class Facts(NamedTuple):

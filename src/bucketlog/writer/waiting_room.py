@@ -20,7 +20,7 @@ class WaitingRoom:
         self.last_writer = b""
         self.lone_posts = 0  # in a row from that writer, who could have swapped instead
         self._posts = 0
-        self.carried_share = 0.0  # of recent posts
+        self.carried_share = self.starved_share = 0.0  # of recent posts
         self._volunteered: Post | None = None
 
     def __len__(self) -> int:
@@ -33,6 +33,7 @@ class WaitingRoom:
     def admit(self, post: Post, now: float, is_carried: bool = False) -> None:
         self._posts += 1
         self.carried_share += (is_carried - self.carried_share) / min(self._posts, _AVERAGED_POSTS)
+        self.starved_share += (post.lacks_cores - self.starved_share) / min(self._posts, _AVERAGED_POSTS)
         for entry in post.entries:
             if isinstance(entry, Turn):
                 self._turns[post.writer] = entry, post.expires
