@@ -307,7 +307,7 @@ class Writer:
                     self._request(action)
                 case Look(max_age_s, is_of_head):
                     self._poller.want_fresh(max_age_s, is_of_head)
-                    self._lookout.note_look(is_overdue=all(write.sends > 1 for write in facts.writes))
+                    self._lookout.note_look()
                 case Read(whole):
                     may_swap = whole and facts.known.header  # a first read mostly finds a combiner to post to
                     with self._replica.wanting_sections() if may_swap else nullcontext():

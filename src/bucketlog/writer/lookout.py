@@ -40,11 +40,9 @@ class Lookout:
         is_worth_it = is_near_combiner and info.crowd < _BUSY_CROWD and not may_swap_twice(client.bucket)
         return is_worth_it and self._has_reads_to_spare
 
-    def note_look(self, is_overdue: bool = False) -> None:
-        """Writes that have had to be posted again may be part of a crowd that nobody has counted yet."""
+    def note_look(self) -> None:
         self._asked_after = None
-        is_worth_it = self._client.distance_s >= FAR_S or not (self._shares_checks or is_overdue)
-        if is_worth_it and self._has_reads_to_spare:
+        if (self._client.distance_s >= FAR_S or not self._shares_checks) and self._has_reads_to_spare:
             self._asked_after = self._replica.known.round
             self._log.confirmer.ask_ahead()
 

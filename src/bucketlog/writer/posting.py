@@ -34,7 +34,6 @@ class Posting:
         self.is_unfit = False  # it could not read the inbox lately, so it is last in line, behind far writers too
         self._paced_until = self._sent_at = self._checked_at = self._watched_at = -math.inf
         self._look_at = math.inf
-        self._asked_since = -math.inf  # its last post, or the first if that only repeated it
         self._wake_at = math.inf
         self._late_s = 0.0  # its recent wake-ups. On an overloaded host, more requests would only delay the combiner
         self._in_vain_s = 0.0  # how long after its last posts a poll still found no verdict
@@ -75,8 +74,6 @@ class Posting:
             write.sent_at, write.first_sent_at, write.sends = math.inf, min(write.first_sent_at, now), write.sends + 1
             write.left_in_round, write.may_be_at_mirror = None, info.hears_mirror
         self._sent_at, self._paced_until = now, max(now, self._paced_until) + gap_s
-        is_repeat = info.combiner and all(write.sends > 1 for write in due)
-        self._asked_since = max(write.first_sent_at for write in due) if is_repeat else now
         # One that is ahead of the pace would only post again too soon, so it may as well look once, and late.
         first_look_s = timing.first_look_s(info, facts.pacing)
         if not timing.is_calm(info.crowd):  # looks that come too soon would slow an overloaded fleet further
@@ -113,11 +110,13 @@ class Posting:
             self._watched_at = now
         if now >= self._look_at or self._checked_at < overdue_at <= now:
             haste = 1.0 if facts.advance_gap_s or facts.slowdown > 1 else timing.carriers_haste(self._carried)
-            max_age_s = timing.shared_look_s(crowd, facts.pacing) / haste if now >= self._look_at else now - overdue_at
+            least_gap_s = timing.uncounted_gap_s(facts.known.combining, now - self._sent_at)
+            shared_s = max(least_gap_s / 2, timing.shared_look_s(crowd, facts.pacing) / haste)
+            max_age_s = shared_s if now >= self._look_at else now - overdue_at
             is_late = timing.is_calm(crowd) and silent_s > _UNCOPIED_S and facts.distance_s < timing.FAR_S
             actions.append(Look(max_age_s, is_of_head=is_late))
             self._checked_at = self._checked_at if now >= self._look_at else now
-            gap_s = timing.look_gap_s(crowd, now - self._asked_since, facts.distance_s, facts.pacing)
+            gap_s = max(least_gap_s, timing.look_gap_s(crowd, now - self._sent_at, facts.distance_s, facts.pacing))
             gap_s *= max(1, facts.slowdown / 2.5) / haste
             gap_s += 0 if timing.is_calm(crowd) else _LOOKS_SHARE * facts.advance_gap_s / 2
             self._look_at = now + max(gap_s, _WAKES_A_LOOK * self._overload_s(facts)) * self._random.uniform(0.85, 1.15)

@@ -31,6 +31,8 @@ _LISTED_CROWD: Final = 8
 _SHARDED_CROWD: Final = 100
 _CARRYING_CROWD: Final = 320
 _BACKLOG: Final = 4000  # proposals, which take a combiner under a second
+_COUNTING_S: Final = 1.0  # that a new combiner may need for a burst's first posts
+_LONGEST_LOOK_GAP_S: Final = 0.4
 _LEAST_POSTED: Final = 3
 _CHALLENGERS_PER_S: Final = 200
 _MOST_GUESSED_MS: Final = 800  # of extra time from takeovers alone, since those deposed may have been dead, not slow
@@ -64,6 +66,11 @@ def round_gap_s(crowd: int, latest: Sequence[Frame]) -> float:
     """The least that is to be expected between rounds. A crowd's follow one another as fast as its combiner can go."""
     gaps = [] if is_calm(crowd) else [later.time - earlier.time for earlier, later in pairwise(latest[-4:])]
     return max(ROUND_S, min(gaps, default=0))
+
+
+def is_uncounted(info: CombinerInfo) -> bool:
+    """A new combiner has yet to read the inbox. The longer that takes, the likelier it is to find a crowd there."""
+    return bool(info.combiner) and not info.crowd
 
 
 def bell_gap_s(crowd: int, tuning: Tuning) -> float:
@@ -102,7 +109,12 @@ def first_look_s(info: CombinerInfo, pacing: Pacing = STORES_PACING) -> float:
 
 def look_gap_s(crowd: int, waited_s: float, distance_s: float, pacing: Pacing) -> float:
     """Between later looks. It grows, so that a long wait costs few requests."""
-    return max(min(0.4, max(ROUND_S / 2.5, waited_s / 5, distance_s / 3)), crowd / pacing.looks_per_s)
+    return max(min(_LONGEST_LOOK_GAP_S, max(ROUND_S / 2.5, waited_s / 5, distance_s / 3)), crowd / pacing.looks_per_s)
+
+
+def uncounted_gap_s(info: CombinerInfo, waited_s: float) -> float:
+    """The least between a whole machine's looks, once a combiner that has counted nobody is late with its verdict."""
+    return min(_LONGEST_LOOK_GAP_S, max(0.0, waited_s - first_look_s(info))) * is_uncounted(info)
 
 
 def carriers_haste(carried: int) -> float:
@@ -123,7 +135,7 @@ def turnaround_s(crowd: int) -> float:
 def resend_s(info: CombinerInfo, distance_s: float, latency_s: float) -> float:
     """This long after a post was stored, with no verdict, the combiner has probably missed it."""
     if is_calm(info.crowd):
-        rounds_s = 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + 2 * SPARE_S
+        rounds_s = 3.5 * ROUND_S + 3 * info.distance_ms / 1000 + 2 * SPARE_S + _COUNTING_S * is_uncounted(info)
         return rounds_s + max(distance_s / 2, latency_s - distance_s)
     return LOOKBACK_S + max(0.5, 8 * latency_s) + 2 * turnaround_s(info.crowd)
 
