@@ -9,6 +9,7 @@ from listening import start_listening
 from msgspec.structs import replace
 from upkeep_helpers import spares_in
 from writer.test_combining import front, s3_world, start_writers, the_combiner, total
+from writer.test_shared_posts import one_machines_crowd
 
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import Corrupt
@@ -52,6 +53,48 @@ async def test_a_large_crowd_is_announced_before_it_is_judged():
         at = next(at for at, header in enumerate(heads) if header.combining.crowd >= 100)
         assert heads[at].position.commit - heads[at - 1].position.commit <= 2
         assert front(world).position.commit == 180 + 300
+
+
+@virtual
+async def test_a_new_combiner_lists_the_inbox_while_it_stores_its_spare():
+    with s3_world() as world:
+
+        def hold_the_spare(key, body):
+            if key == names.HEAD and HeadBytes(body).header.combining.combiner and not world.bucket.faults:
+                world.bucket.inject("hold", "PUT", names.LINEAGES)
+
+        world.bucket.on_write = hold_the_spare
+        nodes, _ = await start_writers(world, 3, 10)
+        while not world.bucket.faults:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.25)
+        maker = next(sent.client for sent in world.bucket.requests if sent.fault == "hold")
+        assert world.bucket.count("LIST", names.INBOX, maker) and not any(node.db.is_combining for node in nodes)
+
+
+@virtual
+async def test_a_machines_writers_do_not_race_one_another():
+    with s3_world() as world:
+        nodes = await one_machines_crowd(world)
+        await asyncio.sleep(12)  # until each has counted its neighbours
+        heads, swaps = note_heads(world), world.bucket.count("PUT", names.HEAD)
+        await asyncio.gather(*(node.spawn(node.db.put(node.name, 1)) for node in nodes))
+        assert world.bucket.count("PUT", names.HEAD) - swaps <= len(heads) + 2
+
+
+@virtual
+async def test_a_neighbour_that_is_stopped_in_a_race_keeps_nobody_waiting():
+    with s3_world() as world:
+        stopped, other = await one_machines_crowd(world, 2)
+        await asyncio.sleep(12)
+        held = world.bucket.inject("hold", "PUT", names.HEAD, count=1)
+        stopped.spawn(stopped.db.put("a", 1))
+        while not any(sent.fault for sent in world.bucket.requests):
+            await asyncio.sleep(0.005)
+        stopped.pause()
+        await asyncio.wait_for(other.spawn(other.db.put("b", 1)), 0.5)
+        stopped.resume()
+        world.bucket.heal(held)
 
 
 @virtual
@@ -167,6 +210,21 @@ async def test_a_starved_combiner_gives_way(monkeypatch, seed):
         assert await the_combiner(nodes) is not combiner
         await asyncio.gather(*writing)
         assert await total(world) == 720
+
+
+@virtual
+async def test_a_starved_combiner_stays_if_its_writers_are_short_of_cores_too(monkeypatch):
+    monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
+    with s3_world(Tuning(burst_crowd=4)) as world:
+        nodes, writing = await start_writers(world, 12, 30)
+        for node in nodes:
+            checkout_of(node.db).env.core_wait_s = 0.002
+        await asyncio.sleep(2)
+        heads = note_heads(world)
+        await starve(await the_combiner(nodes), 2)
+        assert heads and all(header.combining.combiner for header in heads)
+        await asyncio.gather(*writing)
+        assert await total(world) == 360
 
 
 @virtual

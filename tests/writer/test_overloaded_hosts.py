@@ -2,6 +2,7 @@
 
 import math
 from random import Random
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from bucketlog.protocol.head import CombinerInfo, first_head
 from bucketlog.protocol.position import genesis
 from bucketlog.replica.state import Known
 from bucketlog.writer.posting import Posting
+from bucketlog.writer.timing import ROUND_S, round_gap_s
 from bucketlog.writer.vocabulary import Facts, Look, Send, WaitingWrite
 
 
@@ -51,6 +53,20 @@ def test_one_in_a_slow_crowd_puts_off_its_first_look_until_verdicts_are_quick_ag
     for began in range(20, 120, 10):
         wait_in_vain(posting, 200, began, 0.1)
     assert wait_in_vain(posting, 200, 200, 0.8)[1][0] < 1.01 * usual_s
+
+
+def test_one_whose_combiner_has_counted_nobody_looks_and_posts_less_but_claims_as_soon():
+    posts, looks, claims_at = wait_in_vain(Posting(Random(0), 60), 1, 0, 1.2)
+    new_posts, new_looks, new_claims_at = wait_in_vain(Posting(Random(0), 60), 0, 0, 1.2)
+    assert len(new_posts) == 1 < len(posts) and len(new_looks) < len(looks) / 2 and new_claims_at <= claims_at + 0.01
+
+
+def test_a_crowd_goes_by_the_pace_of_its_rounds_but_not_by_a_pause_before_them():
+    def gap_s(crowd, *times):
+        return round_gap_s(crowd, [SimpleNamespace(time=time) for time in times])
+
+    assert gap_s(1400, 0, 60, 60.5, 61.25) == 0.5
+    assert gap_s(1400, 0) == gap_s(1400, 0, 0.001) == gap_s(2, 0, 1, 2) == ROUND_S
 
 
 def test_a_carrier_looks_more_often_unless_its_host_or_the_bucket_is_overloaded():

@@ -6,7 +6,7 @@ import select
 from statistics import mean
 
 import pytest
-from writer.test_combining import front, s3_world, total
+from writer.test_combining import front, s3_world, the_combiner, total
 
 from bucketlog import Unavailable
 from bucketlog.errors import Corrupt, OutcomeUnknown
@@ -109,6 +109,7 @@ async def test_a_fenced_write_is_sent_only_by_its_own_process():
         objects = note_objects(world)
 
         async def write_fenced():
+            await the_combiner(others)  # or it might take the role, and post nothing
             async with holder.db.lease("work") as lease:
                 await write(lease, 15)
 
