@@ -56,7 +56,7 @@ async def test_a_large_crowd_is_announced_before_it_is_judged():
 
 
 @virtual
-async def test_a_new_combiner_lists_the_inbox_while_it_stores_its_spare():
+async def test_a_new_combiner_listens_while_it_stores_its_spare():
     with s3_world() as world:
 
         def hold_the_spare(key, body):
@@ -64,12 +64,13 @@ async def test_a_new_combiner_lists_the_inbox_while_it_stores_its_spare():
                 world.bucket.inject("hold", "PUT", names.LINEAGES)
 
         world.bucket.on_write = hold_the_spare
-        nodes, _ = await start_writers(world, 3, 10)
+        await start_writers(world, 3, 10)
         while not world.bucket.faults:
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.25)
-        maker = next(sent.client for sent in world.bucket.requests if sent.fault == "hold")
-        assert world.bucket.count("LIST", names.INBOX, maker) and not any(node.db.is_combining for node in nodes)
+        held = next(sent for sent in world.bucket.requests if sent.fault == "hold")
+        since = [sent for sent in world.bucket.requests if sent.client == held.client and sent.time >= held.time]
+        assert sum(sent.key == names.BELL for sent in since) > 3
 
 
 @virtual
@@ -212,10 +213,13 @@ async def test_a_starved_combiner_gives_way(monkeypatch, seed):
         assert await total(world) == 720
 
 
+@pytest.mark.parametrize("seed", range(2))
 @virtual
-async def test_a_starved_combiner_stays_if_its_writers_are_short_of_cores_too(monkeypatch):
+async def test_a_starved_combiner_stays_if_its_writers_are_short_of_cores_too(monkeypatch, seed):
     monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
-    with s3_world(Tuning(burst_crowd=4)) as world:
+    with s3_world(Tuning(burst_crowd=4), seed) as world:
+        for number in range(12):
+            world.machine(f"m{number}").with_cache()
         nodes, writing = await start_writers(world, 12, 30)
         for node in nodes:
             checkout_of(node.db).env.core_wait_s = 0.002

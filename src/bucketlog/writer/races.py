@@ -20,14 +20,15 @@ class _Race(NamedTuple):
 class Races:
     def __init__(self, env: Environment, replica: Replica) -> None:
         self._env, self._replica = env, replica
-        self._asked_about = b""
+        self._entered = b""  # the chain of the last version that it raced for
 
     def leave_to_a_neighbour(self, after: Position) -> bool:
-        """Whether to count the race as lost. It is so only once for a version, so no neighbour can keep it out."""
-        if after.chain == self._asked_about or not ((bulletin := self._replica.bulletin) and bulletin.has_neighbours):
+        """Whether to count the race as lost. Each says only once that it races for a version, so the wait is short."""
+        if after.chain == self._entered or not ((bulletin := self._replica.bulletin) and bulletin.has_neighbours):
             return False
-        self._asked_about, race, now = after.chain, bulletin.read(_TOPIC, _Race), self._env.now()
-        if race and race.chain == after.chain and now < race.at + _RACE_S:
+        race, now = bulletin.read(_TOPIC, _Race), self._env.now()
+        if race and race.chain == after.chain and 0 <= now - race.at < _RACE_S:
             return True
+        self._entered = after.chain
         bulletin.write(_TOPIC, _Race(after.chain, now))
         return False
