@@ -1,6 +1,7 @@
 """Judges S3's replies. Whatever falls short of evidence becomes `Unknown`."""
 
 import re
+from codecs import unicode_escape_encode
 from contextlib import suppress
 from datetime import datetime
 from typing import TYPE_CHECKING
@@ -170,7 +171,7 @@ def _error_field(text: str, name: str) -> str:
 
 
 def _printable(text: str) -> str:
-    return text[:300].encode("unicode_escape").decode()
+    return unicode_escape_encode(text[:300])[0].decode()  # by name, the first 404 would import the codec
 
 
 def _etag(reply: Reply) -> str | None:
