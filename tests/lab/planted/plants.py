@@ -1109,7 +1109,7 @@ async def a_recovery_salvages_nothing(stored_keys, salvage):
 
 
 @plant(Confirmer, "confirm_swap", breaks=["saved write lost"], **LOSING_HEAD)
-async def a_rival_round_is_called_saved(confirm_swap, confirmer, head, *args):
+async def a_rival_round_is_called_saved(confirm_swap, confirmer, head, *args, **options):
     with suppress(Unavailable):
-        await confirm_swap(confirmer, head, *args)
+        await confirm_swap(confirmer, head, *args, **options)
     confirmer._confirmed = head.position.chain
