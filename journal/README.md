@@ -35,6 +35,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Confirming once](confirming-once.md) | How a machine shares the check of a spare, and what a throttled check does | |
 | [Asking ahead](asking-ahead.md) | Why a spare and the anchor may be read before their round is seen, when the next round serves instead, and what a mirror costs a full link | |
 | [Where the time goes](where-the-time-goes.md) | The main job at full size on separate machines: each phase, the limit, the tail, and what binds | |
+| [A crowd on a full host](a-crowd-on-a-full-host.md) | Where 2,000 processes spend their CPU, and why a burst's first seconds were wasted | |
 | [More writes than the log takes](overload.md) | Why an open loop lost half its rate, and which writes are refused at once | |
 | [Where a crowd's time goes](a-crowds-cycle.md) | What binds 1,400 writers on separate machines, why a carrier looks more often, and what gained too little | |
 | [A round's budget](round-budget.md) | How one write is kept from harming others | Large commits now [share rounds](large-commits.md). |

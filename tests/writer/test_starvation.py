@@ -107,10 +107,16 @@ async def test_scripts_that_vanish_once_their_own_write_is_saved():
         assert max(await asyncio.gather(*map(script, nodes))) < 2
 
 
-@pytest.mark.parametrize("near_writers", [1, 8])
+@pytest.mark.parametrize(("near_writers", "seeds"), [(1, 1), (8, 3)])
+def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers, seeds):
+    """Eight make few writes, so one seed's ratio is 1.1 with a standard deviation of 0.05."""
+    before, after = zip(*(waits_around_far_writers_joining(near_writers, seed) for seed in range(seeds)), strict=True)
+    assert median([*itertools.chain(*after)]) < 1.2 * median([*itertools.chain(*before)])
+
+
 @virtual
-async def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers):
-    with s3_world() as world:
+async def waits_around_far_writers_joining(near_writers, seed):
+    with s3_world(seed=seed) as world:
         near = [keep_writing(await start(world, f"near{n}"), 0.4 * (near_writers - 1)) for n in range(near_writers)]
         far = [await start(world, f"far{n}", 0.15) for n in range(3)]
         await asyncio.sleep(60)
@@ -118,7 +124,7 @@ async def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers):
         for node in far:
             keep_writing(node, 4)
         await asyncio.sleep(60)
-        assert median([wait for waits in near for wait in waits]) < 1.2 * median(before)
+        return before, [wait for waits in near for wait in waits]
 
 
 @virtual
