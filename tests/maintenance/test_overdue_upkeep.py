@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from upkeep_helpers import at_amazon, head_of, joined_records
 
 from bucketlog import Error
-from bucketlog.api.administration import keep_up_if_overdue
+from bucketlog.api.bare_checkout import keep_up_if_overdue
 from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.overdue import finish_overdue
 from bucketlog.tuning import Tuning

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, cast
 
 from msgspec.structs import replace
 
+from bucketlog.api.bare_checkout import keep_up_if_overdue
 from bucketlog.api.leases import wait_s
 from bucketlog.api.ordering import ordered, ordered_as
 from bucketlog.api.results import (
@@ -332,25 +333,9 @@ async def _prune_by_dates(checkout: Checkout, dry_run: bool) -> int:
     return sum(key.startswith(keys.JOB) for key, _ in expired)
 
 
-async def erase_late_output(checkout: Checkout, last_generation: int) -> None:
-    from bucketlog.jobs.output.output import delete_shared_of_pruned
-
-    await delete_shared_of_pruned(checkout, last_generation=last_generation)
-
-
 def client_at(client: BucketClient, url: str, endpoint: str | None, profile: str | None) -> aclosing[BucketClient]:
     for name, text in {"url": url, "endpoint": endpoint, "profile": profile}.items():
         if not (isinstance(text, str) and text) and (text is not None or name == "url"):
             raise InvalidInput(f"`{name}` must be text that is not empty.")
     require_general_purpose(url)
     return aclosing(client.at(url, endpoint, profile))
-
-
-async def keep_up_if_overdue(checkout: Checkout, hand_over: Callable[[Checkout], bool] | None = None) -> list[str]:
-    from bucketlog.maintenance.chores import is_overdue
-
-    if not is_overdue(checkout):
-        return []
-    from bucketlog.maintenance.overdue import keep_up_briefly
-
-    return await keep_up_briefly(checkout, hand_over)

@@ -20,13 +20,14 @@ from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 from msgspec import Raw
 from msgspec.structs import replace
 
-from bucketlog.api.administration import AsyncAdministration, erase_late_output, keep_up_if_overdue
+from bucketlog.api.administration import AsyncAdministration
+from bucketlog.api.bare_checkout import close_checkout, keep_up_if_overdue, tend_checkout
 from bucketlog.api.guards import guard_methods
 from bucketlog.api.handles import tracked
 from bucketlog.api.jobs import AsyncJobLedger, JobWrites
 from bucketlog.api.leases import AsyncLease, LeaseBlock, open_grants, wait_s
 from bucketlog.api.ordering import ordered
-from bucketlog.api.records import KeyList, read_record
+from bucketlog.api.records import KeyList, get_record
 from bucketlog.api.results import (
     BucketStatus,
     Exported,
@@ -49,7 +50,7 @@ from bucketlog.api.views import At, PendingRead, PendingScan, View, Where
 from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_writes, own_line
 from bucketlog.checkout.long_reads import read_off_the_loop
-from bucketlog.errors import Diverged, Error, InvalidInput, NotLive, Unavailable
+from bucketlog.errors import Diverged, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Event, Reverted
 from bucketlog.leases.fences import (
     borrowed_clock,
@@ -87,7 +88,6 @@ T = TypeVar("T")
 _closing: set[asyncio.Task[None]] = set()  # a loop holds its tasks only weakly
 _LINEAGE = re.compile("[0-9a-fA-F]{16}")
 
-_UNPIN_EVERY_S = 15.0
 _KEYS_ON_THE_LOOP = 200
 _NAMES_AT_ONCE = 4096
 
@@ -105,14 +105,9 @@ class AsyncDatabase(AsyncAdministration):
         self._opened_at = opened_at  # in or below the workspace
         self._owns_loop = False  # as a blocking database does, whose user's functions must not run on it
         self._keeper: Callable[[], object] = weakref.ref(self)  # it closes once nothing refers to that
-        self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(_close, checkout))
+        self._stop_watching = when_dropped(self, asyncio.get_running_loop(), partial(close_checkout, checkout))
         checkout.fetching.borrow_clock = borrowed_clock
-        checkout.erase_pruned_output = erase_late_output
-        if follow:
-            checkout.follow()
-        else:
-            checkout.in_background(_unpin_old_files(checkout))
-        checkout.in_background(checkout.keep_stamping())
+        tend_checkout(checkout, follow)
         self._unasked_upkeep = checkout.in_background(_keep_up_the_store(checkout)) if follow else None
 
     async def close(self) -> None:
@@ -127,7 +122,7 @@ class AsyncDatabase(AsyncAdministration):
                     with internal_writes():
                         await keep_up_if_overdue(checkout)
             finally:
-                await _close(checkout)
+                await close_checkout(checkout)
 
     async def __aenter__(self) -> Self:
         return self
@@ -151,9 +146,7 @@ class AsyncDatabase(AsyncAdministration):
 
         With a `type`, such as a dataclass or a msgspec struct, the value is checked and given as one.
         """
-        return await self._checkout.read(
-            partial(read_record, key=key, encoded_key=encode_key(key), type=type), self._max_staleness, may_be_thin=True
-        )
+        return await get_record(self._checkout, key, self._max_staleness, type)
 
     async def get_many(self, keys: Iterable[str], *, at: At | None = None, type: Any = None) -> list[Record]:
         """A record for each key, in their order, all from one commit."""
@@ -830,13 +823,6 @@ async def _copy_of(checkout: Checkout, home: Home | None) -> str | None:
     return home.url if home else None
 
 
-async def _close(checkout: Checkout) -> None:
-    try:
-        await checkout.close()
-    finally:
-        await checkout.bucket.close()
-
-
 def when_dropped(
     owner: object, loop: asyncio.AbstractEventLoop, close: Callable[[], Coroutine[Any, Any, None]]
 ) -> Callable[[], object]:
@@ -849,14 +835,6 @@ def when_dropped(
     finalizer = weakref.finalize(owner, call_on, loop, start)
     finalizer.atexit = False
     return finalizer.detach
-
-
-async def _unpin_old_files(checkout: Checkout) -> None:
-    """A database that lies idle would keep the files that it last read, and any erased record in them."""
-    while True:
-        await asyncio.sleep(_UNPIN_EVERY_S)
-        with suppress(Error):
-            checkout.local.status()
 
 
 async def _keep_up_the_store(checkout: Checkout) -> None:

@@ -7,21 +7,22 @@ from typing import Any, ParamSpec, TypeVar
 
 from bucketlog.api.administration import client_at
 from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, located, new_client, require_positive
+from bucketlog.api.bare_checkout import open_checkout
 from bucketlog.api.blocking import Database
 from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.guards import guarded
 from bucketlog.api.job_leases import JobLease
-from bucketlog.api.lingering import take_client, take_loop
+from bucketlog.api.lingering import take_loop
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
 from bucketlog.bucket.interface import Bucket
 from bucketlog.bucket.traits import Traits
-from bucketlog.checkout import Checkout, naming_writes, outlast_doubt
+from bucketlog.checkout import naming_writes, outlast_doubt
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished
 from bucketlog.leases.fences import ambient_fences
 from bucketlog.leases.holders_above import announce
-from bucketlog.local.folder import open_folder, shadow_outer_checkout
+from bucketlog.local.folder import shadow_outer_checkout
 from bucketlog.places.finding import Search
 from bucketlog.protocol.documents import require_message
 from bucketlog.snapshots.reports import Recovery
@@ -104,14 +105,7 @@ def open_async(
             require_positive(max_staleness, "max_staleness")
         if poll_interval is not None:
             require_positive(poll_interval, "poll_interval")
-        folder, membership = open_folder(opened_at := located(path))
-        if not (environment or bucket) and (left := take_client(folder, membership.url)):
-            client = new_client(membership.url, timeout, left.env, left.bucket)
-        else:
-            client = new_client(membership.url, timeout, environment, bucket)
-        client.bucket.traits.recall(folder)
-        client.bucket.traffic.will_fan_out = membership.keep is not None
-        checkout = Checkout(folder, bytes.fromhex(membership.store_id), client, poll_interval)
+        checkout = open_checkout(opened_at := located(path), timeout, poll_interval, environment, bucket)
         checkout.is_fenced = fenced is not False
         announce()
         database = AsyncDatabase(checkout, max_staleness, follow, opened_at)

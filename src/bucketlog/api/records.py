@@ -1,13 +1,14 @@
 """Reads records by key, as plain values or as a caller's own type."""
 
-from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from collections.abc import Awaitable, Iterable, Sequence
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 
 from bucketlog.api.results import Record
 from bucketlog.api.typed_values import unrounded
+from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_BYTES, decode_value, encode_key
@@ -40,6 +41,11 @@ def record_of(key: str, entry: Entry | None, commit: int, lineage: str, type: An
         return Record(key, None, 0, commit, lineage)
     value, version = entry
     return Record(key, decode_value(value) if type is None else decode_as(type, key, value), version, commit, lineage)
+
+
+def get_record(checkout: Checkout, key: str, max_staleness: float | None, type: Any = None) -> Awaitable[Record]:
+    reader = partial(read_record, key=key, encoded_key=encode_key(key), type=type)
+    return checkout.read(reader, max_staleness, may_be_thin=True)
 
 
 def read_record(view: LocalView, key: str, encoded_key: bytes, type: Any = None) -> Record:

@@ -8,12 +8,10 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
-from bucketlog.api.attempts import TransactionRuns
 from bucketlog.api.handles import Handle, tracked
 from bucketlog.api.ordering import ordered_as
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
-from bucketlog.api.transactions import Transaction
 from bucketlog.bucket.forks import FORKED
 from bucketlog.checkout import (
     CLOSED,
@@ -34,6 +32,7 @@ from bucketlog.protocol.proposals import Request, parse_id
 from bucketlog.tasks import Progress
 
 if TYPE_CHECKING:
+    from bucketlog.api.transactions import Transaction
     from bucketlog.files.uploads import Source, Uploads
     from bucketlog.jobs.model import Submission
 
@@ -193,11 +192,13 @@ class AsyncWrites:
         return await save_with(self._checkout, request, jobs, save)
 
     @ordered_as(Holds.NOT)
-    async def transact(self, function: Callable[[Transaction], Any], *, message: str = "") -> Transacted:
+    async def transact(self, function: "Callable[[Transaction], Any]", *, message: str = "") -> Transacted:
         """Run `function`, plain or async, and commit its writes; rerun it if what it read has changed.
 
         It gives the function's value beside the commit. A transaction that writes nothing makes no commit.
         """
+        from bucketlog.api.attempts import TransactionRuns
+
         note_callers_code()
         with one_timeout():
             return await TransactionRuns(self._checkout, self._save, message).run(function)

@@ -10,6 +10,7 @@ from bucketlog.standard_streams import fill_closed_streams
 
 _READS, _WRITES = ("get", "scan", "sync", "wait"), ("put", "patch", "add", "del", "txn", "submit", "lock")
 _CONNECTIONS = dict.fromkeys(_READS, 1) | dict.fromkeys(_WRITES, 5)  # a post, a ring and three looks overlap
+_BARE = {"get", "put", "patch", "add", "del"}  # which need no database, and so load less
 
 
 def main() -> None:
@@ -22,6 +23,8 @@ def main() -> None:
         from bucketlog.bucket.handshakes import shaking_hands  # only now: it takes longer than a host's whole answer
 
         with shaking_hands(connections):
+            if _BARE.isdisjoint(sys.argv[1:]):  # a wrong guess only costs time
+                import bucketlog.api.opening  # noqa: F401
             from bucketlog.cli.running import run_and_report
             from bucketlog.operating_system import note_run_as_command
         note_run_as_command()

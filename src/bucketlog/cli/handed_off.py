@@ -129,4 +129,8 @@ class _HandedOffSession(Session):
     async def open(self, **_: object) -> AsyncIterator[AsyncDatabase]:
         yield self._db
 
-    open_to_write = open
+    @asynccontextmanager
+    async def open_bare(self) -> AsyncIterator[Checkout]:
+        yield self._db._checkout
+
+    open_to_write = open_to_write_records = open

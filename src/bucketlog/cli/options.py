@@ -1,15 +1,19 @@
 """How a handler declares its options, the kinds of value they take, and the options that commands share."""
 
+from __future__ import annotations
+
 import math
 from argparse import ArgumentTypeError
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import datetime, timedelta
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
-from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.cli.session import Session
 from bucketlog.errors import InvalidInput
 from bucketlog.snapshots.reports import SECONDS_IN
+
+if TYPE_CHECKING:
+    from bucketlog.api.database import AsyncDatabase
 
 Run = Callable[[Session], Awaitable[int | None]]  # it may return an exit code
 
@@ -175,4 +179,4 @@ async def dated(db: AsyncDatabase, when: datetime | timedelta | None) -> datetim
     if not isinstance(when, timedelta):
         return when
     await db.sync()
-    return checkout_of(db).clock.fine_time() - when.total_seconds()
+    return db._checkout.clock.fine_time() - when.total_seconds()

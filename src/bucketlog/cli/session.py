@@ -1,27 +1,32 @@
 """What a command's handler is given: its arguments, the console, and the way to its checkout."""
 
+from __future__ import annotations
+
 import asyncio
 import os
 from argparse import Namespace
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
-from typing import TypeVar
+from functools import partial
+from typing import TYPE_CHECKING, TypeVar
 
-from bucketlog.api.administration import keep_up_if_overdue
-from bucketlog.api.arguments import DEFAULT_TIMEOUT_S
-from bucketlog.api.database import AsyncDatabase, checkout_of
-from bucketlog.api.opening import open_async
+from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, located
+from bucketlog.api.bare_checkout import close_checkout, keep_up_if_overdue, open_checkout, tend_checkout
 from bucketlog.api.results import Position, Record
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout, left_in_doubt
 from bucketlog.cli import text
-from bucketlog.cli.background_upkeep import start_background_upkeep
 from bucketlog.cli.console import STDIN, Console
 from bucketlog.errors import Error, Unavailable
 from bucketlog.handoff.caller import Call
 from bucketlog.job_clock import current_clock
+from bucketlog.local.descriptors import raise_if_shortage
 from bucketlog.protocol.write_state import WriteState
 from bucketlog.tasks import stop
+
+if TYPE_CHECKING:
+    from bucketlog.api.database import AsyncDatabase
+    from bucketlog.api.writes import AsyncWrites
 
 T = TypeVar("T")
 Row = Sequence[object]
@@ -59,11 +64,48 @@ class Session:
     @asynccontextmanager
     async def open(self, *, follow: bool = False, max_staleness: float | None = 0) -> AsyncIterator[AsyncDatabase]:
         """Print inside the block: a process that is combining others' writes lingers as it closes."""
+        from bucketlog.api.opening import open_async
+
         max_staleness = None if self.is_offline else max_staleness
         db = await open_async(self.args.directory, max_staleness, follow=follow, timeout=self.timeout_s)
+        async with self._using(db._checkout, db.close, follow):
+            yield db
+
+    @asynccontextmanager
+    async def open_to_write(self) -> AsyncIterator[AsyncDatabase]:
+        async with self.open() as db, self._writing(db._checkout):
+            yield db
+
+    @asynccontextmanager
+    async def open_bare(self) -> AsyncIterator[Checkout]:
+        """Like `open`, without loading the rest of the API."""
+        try:
+            checkout = open_checkout(located(self.args.directory), self.timeout_s)
+            tend_checkout(checkout, follow=False)
+            async with self._using(checkout, partial(close_checkout, checkout), follow=False):
+                yield checkout
+        except OSError as error:
+            raise_if_shortage(error)
+            raise
+
+    @asynccontextmanager
+    async def open_to_write_records(self) -> AsyncIterator[AsyncWrites]:
+        """Like `open_to_write`, without loading the rest of the API."""
+        from bucketlog.api.writes import AsyncWrites
+        from bucketlog.leases.holders_above import announce
+
+        async with self.open_bare() as checkout:
+            announce()
+            async with self._writing(checkout):
+                yield AsyncWrites(checkout, 0)
+
+    @asynccontextmanager
+    async def _using(
+        self, checkout: Checkout, close: Callable[[], Awaitable[None]], follow: bool
+    ) -> AsyncIterator[None]:
         hosting = None
         try:
-            self.checkout = checkout = checkout_of(db)
+            self.checkout = checkout
             checkout.fetching.is_offline = self.is_offline
             hosting = self._host(checkout) if self._host else None
             with suppress(OSError):  # the file exists only where `follow` has run
@@ -72,29 +114,28 @@ class Session:
                 if not follow:
                     checkout.show_restores(progress)
                 with self._offering_offline(checkout):
-                    yield db
+                    yield
         finally:
             with optional:
                 await stop(hosting)
             with optional:
                 try:
-                    await db.close()
+                    await close()
                 except Exception as error:  # the command's own result stands, even if it removed the installation
                     logger.warning("could not tidy up after the command: %s", error)
 
     @asynccontextmanager
-    async def open_to_write(self) -> AsyncIterator[AsyncDatabase]:
+    async def _writing(self, checkout: Checkout) -> AsyncIterator[None]:
         """The command may find nothing to do. A store that only short commands use has nobody else for its upkeep."""
-        async with self.open() as db:
-            checkout_of(db).keep_to_one_lineage(self.call.waited_s)
-            if self._handed_write:
-                await checkout_of(db).take_over(self._handed_write, self.call.lineage)
-            if not getattr(self.args, "dry_run", False):
-                await checkout_of(db).settle_abandoned_writes()
-                checkout_of(db).expect_a_write()
-            yield db
-            with optional:
-                await keep_up_if_overdue(checkout_of(db), start_background_upkeep)
+        checkout.keep_to_one_lineage(self.call.waited_s)
+        if self._handed_write:
+            await checkout.take_over(self._handed_write, self.call.lineage)
+        if not getattr(self.args, "dry_run", False):
+            await checkout.settle_abandoned_writes()
+            checkout.expect_a_write()
+        yield
+        with optional:
+            await keep_up_if_overdue(checkout, _start_background_upkeep)
 
     @contextmanager
     def picking_up(self) -> Iterator[None]:
@@ -156,3 +197,9 @@ class Session:
         """JSON output has the note only when it is empty, since then nothing else names the commit."""
         document = None if count else {"count": 0, "commit": commit, "lineage": lineage}
         self.console.note(f"{text.counted(count, noun)} at {self.place(commit)}", document)
+
+
+def _start_background_upkeep(checkout: Checkout) -> bool:
+    from bucketlog.cli.background_upkeep import start_background_upkeep
+
+    return start_background_upkeep(checkout)

@@ -5,7 +5,8 @@ import re
 from collections.abc import Callable
 from functools import partial
 
-from bucketlog.api.results import Group
+from bucketlog.api.records import get_record
+from bucketlog.api.results import Group, Record
 from bucketlog.cli import text
 from bucketlog.cli.console import STDOUT
 from bucketlog.cli.options import AT, FIELDS, KEY, OFFLINE, PREFIX, WHERE, Option, field_names, takes, whole_number
@@ -32,18 +33,25 @@ async def get(session: Session) -> int:
         return await _get_many(
             session, _keys_in(console.read(_MOST_INPUT_BYTES + 1)) if args.stdin else [args.key, *args.more]
         )
-    async with session.open() as db:
-        record = await (db.get(args.key) if args.at is None else db.get_at(args.key, args.at))
-        if not record.exists:
-            message = f"There is no record {record.key!r} at {session.place(record.commit)}."
-            return session.absent(message, record, key=record.key)
-        if console.is_json:
-            console.documents([record])
-        elif args.raw and isinstance(record.value, str):
-            console.lines([text.safe_lines(record.value) if console.is_terminal(STDOUT) else record.value])
-        else:
-            console.documents([record.value])
-        console.note(f"version {record.version}, at {session.place(record.commit)}")
+    if args.at is not None:
+        async with session.open() as db:
+            return _show(session, await db.get_at(args.key, args.at))
+    async with session.open_bare() as checkout:
+        return _show(session, await get_record(checkout, args.key, None if session.is_offline else 0))
+
+
+def _show(session: Session, record: Record) -> int:
+    args, console = session.args, session.console
+    if not record.exists:
+        message = f"There is no record {record.key!r} at {session.place(record.commit)}."
+        return session.absent(message, record, key=record.key)
+    if console.is_json:
+        console.documents([record])
+    elif args.raw and isinstance(record.value, str):
+        console.lines([text.safe_lines(record.value) if console.is_terminal(STDOUT) else record.value])
+    else:
+        console.documents([record.value])
+    console.note(f"version {record.version}, at {session.place(record.commit)}")
     return 0
 
 

@@ -1,10 +1,11 @@
 """`put`, `patch`, `add`, `del`, `txn` and `outcome`."""
 
+from __future__ import annotations
+
 import codecs
 import os
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from bucketlog.api.database import AsyncDatabase, checkout_of
 from bucketlog.api.results import Saved
 from bucketlog.cli import text
 from bucketlog.cli.console import STDIN
@@ -12,6 +13,9 @@ from bucketlog.cli.options import DRY_RUN, KEY, MESSAGE, WHERE, YES, Option, lis
 from bucketlog.cli.session import ABSENT, Session
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol import documents
+
+if TYPE_CHECKING:
+    from bucketlog.api.database import AsyncDatabase
 
 _MAX_INPUT_BYTES = 4 * documents.MAX_COMMIT_BYTES  # room for indentation and escapes
 IF_VERSION = Option("--if-version N", "only if the record has this version", type=whole_number, excludes="condition")
@@ -30,7 +34,7 @@ _MEMBER: dict[str, Any] = {"type": list_member, "action": "append"}
 )
 async def put(session: Session) -> None:
     args = session.args
-    async with session.open_to_write() as db:
+    async with session.open_to_write_records() as db:
         source = _given(session, args.value, "the value")
         value = source if args.string else _parse_value(source)
         saved = await db.put(
@@ -54,7 +58,7 @@ async def patch(session: Session) -> None:
     args = session.args
     if args.fields is None and not (args.append or args.remove):
         raise InvalidInput("Give FIELDS, --append or --remove. See `bucketlog patch --help`.")
-    async with session.open_to_write() as db:
+    async with session.open_to_write_records() as db:
         fields = None
         if args.fields is not None:
             fields = documents.parse_json(_given(session, args.fields, "the patch"), "The patch")
@@ -90,7 +94,7 @@ async def add(session: Session) -> None:
         None if number is None else {args.key: documents.parse_json(os.fsencode(number), f"The number {number!r}")}
         for number in (args.amount, args.at_least, args.at_most)
     )
-    async with session.open_to_write() as db:
+    async with session.open_to_write_records() as db:
         saved = await db.commit(add=amount, at_least=low, at_most=high, message=args.message)
         session.console.done(saved, text.to_json(saved.totals[args.key]).decode(), even_if_quiet=True)
         session.console.note(f"Saved as commit {saved.commit}.")
@@ -109,10 +113,11 @@ async def delete(session: Session) -> None:
     args = session.args
     if args.dry_run and not args.prefix:
         raise InvalidInput("--dry-run needs --prefix. To see one record, use `bucketlog get`.")
-    async with session.open_to_write() as db:
-        if args.prefix:
-            await _delete_prefix(session, db, args.key)
-        else:
+    if args.prefix:
+        async with session.open_to_write() as whole:
+            await _delete_prefix(session, whole, args.key)
+    else:
+        async with session.open_to_write_records() as db:
             _report(
                 session, await db.delete(args.key, if_version=args.if_version, force=args.force, message=args.message)
             )
@@ -131,7 +136,7 @@ async def _delete_prefix(session: Session, db: AsyncDatabase, prefix: str) -> No
         console.done(result, f"No key starts with {prefix!r} at commit {found.commit}, so nothing was deleted.")
     else:
         if session.would_ask:
-            session.require_consent("Delete", f"This deletes {doomed} from {checkout_of(db).url}, for everyone.")
+            session.require_consent("Delete", f"This deletes {doomed} from {db._checkout.url}, for everyone.")
         steps: list[Saved] = []
 
         def report(step: Saved) -> None:
