@@ -1,5 +1,7 @@
 """Every error that bucketlog raises, grouped by what the caller should do next."""
 
+CLOSED = "This database is closed. Open it again."
+
 
 class Error(Exception):
     """The root of bucketlog's errors."""

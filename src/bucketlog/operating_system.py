@@ -23,6 +23,7 @@ _OWN_GROUPS, _GROUPS = "/proc/self/cgroup", "/sys/fs/cgroup"
 _PYTHON_NAME = r"(?i)(platform-)?python[\d.]*[dt]*(-dbg|-intel64)?"
 _OPEN_FILES = 10_240  # the most that macOS is sure to grant
 
+_is_the_command = False
 _known_pythons: set[str] = set()
 _open_files_before: dict[int, int] = {}  # by the limit that it was raised to
 
@@ -71,7 +72,7 @@ def given_open_files() -> int:
 @cache
 def load_thread_unwinder() -> None:
     """glibc loads it to end a daemon thread as Python exits, and aborts the process if no descriptor is free then."""
-    if sys.platform == "linux":
+    if sys.platform == "linux" and not _is_the_command:  # which exits without ending them
         with suppress(ImportError, OSError):
             import ctypes
 
@@ -128,6 +129,8 @@ def _cpu_quotas() -> Iterator[float]:
 
 def note_run_as_command() -> None:
     """An executable that took the command's script or `-m` from its arguments is Python, whatever its name."""
+    global _is_the_command
+    _is_the_command = True
     if len(sys.orig_argv) > len(sys.argv):
         _known_pythons.add(sys.executable)
 

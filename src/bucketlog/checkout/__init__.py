@@ -4,6 +4,7 @@ from bucketlog.checkout.checkout import BorrowedFence as BorrowedFence
 from bucketlog.checkout.checkout import Checkout as Checkout
 from bucketlog.checkout.checkout import borrowing_writes as borrowing_writes
 from bucketlog.checkout.limits import one_timeout as one_timeout
+from bucketlog.errors import CLOSED as CLOSED
 from bucketlog.replica.bulletin import Interest as Interest
 from bucketlog.replica.fetcher import Collected as Collected
 from bucketlog.replica.new_lineages import outlast_doubt as outlast_doubt
@@ -29,7 +30,6 @@ from bucketlog.writer.naming import noted_ids as noted_ids
 from bucketlog.writer.naming import witnessed_by as witnessed_by
 from bucketlog.writer.order import BlockingCall as BlockingCall
 from bucketlog.writer.order import blocked_loop as blocked_loop
-from bucketlog.writer.pending import CLOSED as CLOSED
 from bucketlog.writer.timing import turnaround_s as turnaround_s
 from bucketlog.writer.tracking import TrackedCall as TrackedCall
 from bucketlog.writer.tracking import note_whether_in_steps as note_whether_in_steps

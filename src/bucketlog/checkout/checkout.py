@@ -16,6 +16,7 @@ from bucketlog.checkout.fetching import Fetching
 from bucketlog.checkout.limits import SILENCE_S, ended_by_silence, step
 from bucketlog.checkout.mark import Mark
 from bucketlog.errors import (
+    CLOSED,
     Conflict,
     Corrupt,
     DiskError,
@@ -58,7 +59,6 @@ from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place, current_line
 from bucketlog.writer.lineage import CallLineage
 from bucketlog.writer.order import behind_interrupted
-from bucketlog.writer.pending import CLOSED
 from bucketlog.writer.tracking import tracked_call
 from bucketlog.writer.unsettled import UnsettledWrites
 

@@ -10,7 +10,7 @@ from typing import Final, Protocol, TypeVar
 
 from bucketlog.bucket.client import logger
 from bucketlog.bucket.forks import FORKED
-from bucketlog.errors import Error, NotFetched
+from bucketlog.errors import CLOSED, Error, NotFetched
 from bucketlog.job_clock import JobClock, on_clock
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.holding import Miss, Outside
@@ -18,7 +18,6 @@ from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.tasks import SHORTAGES, call_on
 from bucketlog.threads import OFFLOADED
-from bucketlog.writer.pending import CLOSED
 
 T = TypeVar("T")
 

@@ -6,6 +6,8 @@ still while its program goes on to a later write. That write finds it here, and 
 A signal handler may come between any two lines of this, so it takes no lock.
 """
 
+from __future__ import annotations
+
 import asyncio
 import os
 import sys
@@ -16,7 +18,7 @@ from contextvars import ContextVar
 from itertools import count
 from pathlib import Path
 from traceback import walk_stack
-from typing import Final, cast
+from typing import TYPE_CHECKING, Final, cast
 
 from bucketlog.errors import Error, Unavailable
 from bucketlog.protocol.frames import Decision
@@ -27,9 +29,11 @@ from bucketlog.writer.fencing import Fence
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
 from bucketlog.writer.lineage import CallLineage
-from bucketlog.writer.order import stands_still
-from bucketlog.writer.pending import Write, numbers
+from bucketlog.writer.order import numbers, stands_still
 from bucketlog.writer.tracking import tracked_call
+
+if TYPE_CHECKING:
+    from bucketlog.writer.pending import Write
 
 _WITHDRAWN: Final = "Nothing was written. The write was interrupted, and has been withdrawn."
 _OVERTAKEN: Final = (
@@ -85,7 +89,7 @@ class Call:
         if self.is_withdrawn:
             raise Unavailable(_WITHDRAWN)
 
-    def waits_for(self, other: "Call") -> bool:
+    def waits_for(self, other: Call) -> bool:
         """Of two on one loop."""
         return self.run is not other.run and self.number > other.number
 
@@ -107,7 +111,7 @@ class OpenCommit:
     """
 
     write: Write | None = None  # its latest. Any before that is known not to be saved
-    earlier: tuple["OpenCommit", ...] = ()  # those that it stands in for
+    earlier: tuple[OpenCommit, ...] = ()  # those that it stands in for
     is_dropped = False  # by its sender, so that another may take it over
 
     def __init__(
@@ -126,12 +130,12 @@ class OpenCommit:
         # Its one entry is added with `setdefault`, which is atomic, so only one of two rivals ends it.
         self._ending: dict[None, OpenCommit | Decision | Error] = {}
 
-    def state(self) -> "OpenCommit | Decision | Error":
+    def state(self) -> OpenCommit | Decision | Error:
         """Its outcome, or else the copy that stands for it now, which may be itself."""
         ending = self._ending.get(None, self)
         return ending.state() if ending is not self and isinstance(ending, OpenCommit) else ending
 
-    def copies(self) -> list["OpenCommit"]:
+    def copies(self) -> list[OpenCommit]:
         ending = self._ending.get(None)
         return [ending, *ending.copies()] if isinstance(ending, OpenCommit) else []
 
@@ -139,7 +143,7 @@ class OpenCommit:
         """It does nothing once it has ended, or been taken over."""
         self._ending.setdefault(None, outcome)
 
-    def taken_over(self, place: Place, timeout_s: float) -> "OpenCommit | None":
+    def taken_over(self, place: Place, timeout_s: float) -> OpenCommit | None:
         """A copy for the running task to send. None if it has ended, or its sender is making progress."""
         if not (self.is_dropped or stands_still(self.loop)):
             return None
@@ -175,7 +179,7 @@ class OpenCommit:
             return None
         return write if write.has_ended else WriteState.sent_as(write.id)
 
-    def __enter__(self) -> "OpenCommit":
+    def __enter__(self) -> OpenCommit:
         if self.call:
             self.call.check()  # or yet another write could take it over, behind the one that overtook the call
             self.call.commits[self] = None

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, DamagedObject, Denials
 from bucketlog.errors import (
+    CLOSED,
     Conflict,
     Corrupt,
     Error,
@@ -34,7 +35,7 @@ from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouche
 from bucketlog.writer.line import Line, Place
 from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
 from bucketlog.writer.packing import Packed, Packer, Route
-from bucketlog.writer.pending import CLOSED, Write
+from bucketlog.writer.pending import Write
 from bucketlog.writer.settling import Settler
 from bucketlog.writer.timing import most_posted
 from bucketlog.writer.unsettled import UnsettledWrites

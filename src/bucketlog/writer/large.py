@@ -4,11 +4,13 @@ So that round takes little longer than any other. Most large commits are posted 
 The rest, and resets, are given a round of their own, which their writers make.
 """
 
+from __future__ import annotations
+
 import abc
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 from itertools import islice
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -17,14 +19,16 @@ from bucketlog.local.copy import LocalView
 from bucketlog.protocol.documents import MAX_COMMIT_RECORDS, require_commit_size, require_deletable
 from bucketlog.protocol.encoding import MAX_EXPANDED_BYTES
 from bucketlog.protocol.files import changes_file
-from bucketlog.protocol.forejudge import Forejudgement
 from bucketlog.protocol.frames import Draft, Frame
 from bucketlog.protocol.index import Index
-from bucketlog.protocol.judge import Judge, Prefixes, RecentRounds, patched
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import MAX_VALUE_BYTES, Changes, Writes, prefix_end, show_key
 from bucketlog.tuning import Tuning
+
+if TYPE_CHECKING:
+    from bucketlog.protocol.forejudge import Forejudgement
+    from bucketlog.protocol.judge import RecentRounds
 
 _RESTORE_S = 1.0
 _FRAMING_BYTES = 16  # at most, beside each record in an attachment
@@ -119,6 +123,8 @@ class LargeCommit(LargeWrite):
         self.judgement.note_changes(changes.keys)
 
     def draft(self, proposal: Proposal, view: LocalView, recent: RecentRounds, index: Index) -> tuple[Draft, Index]:
+        from bucketlog.protocol.judge import Judge  # which a command that only reads need not load
+
         judge = Judge(view, self.at, forejudged={proposal.id: self.judgement.remainder})
         return judge.build([proposal], recent, index, {})
 
@@ -130,6 +136,8 @@ def absorb_s(keys: int, size: int) -> float:
 
 def keys_under(request: Request, view: LocalView) -> list[bytes]:
     """Those that its prefixes delete, and that it does not write otherwise."""
+    from bucketlog.protocol.judge import Prefixes
+
     doomed: dict[bytes, None] = {}
     room = MAX_EXPANDED_BYTES - request.writes.size() - _FRAMING_BYTES * len(request.writes.keys)
     for prefix in Prefixes(request.prefixes).outermost:
@@ -160,6 +168,8 @@ class PatchedAhead:
 
     def of(self, request: Request, view: LocalView) -> Request:
         """Slow. Raises `InvalidInput` if the results are more than a commit may hold."""
+        from bucketlog.protocol.judge import Prefixes, patched
+
         prefixes, expect, size = Prefixes(request.prefixes), dict(request.expect), 0
         results: dict[bytes, bytes] = {}
         versions: dict[bytes, int] = {}

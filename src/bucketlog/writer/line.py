@@ -8,16 +8,21 @@ A write is held while there is none ahead that it could name: as that call prepa
 of its own, goes in steps, or is being settled.
 """
 
+from __future__ import annotations
+
 import asyncio
 import enum
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from bucketlog.errors import Conflict, Unavailable
 from bucketlog.writer.lineage import CallLineage
-from bucketlog.writer.pending import Write, numbers
+from bucketlog.writer.order import numbers
+
+if TYPE_CHECKING:
+    from bucketlog.writer.pending import Write
 
 
 class _Call(Protocol):
@@ -39,7 +44,7 @@ class Line:
         self.edits = 0  # in it
         self.moves = 0  # grows as long as the calls at its front get on
 
-    def places(self) -> list["Place"]:
+    def places(self) -> list[Place]:
         """From its front."""
         places, place = [], self.last
         while place:
@@ -56,8 +61,8 @@ class Line:
 class Place:
     """One call's place. With no `line` it has no order, and only keeps the call's lineage."""
 
-    ahead: "Place | None" = None
-    behind: "Place | None" = None
+    ahead: Place | None = None
+    behind: Place | None = None
     write: Write | None = None  # its latest
     is_in_line = has_ended = False
     _was_followed = False
@@ -66,7 +71,7 @@ class Place:
     runs_callers_code = False  # whose calls are new ones, and no steps of it
     number = 0  # once it is open: it and all ahead have begun their commits, so the next may begin too
     on_passing: Callable[[Write], None] | None = None  # of a call ahead, which its write may be held for
-    linger: Callable[["Place"], None] | None = None  # has it leave once no write of it can land
+    linger: Callable[[Place], None] | None = None  # has it leave once no write of it can land
     _may_open: asyncio.Future[None] | None = None
 
     def __init__(
@@ -89,7 +94,7 @@ class Place:
             self._link(ahead, self)
             self._link(self, behind)
 
-    def _link(self, ahead: "Place | None", behind: "Place | None") -> None:
+    def _link(self, ahead: Place | None, behind: Place | None) -> None:
         if ahead:
             ahead.behind = behind
             ahead._was_followed |= behind is not None
@@ -198,7 +203,7 @@ class _Block(NamedTuple):
     """Code that has lines of its own."""
 
     only: Line | None  # in place of this one, or else of every database's
-    outer: "_Block | None"
+    outer: _Block | None
     lines: dict[Line, Line]
 
 

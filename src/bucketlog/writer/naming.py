@@ -13,7 +13,6 @@ from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.write_state import WriteState, in_doubt
 from bucketlog.tasks import set_to
 from bucketlog.writer.calls import Call, current_call, outside_any_call
-from bucketlog.writer.pending import Write
 from bucketlog.writer.tracking import untracked
 
 _NAMED_WRITES = 16  # past which those of calls that have ended are dropped, since a block may be a runner's whole life
@@ -101,6 +100,8 @@ def witnessed_by(tell: Callable[[bytes], bool], only: Callable[[Request], bool] 
 
     Only the last of those can be saved. If the block ends knowing that it is not, `tell` is given an empty one.
     """
+    from bucketlog.writer.pending import Write
+
     writes: list[WriteState] = []
 
     def witness(write: WriteState) -> None:

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from contextvars import ContextVar
+from itertools import count
 from pathlib import Path
 from typing import Final
 
@@ -12,6 +13,8 @@ from bucketlog.bucket.client import BucketClient
 
 CANCELLATION_TURNS: Final = 6  # of the loop. A cancellation takes one to pass each `wait_for` or `TaskGroup`
 CHECK_S: Final = 0.01
+
+numbers = count(1)  # of all this process's writes, in an order that agrees with every line's
 
 
 class BlockingCall:

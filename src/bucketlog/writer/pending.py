@@ -6,7 +6,6 @@ from bisect import insort
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
-from itertools import count
 from operator import attrgetter
 from typing import Protocol
 
@@ -27,18 +26,14 @@ from bucketlog.replica.shortcuts import Looks
 from bucketlog.tasks import Flag
 from bucketlog.writer.fencing import Fence, require_fences
 from bucketlog.writer.large import LargeWrite
+from bucketlog.writer.order import numbers
 from bucketlog.writer.verdicts import refusal
 from bucketlog.writer.vocabulary import WaitingWrite
-
-CLOSED = "This database is closed. Open it again."
 
 _LONGEST_WINDOWS = 16
 _NUMBER = attrgetter("number")
 
 SyncNotes = Callable[[], Awaitable[None]]  # makes the ids that have been drawn outlast a power cut
-
-
-numbers = count(1)  # of all this process's writes, in an order that agrees with every line's
 
 
 class InLine(Protocol):

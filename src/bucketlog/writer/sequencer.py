@@ -29,8 +29,8 @@ from bucketlog.writer.fencing import Fence, may_write_again
 from bucketlog.writer.large import LargeWrite, Untouched
 from bucketlog.writer.line import Holds, Line, Place
 from bucketlog.writer.naming import enlist, internal_writes, naming_writes
-from bucketlog.writer.order import CHECK_S, in_callers_order
-from bucketlog.writer.pending import Write, numbers
+from bucketlog.writer.order import CHECK_S, in_callers_order, numbers
+from bucketlog.writer.pending import Write
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import refusal
 

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.errors import Error, HistoryGone, InvalidInput, OutcomeUnknown, Unavailable
+from bucketlog.errors import CLOSED, Error, HistoryGone, InvalidInput, OutcomeUnknown, Unavailable
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
@@ -15,7 +15,7 @@ from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, start_lazily, stop
 from bucketlog.writer.driver import Writer
 from bucketlog.writer.naming import internal_writes
-from bucketlog.writer.pending import CLOSED, Write
+from bucketlog.writer.pending import Write
 from bucketlog.writer.unsettled import UnsettledWrites
 
 _RETRY_S = 0.7

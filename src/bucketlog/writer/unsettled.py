@@ -1,5 +1,7 @@
 """The ids of a checkout's writes that may still land, kept on disk so that later writes can stay behind them."""
 
+from __future__ import annotations
+
 import fcntl
 import math
 import os
@@ -7,6 +9,7 @@ from collections.abc import Callable, Container
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from typing import TYPE_CHECKING
 from weakref import WeakSet
 
 from bucketlog.environment import Environment
@@ -14,7 +17,10 @@ from bucketlog.errors import DiskError
 from bucketlog.local.disk import Descriptor, add_flag, disk_errors, entries, remove_flag, sync, try_lock, unusable
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.protocol.write_state import Stage
-from bucketlog.writer.pending import Write, numbers
+from bucketlog.writer.order import numbers
+
+if TYPE_CHECKING:
+    from bucketlog.writer.pending import Write
 
 _NO_ID = bytes(ID_BYTES)
 _SERVED = ".served"
