@@ -7,7 +7,7 @@ import pytest
 LIBRARIES_FOR_OTHER_WORK = {"aiohttp", "botocore", "email", "http", "jinja2", "numpy", "pyarrow", "sqlite3"}
 
 
-@pytest.mark.parametrize(("words", "most"), [(["get", "a"], 250), (["put", "a", "2"], 300)])
+@pytest.mark.parametrize(("words", "most"), [(["get", "a"], 195), (["put", "a", "2"], 270)])
 def test_a_command_loads_few_modules(cli, words, most):
     cli("put", "a", "1")
     report = cli(*words, env={"PYTHONPROFILEIMPORTTIME": "1"}).err

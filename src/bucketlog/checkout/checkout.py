@@ -51,7 +51,6 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
-from bucketlog.replica.restore import view_at
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
 from bucketlog.writer.calls import as_one_call, current_place, earlier_runs, queued_lineage
 from bucketlog.writer.fencing import Fence
@@ -384,6 +383,8 @@ class Checkout:
 
     async def view_at(self, head: Head, snapshot: SnapshotRef, round: int) -> LocalView:
         """The records after a past round, built beside the local copy."""
+        from bucketlog.replica.restore import view_at
+
         return await view_at(self.client, self._local, head, snapshot, round)
 
     async def is_proven_prefix(self, held: Position, head: Head, at: BucketClient | None = None) -> bool:

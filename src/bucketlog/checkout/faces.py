@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Protocol
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Bucket
 from bucketlog.local.copy import LocalCopy
-from bucketlog.local.staging import StagedCopy
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Table
 from bucketlog.local.table_set import TableSet
@@ -20,9 +19,6 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import Position
 from bucketlog.replica.bulletin import Interest
 from bucketlog.replica.replica import Replica
-from bucketlog.replica.restore import Plan, restore
-from bucketlog.replica.routes import Overlay
-from bucketlog.stored_log.snapshots import read_numbered_manifest
 
 if TYPE_CHECKING:
     from bucketlog.local.thin import Stretch
@@ -79,6 +75,8 @@ class Rebuilder:
         await self._replica.catch_up.apply(frames, self._replica.store_id, confirmation=None)
 
     async def restore(self, head: Head) -> None:
+        from bucketlog.replica.restore import restore
+
         await restore(self._client, self._local, head, confirmation=None)
 
     async def restore_on_demand(self, head: Head) -> None:
@@ -86,6 +84,11 @@ class Rebuilder:
 
     async def pass_reset(self, head: Head) -> None:
         """`head` ends with one that follows the copy. Of a layered one, it needs and trusts only its own layer."""
+        from bucketlog.local.staging import StagedCopy
+        from bucketlog.replica.restore import Plan, restore
+        from bucketlog.replica.routes import Overlay
+        from bucketlog.stored_log.snapshots import read_numbered_manifest
+
         snapshot, plan = head.index.snapshots[-1], None
         if layers := (await read_numbered_manifest(self._client, snapshot)).layers:
             stage = await self._client.env.offload(partial(StagedCopy.of_live_copy, self._local))

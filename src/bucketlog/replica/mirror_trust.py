@@ -6,14 +6,18 @@ by a label that vouches against a version which a poll found, or by a reply from
 Only a trusted mirror gives rounds, and the copy is dated by that evidence alone.
 """
 
+from __future__ import annotations
+
 import math
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bucketlog.environment import Moment
-from bucketlog.protocol.mirror_versions import KEPT_IDS, Label
+
+if TYPE_CHECKING:
+    from bucketlog.protocol.mirror_versions import Label
 
 NEVER: Final = Moment(-math.inf, 0.0)
 TRUST_S: Final = 2.5
@@ -33,11 +37,11 @@ class MirrorTrust(Struct, frozen=True, array_like=True, gc=False):
     heard_at: float = -math.inf
     silent_at: float = -math.inf  # with no further answer by then, polls go back to `head`
 
-    def finding(self, label: Label, sent: Moment) -> "MirrorTrust":
+    def finding(self, label: Label, sent: Moment) -> MirrorTrust:
         """The trust after a poll has found a version that the copy has yet to reach."""
         return replace(self._polled(label.id, sent), etag="", chain=b"")
 
-    def finding_again(self, sent: Moment) -> "MirrorTrust":
+    def finding_again(self, sent: Moment) -> MirrorTrust:
         """The trust after a poll that got a 304."""
         return self._polled(next(reversed(self.polls)), sent)
 
@@ -46,22 +50,24 @@ class MirrorTrust(Struct, frozen=True, array_like=True, gc=False):
         polls = () if label.id in self.polls else self.polls.items()
         return max([self.current_at, *(sent for id, sent in polls if label.vouches_against(id))])
 
-    def reaching(self, label: Label, etag: str, chain: bytes, sent: Moment) -> "MirrorTrust":
+    def reaching(self, label: Label, etag: str, chain: bytes, sent: Moment) -> MirrorTrust:
         return replace(self._polled(label.id, sent), etag=etag, chain=chain)
 
-    def dated(self, moment: Moment) -> "MirrorTrust":
+    def dated(self, moment: Moment) -> MirrorTrust:
         return replace(self, current_at=moment) if moment > self.current_at else self
 
-    def compared(self, chain: bytes, shown: Moment) -> "MirrorTrust":
+    def compared(self, chain: bytes, shown: Moment) -> MirrorTrust:
         """Given a round that `head` had not passed at that moment."""
         return self.dated(shown) if chain == self.chain else self
 
-    def merged(self, other: "MirrorTrust") -> "MirrorTrust":
+    def merged(self, other: MirrorTrust) -> MirrorTrust:
         """With a neighbour's, whose news the copy has taken."""
         older, newer = (self, other) if self.heard_at <= other.heard_at else (other, self)
         return newer.dated(older.current_at) if older.token == newer.token else newer
 
-    def _polled(self, id: int, sent: Moment) -> "MirrorTrust":
+    def _polled(self, id: int, sent: Moment) -> MirrorTrust:
+        from bucketlog.protocol.mirror_versions import KEPT_IDS  # only a store with a mirror needs that module
+
         others = [(other, at) for other, at in self.polls.items() if other != id][-KEPT_IDS:]
         return replace(self, polls=dict([*others, (id, max(sent, self.polls.get(id, NEVER)))]))
 
