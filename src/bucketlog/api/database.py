@@ -20,6 +20,7 @@ from typing import IO, TYPE_CHECKING, Any, Self, TypeVar
 from msgspec import Raw
 from msgspec.structs import replace
 
+from bucketlog.api import attempts  # noqa: F401 (now, so that no first transaction needs the installation)
 from bucketlog.api.administration import AsyncAdministration
 from bucketlog.api.bare_checkout import close_checkout, keep_up_if_overdue, tend_checkout
 from bucketlog.api.guards import guard_methods
