@@ -120,6 +120,9 @@ class Table:
         expanded = expand(self._follow(pointers, number))
         return expanded if len(expanded) <= BLOCK_BYTES else None
 
+    def block(self, page: IndexPage, number: int) -> Changes:
+        return self._decode(expand(self._follow(page.pointers, number)))
+
     def block_for(self, key: bytes, kept: "Kept", only_if_likely: bool = False) -> Changes | None:
         """The one block that could hold the key. `only_if_likely` decodes none whose bytes lack it."""
         last_keys = self.root.last_keys

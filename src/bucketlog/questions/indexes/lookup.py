@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain, groupby, islice
 from operator import itemgetter
 from typing import Final, cast
@@ -15,7 +15,7 @@ from bucketlog.environment import Environment
 from bucketlog.errors import DiskError, Error
 from bucketlog.local.merge import without_deletions
 from bucketlog.local.remote_attachments import OutlinedLayer
-from bucketlog.local.table import Kept, Table
+from bucketlog.local.table import Table
 from bucketlog.local.tail import AnyLayer, LazyLayer
 from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.records import Changes, prefix_end
@@ -56,7 +56,7 @@ class Lookup:
         self._room = _FEW_CANDIDATES + int(self._records * _CANDIDATES_SHARE) - len(ranges[1:]) * len(self._tables)
         self._places: dict[Table, list[Place]] = {}
         self._spans = spans_for(index.fields, filter.conditions)
-        self._kept = Kept()
+        self._page = lru_cache(1)(Table.page)
 
     @classmethod
     def best(
@@ -125,15 +125,17 @@ class Lookup:
         order = -1 if reverse else 1
         for table in level[::order]:
             for (page, number), places in groupby(self._places.get(table, [])[::order], itemgetter(0, 1)):
-                block = cast(Changes, table.block_for(self._kept.page(table, page).last_keys[number], self._kept))
-                yield from ((block.keys[at], {table: block}) for *_, at in places)
+                block = table.block(self._page(table, page), number)
+                for _, _, at in places:
+                    yield block.keys[at], {table: block}
 
     def _read(self, candidates: Iterable[_Candidate]) -> Iterator[Columns]:
         """Through the whole view, since a newer table or layer may have changed the record."""
         start, end = self._keys
         distinct = (next(same) for key, same in groupby(candidates, itemgetter(0)) if start <= key < end)
-        while some := list(islice(distinct, _BATCH_RECORDS)):
-            found = {key: entry for key, blocks in some if (entry := self._view.get(key, blocks))}
+        entries = ((key, self._view.get(key, blocks)) for key, blocks in distinct)  # while each block is in the cache
+        while some := list(islice(entries, _BATCH_RECORDS)):
+            found = {key: entry for key, entry in some if entry}
             yield list(found), [entry[0] for entry in found.values()], [entry[1] for entry in found.values()]
 
     def _keys_in(self, layer: AnyLayer) -> Iterable[bytes]:
