@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, bulk_import
 
 from bucketlog import Corrupt, InvalidInput
-from bucketlog.questions import arrow, tabular
+from bucketlog.protocol.fields import encode_decimally
+from bucketlog.questions import arrow, arrow_buffers, tabular, typed_columns
 from bucketlog.questions.search import Listed
 from bucketlog.transfer import exported_csv, table_exports
 from bucketlog_lab.simulation import virtual
@@ -197,6 +198,8 @@ SPELLINGS = {
     "rounded": ["0.10000000000000000001", "1.50", "0.3000000000000000444", "9007199254740993.0", "0.0000001"],
     "texts": [json.dumps(it, ensure_ascii=False) for it in [*ODD_TEXTS[:-1], "", "é", 'a"b', "2026-01-01", "1e5,"]],
     "plain texts": ['"a"', '"é1"', '"7"', '"a,b"'],
+    "lists": ["[]", '["a,\\n,"]', '{"a":"\\""}'],
+    "signed zeros": ["-0", "0.5", "null"],
     "others": ["true", "false", "null"],
     "nested": ["[]", "[0.5,1]", '{"a":1e16}', "[1e-7]", '{"a":[1.10]}', '"\\u00e9"'],
 }
@@ -212,14 +215,14 @@ def tables_of(batches):
     return file.getvalue(), table.schema, repr(table.to_pylist())
 
 
-def test_floats_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(monkeypatch):
-    random, with_floats, quick = Random(1), tabular._with_floats, []
-    monkeypatch.setattr(tabular, "_SAMPLE_RECORDS", 1)
-    monkeypatch.setattr(tabular, "_with_floats", lambda array: quick.append(with_floats(array)) or quick[-1])
-    for _ in range(500):
+def test_typed_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(monkeypatch):
+    random, typed, quick = Random(1), tabular.typed_columns, []
+    monkeypatch.setattr(typed_columns, "_SAMPLE_CELLS", 1)
+    monkeypatch.setattr(tabular, "typed_columns", lambda *given: quick.append(typed(*given)) or quick[-1])
+    for _ in range(2000):
         pools = {
             name: [it for kind in random.sample([*SPELLINGS], random.choice([1, 1, 2])) for it in SPELLINGS[kind]]
-            for name in random.sample("abc", random.randint(1, 3))
+            for name in random.sample(["a", "b", "", "é", "\\u00e8", "c\\n"], random.randint(1, 3))
         }
 
         def value(pools=pools):
@@ -231,7 +234,8 @@ def test_floats_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(
         batches = [([b"k"] * size, [value().encode() for _ in range(size)], []) for size in (1, 3, 0, 2)]
         found = tables_of(batches)
         with monkeypatch.context() as careful:
-            careful.setattr(tabular, "_with_floats", lambda array: None)
+            careful.setattr(tabular, "typed_columns", lambda *_: None)
+            careful.setattr(arrow_buffers, "encode_each", lambda cells: list(map(encode_decimally, cells)))
             careful.setattr(table_exports, "cells_of", lambda column: list(map(exported_csv.cell_of, column)))
             assert tables_of(batches) == found, batches
-    assert 0.2 < sum(map(bool, quick)) / len(quick) < 0.8
+    assert 0.2 < sum(it is not None for it in quick) / len(quick) < 0.8

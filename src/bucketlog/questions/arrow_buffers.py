@@ -10,8 +10,8 @@ from typing import Any, Final
 from msgspec import UNSET, UnsetType
 
 from bucketlog.local.view import Columns
-from bucketlog.protocol.fields import encode_decimally
 from bucketlog.questions.tabular import DECIMAL_DIGITS, ColumnType, Digits, Shape
+from bucketlog.questions.typed_columns import encode_each
 
 Buffers = list[bytes | None]  # of one column: which cells are not null, and then the values
 
@@ -40,7 +40,7 @@ def _column(cells: list[Any], column_type: ColumnType, digits: Digits | None) ->
             return [validity, _bitmap(bytes(cells))]
         case "int" | "float":
             return [validity, array("q" if column_type == "int" else "d", cells).tobytes()]
-    return [validity, *_strings(list(map(str.encode if column_type == "text" else encode_decimally, cells)))]
+    return [validity, *_strings(list(map(str.encode, cells)) if column_type == "text" else encode_each(cells))]
 
 
 def _decimals(cells: list[Any], digits: Digits) -> bytes:

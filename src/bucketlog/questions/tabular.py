@@ -1,12 +1,11 @@
 """Records as rows: a column for the key, and one for each field. CSV, Arrow and Parquet all have this shape."""
 
-import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from functools import partial
-from typing import Any, Final, Literal, NamedTuple
+from typing import Annotated, Any, Final, Literal, NamedTuple
 
-from msgspec import UNSET, json
+from msgspec import UNSET, Meta, Raw
 
 from bucketlog.errors import InvalidInput
 from bucketlog.local.view import Columns
@@ -14,12 +13,12 @@ from bucketlog.protocol.fields import (
     ABSENT,
     TYPE_NAMES,
     decode_decimally,
-    encode_decimally,
     field_of_each,
     read_columns,
 )
 from bucketlog.protocol.numbers import fits_a_float
 from bucketlog.questions.search import Source
+from bucketlog.questions.typed_columns import are_plain_numbers, decoded, present, typed_columns
 
 
 class Digits(NamedTuple):
@@ -32,10 +31,10 @@ class Digits(NamedTuple):
 DECIMAL_DIGITS: Final = 38  # Arrow has a wider type, but DuckDB rounds it and Polars refuses it
 ColumnType = Literal["null", "text", "bool", "int", "float", "decimal", "json"]
 _Field = str | None  # None stands for a value that is not an object
+_Kinds = dict[_Field, set[str]]
 
 _MOST_COLUMNS: Final = 2000
-_SAMPLE_RECORDS: Final = 32  # spares most wasted tries, as with prices that are written like 1.50
-_EXPONENT: Final = re.compile(rb"e-?[0-9]+[,\]}]")
+_FLOAT_DIGITS: Final = 15  # any number with no more fits one
 _SHORT, _LONG, _HUGE, _FRACTION = "an integer that fits a float", "a 64-bit integer", "any longer", "a fraction"
 _HOLDS: Final[dict[ColumnType, set[str]]] = {
     "text": {"text"},
@@ -44,6 +43,8 @@ _HOLDS: Final[dict[ColumnType, set[str]]] = {
     "float": {_SHORT, _FRACTION},
     "decimal": {_SHORT, _LONG, _HUGE, _FRACTION},
 }
+_SHORT_INTEGER, _LONG_INTEGER = (Annotated[int, Meta(ge=-(1 << bits), le=(1 << bits) - 1)] for bits in (53, 63))
+_READ_AS: Final[dict[ColumnType, Any]] = {"text": str | None, "bool": bool | None, "int": _LONG_INTEGER | None}
 
 
 class Shape(NamedTuple):
@@ -56,12 +57,10 @@ class Shape(NamedTuple):
     @classmethod
     def of(cls, source: Source, between_batches: Callable[[], object] = bool) -> "Shape":
         """It takes a pass of its own: from a sample, a late field or type would be lost."""
-        met: dict[_Field, set[str]] = {field: set() for field in source.fields or ()}
-        for more in source.map(partial(_kinds_by_field, source.fields)):
+        met: _Kinds = {field: set() for field in source.fields or ()}
+        for more in source.map(partial(_new_kinds, source.fields, met)):
             between_batches()
-            for field, kinds in more.items():
-                met.setdefault(field, set()).update(kinds)
-            _require_few(len(met))
+            _note(met, more)
         names = [_unused("key", met), *(_unused("value", met) if field is None else field for field in met)]
         return cls(source.fields, list(met), names, ["text", *map(_type_for, met.values())])
 
@@ -74,17 +73,26 @@ class Shape(NamedTuple):
                 found[name] = Digits(*map(max, found[name], digits))
         return found
 
-    def columns(self, values: list[bytes]) -> list[list[Any]]:
-        """Those after the key's, with `UNSET` where a record lacks the field."""
-        found = _by_field(self.chosen, values, may_have_floats="decimal" not in self.types)
-        return [found.get(field) or [UNSET] * len(values) for field in self.fields]
+    def columns(self, values: list[bytes], *, for_text: bool = False) -> list[list[Any]]:
+        """Those after the key's, with `UNSET` where a record lacks the field. `for_text` may leave numbers `Raw`."""
+        types = dict(zip(self.fields, self.types[1:], strict=True))
+        read_as = _READ_AS if for_text else _READ_AS | {"float": float | None}
+        expected = {field: read_as.get(type, Raw) for field, type in types.items()}
+        if self.chosen is not None or (found := typed_columns(expected, values, types)) is None:
+            found = _by_field(self.chosen, values)
+            return [found.get(field) or [UNSET] * len(values) for field in self.fields]
+        return [
+            column
+            if type in read_as or (type == "float" and are_plain_numbers(present(column)))
+            else decoded(column, may_have_floats=type != "decimal")
+            for column, type in zip(found.values(), types.values(), strict=True)
+        ]
 
 
-def _by_field(chosen: Sequence[str] | None, values: list[bytes], may_have_floats: bool) -> dict[_Field, list[Any]]:
+def _by_field(chosen: Sequence[str] | None, values: list[bytes]) -> dict[_Field, list[Any]]:
     if chosen is not None:
         return dict(zip(chosen, read_columns(chosen, values), strict=True))
-    array, sample = (b"[%b]" % b",".join(some) for some in (values, values[:_SAMPLE_RECORDS]))
-    documents = (may_have_floats and _with_floats(sample) and _with_floats(array)) or decode_decimally(array)
+    documents = decode_decimally(b"[%b]" % b",".join(values))
     objects, names = [each for each in documents if type(each) is dict], dict[str, Any]()
     for each in objects:
         names |= each
@@ -95,14 +103,34 @@ def _by_field(chosen: Sequence[str] | None, values: list[bytes], may_have_floats
     return found
 
 
-def _with_floats(array: bytes) -> list[Any] | None:
-    """Floats cost far less than decimals. None unless each is written just as its decimal would be."""
-    documents: list[Any] = json.decode(array)
-    return documents if encode_decimally(documents) == array and not _EXPONENT.search(array) else None
+def _new_kinds(chosen: Sequence[str] | None, met: _Kinds, batch: Columns) -> _Kinds:
+    """It may leave out those that could change no column's type. A worker has its own copy of `met`."""
+    expected = {field: _type_within(kinds) for field, kinds in met.items()}
+    unchecked = {field for field, kinds in met.items() if _type_for(kinds) in ("float", "decimal")}
+    if chosen is not None or (found := typed_columns(expected, batch[1], unchecked)) is None:
+        more = {field: _kinds(column) for field, column in _by_field(chosen, batch[1]).items()}
+    else:
+        numbers = {field: present(column) for field, column in found.items()}
+        more = {
+            field: _kinds(decoded(cells, may_have_floats=True))
+            for field, cells in numbers.items()
+            if max(map(len, cells), default=0) > _FLOAT_DIGITS or not are_plain_numbers(cells)
+        }
+    _note(met, more)
+    return more
 
 
-def _kinds_by_field(chosen: Sequence[str] | None, batch: Columns) -> dict[_Field, set[str]]:
-    return {field: _kinds(column) for field, column in _by_field(chosen, batch[1], may_have_floats=True).items()}
+def _note(met: _Kinds, more: _Kinds) -> None:
+    for field, kinds in more.items():
+        met.setdefault(field, set()).update(kinds)
+    _require_few(len(met))
+
+
+def _type_within(kinds: set[str]) -> Any:
+    """For the decoder. Other than `Raw`, it lets nothing pass that would be a new kind."""
+    if not (kinds := kinds - {ABSENT, "null"}):
+        return None
+    return _SHORT_INTEGER | None if kinds == {_SHORT} else _READ_AS.get(_type_for(kinds), Raw)
 
 
 def _kinds(column: list[Any]) -> set[str]:

@@ -15,6 +15,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_key, parse_json, require_value_limits
 from bucketlog.protocol.fields import encode_decimally
 from bucketlog.protocol.json_text import encode_decoded
+from bucketlog.questions.typed_columns import encode_each
 from bucketlog.transfer.csv_quoting import Dialect, cut_between_rows
 from bucketlog.transfer.csv_tables import BATCH_ROWS
 from bucketlog.transfer.json_lines import Pairs
@@ -43,10 +44,12 @@ def cell_of(value: Any) -> str:
 
 
 def cells_of(column: list[Any]) -> list[str]:
-    """`cell_of` each, with no call for a number or for text that needs only its quotes."""
+    """`cell_of` each, with no call for a number, a list or text that needs only its quotes."""
     if (types := set(map(type, column))) and types.isdisjoint((str, list, dict)):
         column = [_NOTHING if each is UNSET else each for each in column] if UnsetType in types else column
         return encode_decimally(column)[1:-1].decode().split(",")
+    if types <= {list, dict}:
+        return list(map(_quoted, map(bytes.decode, encode_each(column))))
     return [f'"{it}"' if type(it) is str and it[:1].isalnum() and '"' not in it else cell_of(it) for it in column]
 
 

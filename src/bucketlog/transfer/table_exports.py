@@ -31,7 +31,7 @@ def write_csv(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
 
 
 def _csv_lines(shape: Shape, batch: Columns) -> tuple[int, bytes]:
-    columns = [list(map(bytes.decode, batch[0])), *shape.columns(batch[1])]
+    columns = [list(map(bytes.decode, batch[0])), *shape.columns(batch[1], for_text=True)]
     rows = zip(*map(cells_of, columns), strict=True)
     return len(batch[0]), "\n".join([*map(",".join, rows), ""]).encode()
 
