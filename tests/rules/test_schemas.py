@@ -1,6 +1,9 @@
 """A prefix's schema holds at the commit's place in the order, whichever way the commit takes."""
 
 import asyncio
+import json
+import subprocess
+import sys
 
 import pytest
 from narrow.narrow_stores import OWN, busy_store, is_on
@@ -10,6 +13,7 @@ from bucketlog import Forbidden, Frozen, InvalidInput
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.records import WRITE_RULES_KEY, prefix_end
+from bucketlog.protocol.schemas import Schema
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -177,3 +181,49 @@ async def test_old_values_that_break_it_come_back_only_by_force_and_it_outlasts_
         assert await contents(db) == {"issues/7": BAD}
         with pytest.raises(Forbidden):
             await db.put("issues/8", BAD)
+
+
+def _expression(depth, last_op):
+    return {"op": "or", "args": [_expression(depth - 1, last_op)]} if depth else {"op": last_op}
+
+
+_OPS = [{"properties": {"args": {"items": {"$ref": "#/$defs/e"}}, "op": {"const": op}}} for op in ("and", "or", "not")]
+
+
+@pytest.mark.parametrize(
+    ("choices", "good", "bad"),
+    [
+        ({"oneOf": _OPS}, _expression(30, "not"), _expression(30, "nto")),
+        ({"anyOf": [{"items": {"type": "string"}}, {"type": "null"}]}, ["a"] * 900_000, [1] * 2_000_000),
+    ],
+    ids=["a tree", "an optional list"],
+)
+def test_saying_why_a_value_fits_no_choice_does_not_exhaust_the_judge(choices, good, bad):
+    program = """if True:
+        import json, resource, sys
+        from bucketlog.protocol.schemas import Schema
+        text, *values = (json.dumps(it).encode() for it in json.load(sys.stdin))
+        schema = Schema(text)
+        resource.setrlimit(resource.RLIMIT_CPU, (10, 10))
+        if sys.platform == "linux":
+            resource.setrlimit(resource.RLIMIT_DATA, (1 << 30, 1 << 30))
+        print(json.dumps([schema.fault(value) for value in values]))
+    """
+    schema = {"properties": {"rule": {"$ref": "#/$defs/e"}}, "$defs": {"e": choices}}
+    given = json.dumps([schema, {"rule": good}, {"rule": bad}])
+    ran = subprocess.run([sys.executable, "-c", program], input=given, text=True, capture_output=True, check=True)
+    fits, (field, why) = json.loads(ran.stdout)
+    assert (fits, field) == (None, "rule") and next(iter(choices)) in why
+
+
+@pytest.mark.parametrize(
+    ("schema", "value", "field"),
+    [
+        ({"anyOf": [{"properties": {"a": {}}}], "unevaluatedProperties": False}, {"a": 1, "b": 1}, "b"),
+        ({"properties": {"a": {"oneOf": [{}, {}], "allOf": [{}]}}}, {"a": 1}, "a"),
+        ({"anyOf": [{"type": "object"}], "properties": {"a": {"$ref": "#/anyOf/0"}}}, {"a": 1}, ""),
+        ({"$schema": "http://json-schema.org/draft-04/schema#", "anyOf": [{"type": "string"}]}, 1, ""),
+    ],
+)
+def test_a_value_is_refused_whether_or_not_its_field_can_be_named(schema, value, field):
+    assert Schema(json.dumps(schema).encode()).fault(json.dumps(value).encode())[0] == field
