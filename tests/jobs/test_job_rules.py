@@ -135,3 +135,46 @@ async def test_a_result_waits_out_a_freeze_quietly_and_lands_once(world, trouble
     expected = {"cancel": ["cancelled"], "crash": ["lost", "done"]}.get(trouble, ["done"])
     assert outcomes(await db.jobs.wait("a", 5)) == expected and len(starts) == len(expected)
     assert [it.value async for it in db.scan("total")] == [1] * (trouble != "cancel")
+
+
+@pytest.mark.parametrize("how", ["stop", "cancel"])
+@virtual
+async def test_a_runner_that_is_stopped_hands_back_a_job_whose_result_waits(world, how):
+    db, starts = (await world.start("ann", max_staleness=0)).db, Starts()
+    await db.freeze(author="bad")
+    runner = await apply_and_start(world, "bad", starts.definition())
+    await db.jobs.submit("job", "a")
+    await until(lambda: starts)
+    await asyncio.sleep(20)
+    runner.control.stop() if how == "stop" else runner.working.cancel()
+    await asyncio.sleep(3)
+    await db.unfreeze(author="bad")
+    await asyncio.sleep(3)
+    assert runner.working.done() and not await db.get("total")
+    await start_runner(world, "other", starts.definition())
+    assert outcomes(await db.jobs.wait("a", 5)) == ["stopped", "done"]
+
+
+@virtual
+async def test_results_that_wait_out_a_long_freeze_make_no_commit_and_blame_no_failure(world, caplog):
+    db, starts = (await world.start("ann", max_staleness=0)).db, Starts()
+    await db.freeze()
+    await apply_and_start(world, "runner", starts.definition(), concurrency=5)
+    await db.commit(submit=[{"name": "job"}] * 5)
+    await asyncio.sleep(20)
+    before = (await db.sync()).commit
+    await asyncio.sleep(300)
+    assert (await db.sync()).commit == before and "not saved yet" not in caplog.text and len(starts) == 5
+
+
+@virtual
+async def test_a_job_with_writes_cannot_move_the_store(world):
+    async def job(_):
+        await runner.db.move(url + "-moved")
+
+    db = (await world.start("ann", max_staleness=0)).db
+    url = (await db.status()).url
+    await db.jobs.submit("job", "a")
+    runner = await apply_and_start(world, "runner", limited(job))
+    assert outcomes(ended := await db.jobs.wait("a", 60)) == ["failed"] and "Forbidden" in ended.attempts[0].error
+    assert (await db.status()).url == url and await db.put("a", 1)

@@ -335,6 +335,7 @@ async def test_apply_keeps_the_cursor_and_asks_before_it_gives_anything_up(world
         (TRIGGER.replace('"reindex"', '["reindex"]'), "job name"),
         (TRIGGER.replace("reindex", "reindx"), "No job is named 'reindx'"),
         (TRIGGER.replace(".issues", '."a/b"'), "slash"),
+        (TRIGGER.replace(".issues", '."a@b"'), "an @"),
     ],
 )
 @virtual
@@ -343,3 +344,13 @@ async def test_a_bad_trigger_is_refused(world, indexer, text, complaint):
     with pytest.raises(InvalidInput, match=rf"\[triggers\..*{complaint}"):
         await indexer.apply(db, text)
     assert db.position.commit == 0
+
+
+@pytest.mark.parametrize("id", ["reindex@issues/1-2/0-99", "reindex@night@other/1-2"])
+@virtual
+async def test_another_jobs_write_counts_though_its_id_begins_like_an_own(world, indexer, id):
+    """As that of a shard which the job submits, or of a triggered job named `reindex@night`."""
+    db = await indexer.applied(world)
+    await db.jobs.submit("edit", id)
+    await indexer.throw_away(world, "first")
+    assert indexer.keys == [["issues/by a job"]]

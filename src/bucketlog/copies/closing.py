@@ -1,16 +1,19 @@
 """How a move and a retirement close a place beside its writers."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Final
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.checkout import Checkout, LargeWrite
+from bucketlog.checkout import Checkout, Fence, LargeWrite
 from bucketlog.errors import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.admission import admission_at
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, Index
 from bucketlog.protocol.judge import Judge, RecentRounds
+from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import Changes
 from bucketlog.stored_log.anchor import Reached, read_anchor
@@ -46,3 +49,10 @@ async def was_collected_beyond(client: BucketClient, last: Head) -> bool:
     store_id = last.position.store_id
     reached = await read_anchor(client, store_id)
     return (reached or Reached(max(await read_collected_rounds(client, store_id), default=0))).is_beyond(last)
+
+
+async def require_leave_to_close(checkout: Checkout, fences: Sequence[Fence]) -> None:
+    """It changes the store's home, which a job with `writes` may not, and in no round that a judge makes."""
+    request = Request(fences=[(fence.key, fence.generation) for fence in fences])
+    if fences and (breach := await checkout.read(lambda it: admission_at(it, "", request).admit(HOME_KEY, None), None)):
+        raise breach.error()

@@ -24,6 +24,7 @@ from bucketlog.copies.closing import (
     HEARTBEATS_AT_ONCE,
     RACES_BEFORE_A_TURN,
     RACING_TIMEOUTS,
+    require_leave_to_close,
     take_a_turn,
     was_collected_beyond,
 )
@@ -332,6 +333,7 @@ class _Mover:
                 lost_races += 1  # or `head` was put back, and then a turn stops the store, as any write would
             else:
                 self._copier.require_not_recovered(head)
+                await require_leave_to_close(checkout, fences)
                 await checkout.confirm(head)
                 for fence in fences:
                     fence.check()

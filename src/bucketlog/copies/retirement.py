@@ -21,6 +21,7 @@ from bucketlog.copies.closing import (
     HEARTBEATS_AT_ONCE,
     RACES_BEFORE_A_TURN,
     RACING_TIMEOUTS,
+    require_leave_to_close,
     take_a_turn,
     was_collected_beyond,
 )
@@ -245,6 +246,7 @@ class _Retirer:
     async def _swap(self, former: FormerHome, etag: str, last: bytes) -> None:
         forward = forward_between(self._old.bucket, self._checkout.bucket, former.round)
         closed = closed_head(self._checkout.store_id, forward, Handover(last=last))
+        await require_leave_to_close(self._checkout, self._fences)
         await replace_head(self._old, etag, closed, self._fences)
         self._may_be_closed = True  # even a swap that seems to fail may land
 

@@ -25,6 +25,7 @@ from bucketlog.errors import (
     DiskError,
     Error,
     Forbidden,
+    Frozen,
     InvalidInput,
     LeaseLost,
     NotFetched,
@@ -121,6 +122,7 @@ class LiveAttempt:
         claim = replace(claim, queue=queue, priority=priority, shares_output=job.share_output)
         self._custody = Custody(runner.checkout, entry, claim, runner.ttl_s, self._release)
         self._custody.lacks_room = self._lacks_room
+        self._custody.is_parting = runner.stopping.is_set
         self._seen_version = entry.version  # of the job's record
         self._transcript = Transcript(runner.checkout, entry.id, job.secrets, job.share_output, job.env)
         self._ending = Ending(self._transcript, self._time_out_if_overrun)
@@ -223,6 +225,7 @@ class LiveAttempt:
     async def _give_up(self) -> None:
         """Hand back whatever its slot holds. If that fails, the lease expires by itself."""
         self._find_next, successor = None, self.successor
+        self._custody.is_parting = lambda: True
         self._limit_upload()
         with suppress(Error, TimeoutError):
             try:
@@ -533,6 +536,8 @@ class LiveAttempt:
             self._custody.note_finished(verdict.result and verdict.result[0])
         try:
             return await self._close(*verdict)
+        except Frozen:
+            return await self._close("stopped", "Its runner was stopped while a freeze held back its result.")
         except (Conflict, Forbidden, InvalidInput) as refusal:
             return await self._close("failed", self._ending.refusal(refusal))
         except RunnerFenced:

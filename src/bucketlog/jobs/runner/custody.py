@@ -92,6 +92,7 @@ class Custody:
     was_regained = False
     was_broken = False  # by an operator, who thus says that nothing is to wait for its code
     lacks_room: Callable[[], bool] = bool  # whether its command is frozen because the disk is full
+    is_parting: Callable[[], bool] = bool  # whether its runner must end, and so waits out no freeze
 
     def __init__(self, checkout: Checkout, entry: JobEntry, claim: JobClaim, ttl_s: float, release: Release) -> None:
         """`entry` is the job as it waited. `release` ends a live lease, as `HeldLease.release` does."""
@@ -103,7 +104,7 @@ class Custody:
         self._waiting = entry
         self._late = LateClaims(checkout, ttl_s)
         self._marks_until = math.inf  # or one that loses each lease to the same upload would keep the job for ever
-        self._has_finished = self._is_result_large = False
+        self._has_finished = self._is_result_large = self._awaits_thaw = False
         self.id = entry.id
         self.claim = claim
 
@@ -182,7 +183,7 @@ class Custody:
         """End the attempt with the record and the further writes that `ending` gives, unless it has already ended.
 
         Gives the job's record afterwards. A refusal of the further writes is raised as `Conflict`, `Forbidden` or
-        `RunnerFenced`. It waits out a freeze.
+        `RunnerFenced`. It waits out a freeze, unless its runner is parting.
         """
         refused: Request | None = None
 
@@ -209,13 +210,28 @@ class Custody:
                 refused = None if conflict.ends_call else request  # a rewind is no fault of the result
                 raise _TryAgain from conflict
             except Frozen as frozen:
-                await outlast_freeze(self._checkout, job.entry, frozen, lambda: lease.is_lost)
+                await self._outlast_freeze(job, lease, frozen)
                 raise _TryAgain from frozen
             return stored
 
         saying = self._say_finished(after_s=min(_UNMARKED_S, self._ttl_s / 3))
         with self._letting_go_if_disk_fails(), _beside(self._let_go_if_commits_fail()), _beside(saying):
             return await self._persist(try_to_close)
+
+    async def _outlast_freeze(self, job: OwnJob, lease: HeldLease, frozen: Frozen) -> None:
+        self._awaits_thaw = True
+        try:
+            await outlast_freeze(self._checkout, job.entry, frozen, lambda: lease.is_lost or self.is_parting())
+        finally:
+            self._awaits_thaw = False
+        if self.is_parting():
+            raise frozen
+
+    async def _wait_to_try_a_commit(self, pause_s: float) -> None:
+        """A result that a freeze holds back is no sign that commits fail."""
+        await asyncio.sleep(pause_s)
+        while self._awaits_thaw:
+            await asyncio.sleep(_SAVING_PATIENCE_S)
 
     def letting_go_if_frozen(self) -> AbstractContextManager[None]:
         return _beside(self._let_go_if(lambda: not self.lease.is_lost and self.lacks_room()))
@@ -230,7 +246,7 @@ class Custody:
         """
         checkout, failures = self._checkout, 0
         trial = Request(ledger.writes_of({keys.slot_key(self.claim.runner, -1): None}), message="runner tries a commit")
-        await asyncio.sleep(_SAVING_PATIENCE_S)
+        await self._wait_to_try_a_commit(_SAVING_PATIENCE_S)
         cause = f" The last failure: {failure.detail}." if (failure := checkout.client.last_failure) is not None else ""
         logger.warning("The end of the job %r is not saved yet.%s", self.id, cause)
         while True:
@@ -243,7 +259,7 @@ class Custody:
                 failures = 0 if lease.is_lost else failures + 1
             if failures >= _MOST_FAILED_TRIALS:
                 await give_up_openly(checkout, lease)
-            await asyncio.sleep(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
+            await self._wait_to_try_a_commit(_LONGEST_PAUSE_S if failures else _SAVING_PATIENCE_S)
 
     async def _let_go_if(self, is_disk_failing: Callable[[], bool]) -> None:
         """Renewals need no disk, and would keep a job that this runner cannot resume or end. It may yet get it back."""

@@ -59,7 +59,7 @@ class TriggerEntry(Struct, frozen=True):
 
     def has_shape_of_own(self, id: str) -> bool:
         """Whether some trigger of the same job gave that id. It outlasts the job's record."""
-        return re.fullmatch(rf"{re.escape(self.terms.job)}@.+/\d+-\d+", id) is not None
+        return re.fullmatch(rf"{re.escape(self.terms.job)}@[^@/]+/\d+-\d+", id) is not None
 
     def live_job(self, view: LocalView) -> bytes | None:
         """A key that stays for as long as one of its jobs is waiting, or running."""
@@ -110,8 +110,8 @@ def read_triggers(path: Path, jobs: Collection[str]) -> dict[str, TriggerTerms]:
 
 def _terms(path: Path, name: str, table: object, jobs: Collection[str]) -> TriggerTerms:
     try:
-        if "/" in require_label(name, "trigger's name"):
-            raise InvalidInput("A trigger's name cannot hold a slash, which ends it in its jobs' ids.")
+        if {"/", "@"} & set(require_label(name, "trigger's name")):
+            raise InvalidInput("A trigger's name cannot hold a slash or an @, which mark it off in its jobs' ids.")
         if not isinstance(table, dict) or table.keys() != {"prefix", "job"}:
             raise InvalidInput('It has two settings, as in `prefix = "issues/"` and `job = "reindex"`.')
         encode_text(table["prefix"], "prefix")
