@@ -158,3 +158,9 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - By reading, a narrow checkout diverges if a recovery kept its last commit and lost only later empty thin rounds. A wide one follows such a recovery.
 - After a pause of 12 s, a narrow `follow` and `watch` were wide again, though every read was within their channels. Untraced.
 - If a join makes a checkout full while thin rounds are ahead of it, offline reads need the bucket once more. By reading, `join --fetch-only` before that deletes those rounds and keeps no copy.
+- A schema's `uniqueItems` is quadratic on numbers that differ only past a float's precision: 30,000 of 31 digits took over 10 s, which a round is not charged for.
+- `file put` uploads the whole file before a freeze or a job's `writes` refuses it.
+- A schema's misspelt keyword, such as `requried`, is ignored, as JSON Schema says, and `apply` does not warn.
+- A refusal by `writes` advises `db.unfenced()`, which changes nothing in a job's own process. A runner that such a job starts holds all its jobs to the same `writes`.
+- By reading, if a large commit's writer cannot compile a schema that the round's maker can, its keys after the first under that schema are not checked.
+- With 900 idle triggers, one snapshot cost 900 commits, one for each cursor.

@@ -252,3 +252,13 @@ No test had a writer store another's spare after an erasure. One in `test_spares
 
 The planted bug `a_recovery_takes_only_what_the_new_place_holds` went uncaught once a recovery listed every place again before its swap, since that listing refuses what the bug passes over.
 Its runs now do without that second defence, and 8 seeds of 28 catch it. Nobody else has checked this change.
+
+## Rules and triggers
+
+A tester, a model, checked these by reading.
+
+| Change | As strict? |
+|---|---|
+| The last verdict's pin, and the recipes for a tracker and for bad data | Yes. They only add to what was asked. |
+| Two free machines, not one, beside runners that are busy with other work | For two. One alone now waits on purpose, and a new test bounds that. |
+| The manual's worked pipeline is replaced | It is now. No test ran `--when ended` or `job retry --since` from the command any more, and one in `test_cli_pipelines.py` does. |

@@ -1174,3 +1174,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [retire-02](retire-02-second-failover-closes-the-first.md) | a mistaken second failover retires the real store | fixed |
 | [older-01](older-01-first-releases-recovery-proves-nothing.md) | `recover` refuses a store that the first release had recovered | partly fixed |
 | [piece-01](piece-01-delete-after-a-recovery.md) | a collector's last request can delete files that a recovery has gone back to | open |
+| [maple-06](maple-06-a-refusal-exhausts-the-judge.md) | a small value that breaks a schema takes all of its judge's memory | fixed |
+| [maple-07](maple-07-stopped-runner-saves-a-frozen-result.md) | a runner that was stopped saves the result that a freeze held back | fixed |
+| [maple-08](maple-08-frozen-results-keep-committing.md) | each result that waits out a freeze makes a commit every 30 s | fixed |
+| [maple-09](maple-09-a-job-with-writes-moves-the-store.md) | a job with `writes` can move the store | fixed |
+| [maple-10](maple-10-an-id-passes-for-a-triggers-own.md) | a trigger misses the writes of another job whose id begins like its own job's | fixed |

@@ -87,6 +87,15 @@ def test_retry_and_cancel_take_an_id_or_filters(cli, teammate):
     assert "pruned" in cli.error("job", "submit", "a", "--after", "nobody", code=4)["message"]
 
 
+def test_a_job_waits_for_any_end_and_recent_failures_are_retried(cli, teammate):
+    define(cli, broken=script("exit 1"), tidy=script("true"))
+    cli("job", "submit", "broken", "--id", "a")
+    cli("job", "submit", "tidy", "--id", "b", "--after", "a", "--when", "ended")
+    work_until_idle(cli)
+    assert [job["id"] for job in cli.json_lines("job", "retry", "--since", "1h")] == ["a"]
+    assert teammate.jobs.wait("b").state == "done"
+
+
 def test_a_runner_is_listed_paused_measured_and_drained(cli, teammate):
     define(cli, broken=script("exit 1"))
     runner = cli.start("work", "--json", "--metrics", "0")

@@ -4,16 +4,22 @@ import asyncio
 import json
 import subprocess
 import sys
+from itertools import product
+from random import Random
 
+import msgspec
 import pytest
 from narrow.narrow_stores import OWN, busy_store, is_on
 from rule_helpers import BAD, ISSUE, OPEN, SMALL, WAYS, contents, others, overtaken, set_schemas
 
 from bucketlog import Forbidden, Frozen, InvalidInput
 from bucketlog.api.database import checkout_of
+from bucketlog.protocol.admission import Admissions
 from bucketlog.protocol.frames import Verdict
+from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import WRITE_RULES_KEY, prefix_end
 from bucketlog.protocol.schemas import Schema
+from bucketlog.protocol.write_rules import SchemaRef, WriteRules
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 
@@ -227,3 +233,28 @@ def test_saying_why_a_value_fits_no_choice_does_not_exhaust_the_judge(choices, g
 )
 def test_a_value_is_refused_whether_or_not_its_field_can_be_named(schema, value, field):
     assert Schema(json.dumps(schema).encode()).fault(json.dumps(value).encode())[0] == field
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_longest_prefix_decides(seed):
+    keys = ["".join(letters) for length in range(5) for letters in product("ab/", repeat=length)]
+    refs = {prefix: SchemaRef("f", "h") for prefix in Random(seed).sample(keys[:40], 12)}
+    admission = Admissions(msgspec.json.encode(WriteRules(refs)), lambda _: (b"false", 1)).of("", Request())
+    for key in keys:
+        longest, breach = max(filter(key.startswith, refs), key=len, default=None), admission.admit(key.encode(), b"1")
+        assert breach is None if longest is None else f"the schema of {longest!r}" in breach.reason
+
+
+@virtual
+async def test_a_files_record_is_held_to_the_rules_like_any_other():
+    with World() as world:
+        db, path = (node := await world.start("admin")).db, node.machine.path / "file"
+        path.write_text("12345")
+        await set_schemas(node, {"small/": {"properties": {"$file": {"properties": {"size": {"maximum": 4}}}}}})
+        await db.freeze("frozen/")
+        for key, rule in ("small/a", "schema"), ("frozen/a", "freeze"):
+            with pytest.raises(Forbidden) as refusal:
+                await db.put_file(key, path)
+            assert refusal.value.rule == rule
+        await db.put_file("other", path)
+        assert [*await contents(db)] == ["other"]

@@ -1,5 +1,6 @@
 """Whether the store's rules let a writer give a key a value. Every path that writes users' keys asks `admit`."""
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import Final, Literal
@@ -88,16 +89,14 @@ class Admission:
         for prefix, freeze in self._freezes:
             if key.startswith(prefix):
                 return Breach(key.decode(), "freeze", f"is frozen. {freeze.origin}")
-        if value is not None:
-            for length, prefixes_of_length in self._schemas.by_length:
-                if (prefix := key[:length]) in prefixes_of_length:
-                    try:
-                        schema = self._schemas.ready.get(prefix) or self._schemas.compile(prefix, self._get)
-                    except ValueError as error:  # in this version of the validator, unlike that which `apply` had
-                        return self._misfit(key, prefix, "", f"the schema cannot be used here ({error})")
-                    self._spend(len(value) * schema.cost)
-                    return (fault := schema.fault(value)) and self._misfit(key, prefix, *fault)
-        return None
+        if value is None or (longest := self._schemas.longest_over(key)) is None:
+            return None
+        try:
+            schema = self._schemas.ready.get(longest) or self._schemas.compile(longest, self._get)
+        except ValueError as error:  # in this version of the validator, unlike that which `apply` had
+            return self._misfit(key, longest, "", f"the schema cannot be used here ({error})")
+        self._spend(len(value) * schema.cost)
+        return (fault := schema.fault(value)) and self._misfit(key, longest, *fault)
 
     def _misfit(self, key: bytes, prefix: bytes, field: str, why: str) -> Breach:
         rule = f"the schema of {prefix.decode()!r} ({self._schemas.refs[prefix].file})"
@@ -116,9 +115,19 @@ class Admission:
 class _Schemas:
     def __init__(self, refs: dict[str, SchemaRef]) -> None:
         self.refs = {prefix.encode(): ref for prefix, ref in refs.items()}
-        lengths = sorted(set(map(len, self.refs)), reverse=True)
-        self.by_length = [(length, {prefix for prefix in self.refs if len(prefix) == length}) for length in lengths]
         self.ready: dict[bytes, Schema] = {}
+        self._sorted: list[bytes] = []
+        self._parents: dict[bytes, bytes | None] = {}
+        for prefix in sorted(self.refs):
+            self._parents[prefix] = self.longest_over(prefix)
+            self._sorted.append(prefix)
+
+    def longest_over(self, key: bytes) -> bytes | None:
+        """It is a prefix of the last one that sorts before the key, or is that one."""
+        prefix = self._sorted[at - 1] if (at := bisect_right(self._sorted, key)) else None
+        while prefix and not key.startswith(prefix):
+            prefix = self._parents[prefix]
+        return prefix
 
     def compile(self, prefix: bytes, get: Get) -> Schema:
         if (entry := get(self.refs[prefix].key)) is None:
