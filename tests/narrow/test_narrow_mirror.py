@@ -45,6 +45,19 @@ async def test_a_laptop_that_already_polls_the_mirror_becomes_narrow():
         await store.laptop()
 
 
+@virtual
+async def test_it_yields_when_its_link_slows_but_regains_its_pace_if_that_is_only_distance(monkeypatch):
+    monkeypatch.setattr("bucketlog.replica.poller._MIRROR_TRIPS", 10)
+    async with busy_store(idle_after_s=1000) as store:
+        node = await store.laptop()
+        await with_mirror(store)
+        store.bucket.distances_s["laptop"] = 0.2
+        await asyncio.sleep(2)
+        assert 0.5 < (await polls_per_s(store.world, 5, node.name))[1] < 1.5
+        await asyncio.sleep(15)
+        assert (await polls_per_s(store.world, 5, node.name))[1] > 3
+
+
 @pytest.mark.parametrize("trouble", ["frozen", "unlabelled"])
 @virtual
 async def test_a_mirror_that_does_not_vouch_dates_nothing(trouble):

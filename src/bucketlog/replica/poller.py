@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from typing import TYPE_CHECKING, Final
@@ -23,7 +24,7 @@ if TYPE_CHECKING:
 
 _DOZE_S: Final = 4.0, 5.0
 _LEAST_DOZERS, _MOST_DOZERS = 8, 20  # checkouts on a machine. Among so many, one is always about to look
-_YIELD_FACTOR, _LONGEST_YIELD_S = 5, 1.0
+_YIELD_FACTOR, _LONGEST_YIELD_S, _MIRROR_TRIPS = 5, 1.0, 40
 _SPIKE_S: Final = 0.3
 _REPEATING_S: Final = 2.0  # for so long, a lone process that hears nothing new polls without planning
 _READING_S: Final = 3.0  # after its last read, a process that is not watched leaves the news until its next
@@ -67,6 +68,7 @@ class Poller:
         self._wholes = 0  # under way
         self._followers = 0
         self._took_s = 0.0, 0.0  # the last two polls
+        self._mirror_took_s = deque[float](maxlen=_MIRROR_TRIPS)  # `distance_s` is slow to see a new link
 
     @property
     def error(self) -> Error | None:
@@ -360,7 +362,7 @@ class Poller:
         facts.stamp, facts.idle_gap_s = stamp, self.narrowing.longest_gap_s
         facts.distance_s, facts.latency_s = client.distance_s, client.latency_s
         if self._serving:  # on a full link, its quick polls' spare bytes would starve the largest teams
-            queued_s = min(self._took_s) - client.distance_s
+            queued_s = min(self._took_s) - min(self._mirror_took_s, default=math.inf)
             facts.advance_gap_s = min(_LONGEST_YIELD_S, _YIELD_FACTOR * queued_s)
         return facts
 
@@ -400,6 +402,7 @@ class Poller:
             self._consider_narrowing()
         finally:
             self._took_s = self._took_s[1], (now := self._env.now()) - sent_at
+            self._mirror_took_s.append(now - sent_at)
             is_sooner = self.schedule.ended(True, False, now)  # a failure says nothing of the store's bucket
             self._landed.notify()
             if is_sooner or before is not self._replica.newest_header or self._due_at == math.inf or not mirror.serves:
