@@ -170,6 +170,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Rules in the log](rules-in-the-log.md) | How schemas, freezes and a job's `writes` hold on every path, and what a validator may cost a round | |
 | [Reverting an author](reverting-an-author.md) | How many commits are undone at once, field by field | |
 | [Following sections](narrow-checkouts.md) | How a laptop follows only its channel, and why its copy never holds a thin round | |
+| [A narrow laptop's requests, gaps and mirror](channels-to-the-end.md) | What kept laptops wide, and which of the large fleet's aims channels miss | |
 | [Writing sections](sections.md) | The bytes of a channel's section, when `head` has them, and who downloads them | |
 | [A bare `join`](a-bare-join.md) | What a cloned `bucketlog.toml` may decide, and what happens when it and a checkout disagree | |
 | [The Node package](the-node-package.md) | How the client is typed, installed and kept in step with `serve` | |

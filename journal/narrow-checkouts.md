@@ -54,7 +54,7 @@ These are runs of `bench large-fleet --share 0.01 --large-records --records 5000
 | Reads refused | 12% | 23%; 21% | 16%; 25% |
 
 So a channel saves over a quarter of the bill, and shortens the far site's peak. But a laptop makes 1.2 requests a second where it made 1.0, the bucket has no reads to spare, and everyone's usual p99 is worse. The aim of 3.6 s in a peak is missed.
-The option stays off until those requests are fewer. A second section, the recent keys and answers each add some, and they have not been counted apart.
+[A later entry](channels-to-the-end.md) counts those requests apart, and changes gaps, guesses and the mirror.
 
 ## A peak
 

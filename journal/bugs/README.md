@@ -1159,6 +1159,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [thin-09](thin-09-another-process-writes-past-a-lost-write.md) | a narrow checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [thin-10](thin-10-earlier-post-hides-a-lost-write.md) | the answer to an earlier post hides that the bucket has lost a saved write | fixed |
 | [narrow-01](narrow-01-widening-costs-more-than-it-saves.md) | a laptop that widens often downloads more than with no channel | fixed |
+| [narrow-02](narrow-02-ten-times-the-writes-on-one-bucket.md) | at ten times the large fleet's writes, laptops on one bucket lag by most of a minute | open |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | fixed |
 | [twin-09](twin-09-neighbour-moves-a-recoverys-copy.md) | `recover` refuses over a round that its own checkout has | fixed |
 | [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |
