@@ -207,7 +207,7 @@ async def test_a_far_follower_does_not_download_the_sections_when_they_begin():
         await node.run(node.db.sync())
         sections_bytes = HeadBytes(store.bucket.read(names.HEAD)).header.sections_end
         log_bytes = checkout_of(node.db).position.log_bytes - before
-        assert sections_bytes > 250_000 and link.carried_bytes - log_bytes < sections_bytes / 2
+        assert sections_bytes > 250_000 and link.carried_bytes - log_bytes < sections_bytes / 4
 
 
 @pytest.mark.parametrize("has_mirror", [False, True])
