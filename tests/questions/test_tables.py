@@ -239,3 +239,8 @@ def test_typed_and_whole_columns_give_the_same_tables_as_decimals_cell_by_cell(m
             careful.setattr(table_exports, "cells_of", lambda column: list(map(exported_csv.cell_of, column)))
             assert tables_of(batches) == found, batches
     assert 0.2 < sum(it is not None for it in quick) / len(quick) < 0.8
+
+
+def test_a_long_integer_between_short_ones_and_a_fraction_is_not_rounded():
+    batches = [([b"k"], [b'{"n":%b}' % number], []) for number in (b"1", b"9007199254740993", b"0.5")]
+    assert arrow.arrow_reader(Listed(batches)).read_all()["n"].to_pylist() == [1, 9007199254740993, 0.5]
