@@ -77,7 +77,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [The upgrade](upgrade.md) | How a live store changes its format | |
 | [Import](import.md) | Parsing, sorting and resuming | Small and large are now told apart by [compressed size](costs-follow-the-answer.md#rewinds-and-imports). |
 | [Filters, totals and tables](questions.md) | How a pass is shared among processes, and what a table loses | |
-| [Everyday operations](everyday-operations.md) | Stored JSON through `serve`, floats in tables, counts from parts; why not pyarrow's reader | |
+| [Everyday operations](everyday-operations.md) | Stored JSON through `serve`, floats in tables, counts from parts; why not pyarrow's reader | Tables, indexed filters and the start were [made quicker](bare-commands-and-typed-tables.md). |
+| [Bare commands and typed tables](bare-commands-and-typed-tables.md) | `get` and `put` without a database, types checked by the decoder, an index's candidates, and why `tasks` misses | |
 | [Indexes](indexes.md) | Why an index is a sidecar of each table | |
 | [Erasure](erasure.md) | How a deleted value leaves every copy | |
 | [Secrets](secrets.md) | What is masked, where, and how a job is erased | |

@@ -12,6 +12,7 @@ behind that one, and its timeout begins only then.
 
 Tried: No fix. The read would have to answer at the first write's commit, so that the second need not wait for it. For the outage, a write's wait for
 its turn must count against its timeout. It cannot simply give up early, since the next write would then pass those ahead.
+Answering from the first write's own value is no general rule: it fails for a patch, a scan or a refused write, once the second write is on its way.
 
 Test: `test_a_connection_shares_rounds_though_it_reads_each_key_between_two_writes` and
 `test_an_outage_costs_such_a_connection_only_the_timeouts_of_one_key`, in `tests/known_issues/test_open_overruns.py`.
