@@ -68,7 +68,7 @@ Of that bill, $15,200 is transfer, which only channels can cut much.
 
 ## When an overload is over
 
-A machine learns the share of refusals from its own polls, and a slowed one makes one every 4 s. So it took minutes to forget a storm. That fits the [whole fleet's](where-the-time-goes.md#the-whole-large-fleet)
+This rule was [replaced](one-pace-for-a-fleet.md). A machine learns the share of refusals from its own polls, and a slowed one makes one every 4 s. So it took minutes to forget a storm. That fits the [whole fleet's](where-the-time-goes.md#the-whole-large-fleet)
 polls of 5 to 6 s in calm stretches. The combiner reads dozens of times a second, and now says in `head` when 64 in a row have been let through. Each new round that says so takes 70% off a follower's share.
 
 | The twin at 1%, two seeds: the worst site's visible p99, s | Before | After |

@@ -50,3 +50,55 @@ A fleet with no combiner, or whose reads are not scarce, still goes by [each mac
 
 In virtual time, eight followers made 27 extra requests over three moves when near, and 32 when far, counting their looks at the index. They now make 5 and 11.
 With overlapping writes from far away, the time until a near checkout showed one went from 0.51 to 0.38 s at the 90th percentile.
+
+## No rings
+
+A large fleet's combiner listed the inbox 30 times a second anyway, since rings overwrote one another. So where reads are scarce, there is no mirror and eight or more are writing, nobody rings, and it lists without a pause.
+In the virtual fleet with 24 stand-ins, on two seeds, rings went from about 65 a second to 2, and reads of the bell from 120 to 43. A commit reached `head` 19 to 27 ms later at the median, and 13 to 22 at p99. That saves about $800 a month.
+
+## Real processes
+
+`large-fleet --share 0.02 --large-records --records 500000 --lead-in-s 60 --seconds 120 --keep-s 50`, with seeds 1 and 2. *Old* is 58e8a8a1 and the others are 5bb8e293, which also has [the answer to storms](storms.md) and more of
+[channels](channels-to-the-end.md). So no gain here is one change's own. The four ran side by side on 32 cores, and used 22. **Those cores waited for their host's for 1,743 and 922 s**, which lengthens every tail. Every answer was right.
+The time before the peak includes 600 starts. Bills are modelled, and the mirror's latency is assumed.
+
+| Visible p99, s | Old | No channel | A channel | A channel and a mirror |
+|---|---|---|---|---|
+| **Before the peak** | 3.29, 3.13 | **1.89, 1.85** | **2.06, 2.26** | **0.89, 0.97** |
+| In the office | 3.43, 3.43 | 2.00, 1.96 | 2.20, 2.50 | 0.90, 0.95 |
+| Far | 3.64, 3.21 | 1.95, 1.88 | 2.11, 2.47 | 1.11, 2.07 |
+| All but the peak's 12 s | 3.68, 3.54 | 2.90, 2.05 | 2.61, 2.40 | 1.90, 1.05 |
+| Far | 6.5, 8.1 | 10.1, 6.6 | 2.7, 2.9 | 2.2, 2.0 |
+| The peak's commits | 19, 21 | 22, 19 | 6.5, 9.4 | 5.6, 3.8 |
+| 600 starts, p99 | 8.0, 7.1 | 8.9, 6.3 | 7.4, 11.1 | 3.7, 3.1 |
+| The bucket's reads a second | 5,730, 5,800 | 5,300, 5,310 | 5,140, 5,880 | 1,580, 1,760 |
+| The bill, $ | 24,960, 25,200 | 24,590, 25,060 | 14,840, 15,770 | 15,310, 15,950 |
+
+On a quieter host, the old product gave 3.00 before the peak, and 4.53 outside it. So much of the way from 5.6 s was the model's two faults.
+In the virtual fleet, on three seeds, the worst site has 1.8 s when calm and 1.8 to 2.0 while 600 start. With 2,000 reads a second taken by others it has 3.3 to 5.2 in the first 12 s, and 3.0 to 3.5 in the next. It is back at 1.8 ten seconds after.
+
+## Where the reads and the money go
+
+These are from one traced run with a channel, outside the storm, just before rings were dropped.
+
+| Reads | A second |
+|---|---|
+| Polls at the pace | 3,120 |
+| Tables, for reads on demand | 780 |
+| Writers' looks and answers | 200 |
+| A narrow laptop's recent keys | 170 |
+| The index and the manifest, to move to a newer snapshot | 150 |
+| The combiner's | 140 |
+| The sweepers' seats, which the model overstates | 100 |
+
+The second run above cost $15,770 with a channel: transfer 5,910, reads 5,440, heartbeats 2,720, other writes 1,330 and listings 380. Heartbeats are at their floor, of one for each running job every 10 s. Transfer is 4.6 times its floor, and is all of the miss.
+
+## What was missed
+
+- **With a channel, 2.0 s is missed.** A laptop in two or three teams polls each section, so the same budget gives a pace of 1.63 s, against 1.52. Rounds are slower too: a commit is first seen after 0.31 s, against 0.24, in different runs.
+  A budget of 3,800 would give 1.55 s for $210, and leave a storm less room. It was not tried.
+- **With a mirror, 0.8 s is missed.** In a traced run a commit was first seen after 0.28 s at the median and 0.55 at p99, and near machines had it up to 0.39 s later. Rounds came 5.5 times a second, since each waits for the last one's spare.
+- **Without a channel, the far link still takes over 20 s to clear a peak.** That is what raises the figure for all but the peak.
+- **Throttling gives over 3 s,** most of all as it begins.
+- **`everyday` was not improved.** Its reads are not scarce, so only the posting of overlapping writes applies. With 100 checkouts in virtual time its p99 is 0.46 and 0.48 s, as before. It was not run at 2,000.
+- Each process of a machine still reads the index for itself.
