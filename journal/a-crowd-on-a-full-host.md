@@ -79,6 +79,17 @@ A burst was timed with an earlier form of the first of those three changes, whic
 | Visible p99, s | 5.45, 3.66, 2.89, 2.69 | 3.08, 2.29, 2.69, 2.33 |
 | The members' CPU, s | 257, 149, 133, 124 | 129, 107, 130, 115 |
 
+The final code was timed on another host, in turn with itself while its combiner was killed after 3 s. Its burst is no quicker than that earlier form's, and overlaps the range before, so **a burst's gain is not established.**
+
+| `burst --all-near` | No fault | `--fault kill-combiner --fault-at-s 3` |
+|---|---|---|
+| All saved, s | 8.49 (20), 5.59 (2), 6.05 (0.5) | 7.22 (10), 6.81 (0.5), 6.56 (1) |
+| Saved p50, s | 1.32, 0.71, 0.84 | 1.31, 1.20, 1.33 |
+| Saved p99, s | 3.83, 2.66, 2.74 | 2.69, 2.55, 2.40 |
+| Visible p99, s | 3.75, 2.58, 2.61 | 2.49, 2.45, 2.43 |
+
+The kill does not raise the p99 there, since the start sets it. In virtual time, a kill after 1.2 s raised it from 0.61 and 0.63 s to 1.06 and 1.23. The aim was a rise of under 1.5 s.
+
 ## Not taken
 
 | Idea | Why not |
