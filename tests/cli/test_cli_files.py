@@ -64,3 +64,9 @@ def test_the_files_of_a_command_whose_runner_hangs_are_saved(cli, teammate):
     until((cli.folder / "hogging").exists)
     assert [outcomes(teammate.jobs.wait(id, PATIENCE_S)) for id in results] == [["done"], ["failed"], ["failed"]]
     assert cli("file", "get", "f").out == "built"
+
+
+def test_a_failed_command_before_the_pipe_replaces_no_file(cli):
+    cli("file", "put", "f", "-", stdin=b"built")
+    cli("file", "put", "f", "-", stdin=b"", code=2)
+    assert cli("file", "get", "f").out == "built"

@@ -1,6 +1,9 @@
 """Files go wherever the store does, and erased ones stay nowhere."""
 
 import asyncio
+import io
+import json
+from pathlib import Path
 
 import pytest
 from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
@@ -149,3 +152,43 @@ async def test_a_collector_from_before_a_recovery_deletes_none_of_its_files():
     with World(tuning=TUNING) as world:
         hold = world.bucket.inject("hold_reply", "DELETE", "lineages/", client="b", count=1)
         assert await recover_from_before_a_collection(world, hold) == SECRET
+
+
+@virtual
+async def test_a_reader_follows_a_move_that_only_its_neighbour_has_seen():
+    with World(tuning=TUNING) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False, max_staleness=None)
+        await a.db.move(NEW)
+        await put(a.db, "f", OTHER)
+        await (await b.machine.new_node().open(follow=False)).sync()
+        await b.db.get_file("f", stream := io.BytesIO())
+        assert stream.getvalue() == OTHER
+
+
+@pytest.mark.parametrize("endpoint", [None, FAR])
+@virtual
+async def test_a_retirement_leaves_no_file_only_at_the_old_place(endpoint):
+    """The failover has the record of a file that was out of its reach, and later ones are stranded."""
+    with World(tuning=TUNING) as world:
+        old = await world.start("old", follow=False)
+        await put(old.db, "unreached", SECRET)
+        ahead = await world.start("ahead", follow=False)
+        unreached = {key: world.bucket.read(key) for key in world.bucket.keys(FILES)}
+        for key in unreached:
+            world.bucket.delete(key)
+        await recover_to(ahead, NEW, endpoint=endpoint, force=True, failover=True)
+        await put(old.db, "lost", b"which must not keep the place open")
+        world.bucket.delete(*world.bucket.keys(FILES))
+        for key, data in unreached.items():
+            world.bucket.write(key, data)
+        await put(old.db, "stranded", OTHER)
+        await old.db.patch("unreached", {"label": 1})
+
+        new = (await start_at(world, "new", NEW, endpoint, follow=False)).db
+        done = await new.retire(HOME, endpoint=endpoint and world.bucket.endpoint)
+        for key in world.bucket.keys(FILES):
+            world.bucket.delete(key)
+        assert await fetched(new, "unreached") == SECRET
+        values = {it["key"]: it["value"] for it in map(json.loads, Path(done.file).read_text().splitlines())}
+        saved = {path.name: path.read_bytes() for path in Path(done.files_folder).iterdir()}
+        assert saved == {values["stranded"]["$file"]["id"]: OTHER}

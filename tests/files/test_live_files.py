@@ -7,7 +7,7 @@ from files.stage import OTHER, SECRET, TUNING, erase, fetched, holds_secret, on_
 from msgspec.structs import replace
 from upkeep_helpers import at_amazon, bulk_import, fill, head_of, standing_still
 
-from bucketlog import HistoryGone, Unavailable
+from bucketlog import Conflict, HistoryGone, InvalidInput, Unavailable, Unfinished
 from bucketlog.protocol.names import FILES, LINEAGES
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -252,3 +252,52 @@ async def test_upkeep_deletes_an_ended_file_however_short_the_log(is_in_a_base):
             await db.close()
             assert day > 14 or holds_secret(world.bucket)
         assert not holds_secret(world.bucket)
+
+
+@virtual
+async def test_an_upload_that_starts_again_saves_no_other_bytes():
+    with World(tuning=TUNING) as world:
+        a, b = await world.start("a", follow=False), await world.start("b", follow=False)
+        hold = world.bucket.inject("hold", "PUT", "head", client="a", count=1)
+        writing = a.spawn(a.db.put_file("f", path := on_disk(world, SECRET)))
+        await hold.reached()
+        path.write_bytes(b"the start of the next build")
+        with standing_still(a):
+            await b.run(fill(b.db, 3))
+            await b.run(erase(b.db))
+        hold.release()
+        with pytest.raises(InvalidInput, match="changed"):
+            await writing
+        assert await fetched(b.db, "f") is None
+
+
+@pytest.mark.parametrize("layered_least_bytes", [0, 1 << 30])
+@virtual
+async def test_an_erasure_takes_a_refused_upload_though_nothing_was_committed_since_the_snapshot(layered_least_bytes):
+    with World(tuning=replace(TUNING, layered_least_bytes=layered_least_bytes)) as world:
+        db = (await world.start("a", follow=False)).db
+        await put(db, "f", OTHER)
+        await db.snapshot(full=True)
+        with pytest.raises(Conflict):
+            await put(db, "f", SECRET, if_absent=True)
+        await erase(db)
+        assert not holds_secret(world.bucket)
+        assert await fetched(db, "f") == OTHER
+
+
+@virtual
+async def test_an_erasure_that_cannot_tell_which_files_are_live_fails():
+    with World(tuning=TUNING) as world:
+        db, bucket = (await world.start("a", follow=False)).db, world.bucket
+        await put(db, "kept", OTHER)
+        await put(db, "f", SECRET)
+        await db.delete("f")
+        await db.snapshot(full=True)
+        for part in [key for key in bucket.keys(LINEAGES) if "/parts/" in key]:
+            bucket.write(part, bytes(len(bucket.read(part))))
+        with pytest.raises(Unfinished, match="snapshot --full"):
+            await db.gc(keep_history=0)
+        await db.snapshot(full=True)
+        await db.gc(keep_history=0)
+        assert not holds_secret(bucket)
+        assert await fetched(db, "kept") == OTHER

@@ -199,3 +199,15 @@ async def test_another_spelling_of_a_record_never_passes_for_a_file():
         with pytest.raises(Error, match="file"):
             await db.import_file(io.BytesIO(line.encode()))
             await fetched(db, "copy")
+
+
+@virtual
+async def test_a_stream_that_is_used_up_is_not_saved_as_an_empty_file():
+    with World(tuning=TUNING) as world:
+        db, stream = (await world.start("a")).db, io.BytesIO(OTHER)
+        with pytest.raises(InvalidInput, match="one stream"):
+            await db.commit(files={"f": stream, "g": stream})
+        await db.put_file("f", stream)
+        with pytest.raises(InvalidInput, match="no bytes"):
+            await db.put_file("f", stream)
+        assert await fetched(db, "f") == OTHER

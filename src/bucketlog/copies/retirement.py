@@ -2,7 +2,7 @@
 
 1. Prove that the place is one which the store's records name, and that no failover since has made what is there.
 2. Swap its `head` for a forwarding address, which also holds that `head`. Store the end mark, and mark the heartbeats.
-3. Export the commits that the store lacks.
+3. Export the commits that the store lacks, and fetch the bytes of files that only this place holds.
 4. Commit that the place is closed, and take the last `head` out of the forwarding address.
 """
 
@@ -25,6 +25,7 @@ from bucketlog.copies.closing import (
     take_a_turn,
     was_collected_beyond,
 )
+from bucketlog.copies.left_files import fetch_left_files
 from bucketlog.copies.stranded import Stranded
 from bucketlog.errors import Conflict, Error, InvalidInput, NotLive, Unavailable, Unfinished
 from bucketlog.leases.heartbeat import departure
@@ -51,7 +52,7 @@ from bucketlog.snapshots.reports import Retirement
 from bucketlog.stored_log.end_marks import mark_end
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.tasks import run_each
-from bucketlog.transfer.exporting import replacing
+from bucketlog.transfer.exporting import is_descriptor, replacing
 
 _LONGEST_PAUSE_S = 15.0
 _MOST_FORWARDS = 20
@@ -112,7 +113,8 @@ class _Retirer:
         if (last := _last_head(found)) is None or found.home == ours.index.home:
             commit = None if dry_run else await self._record_closing(former, found)
             return Retirement(old.bucket.url, "retired", commit=commit, dry_run=dry_run)
-        path = output or checkout.folder.parent / f"stranded-{former.name[-8:]}-{former.held.commit}.jsonl"
+        usual = checkout.folder.parent / f"stranded-{former.name[-8:]}-{former.held.commit}.jsonl"
+        path = output or usual
         if dry_run:
             stranded = await self._stranded(former, last, [], None)
             return replace(self._report(stranded, path, None), dry_run=True)
@@ -125,6 +127,8 @@ class _Retirer:
                 stranded = await self._stranded(former, last, later, stream)
             if path.is_file():  # and not a pipe
                 await self._env.offload(partial(sync, path.resolve().parent))
+            folder = Path(f"{path if path.is_file() and not is_descriptor(path) else usual}.files")
+            has_files = await fetch_left_files(checkout, old, stranded.files, folder)
             commit = await self._record_closing(former, found)
         except Error as error:
             if not self._may_be_closed:
@@ -134,7 +138,7 @@ class _Retirer:
                 advice=f"Run `{retiring(former.home, checkout.bucket.endpoint)}` again.",
             ) from error
         await self._shed(found)
-        return self._report(stranded, path, commit)
+        return replace(self._report(stranded, path, commit), files_folder=str(folder) if has_files else None)
 
     def _former_home(self, view: LocalView) -> FormerHome | None:
         """None if it is closed already."""

@@ -16,6 +16,7 @@ from bucketlog.history.messages import message_and_job
 from bucketlog.history.reading import DroppedHistory
 from bucketlog.local.merge import select
 from bucketlog.local.view import LocalView
+from bucketlog.protocol.files import File, file_in
 from bucketlog.protocol.frames import Frame, Verdict
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
@@ -38,6 +39,7 @@ class Stranded:
         self._after_round = self._after_commit = 0  # the store has all up to these
         self.commits = 0
         self.newest_at: float | None = None
+        self.files: dict[File, str] = {}  # that the export names, each with a key
 
     async def find(self, held: Position) -> None:
         """`held` is where the failover went on from."""
@@ -97,7 +99,7 @@ class Stranded:
         if dropped := self._dropped:
             yield (_reset_line(each, {"time": dropped.time}) for each in self._resets_through(dropped.commit))
             async for changes in self._net_changes(dropped.commit):
-                yield _lines_of(changes, {"time": dropped.time, "kind": "dropped"})
+                yield _lines_of(self._noted(changes), {"time": dropped.time, "kind": "dropped"})
         async with aclosing(self._frames()) as frames:
             async for frame in frames:
                 about = {
@@ -107,13 +109,18 @@ class Stranded:
                 }
                 if not frame.is_reset:
                     payloads = await read_attachments(self._client, self._checkout.store_id, [frame])
-                    yield _round_lines(frame.changes(payloads), about)
+                    yield _round_lines(self._noted(frame.changes(payloads)), about)
                 elif started := reading.lineage_started_by(self._last, frame.commit):
                     yield iter([_reset_line(started, about[frame.commit])])
                 else:
                     archive = Archive(self._old.checkout, self._last, keeps=False)
                     async for changes in archive.imported_by(frame.commit, b"", SYSTEM):
                         yield _lines_of(changes, about[frame.commit] | {"kind": "import"})
+
+    def _noted(self, changes: Changes) -> Changes:
+        named = zip(map(file_in, changes.values), changes.keys, strict=True)
+        self.files |= {file: show_key(key) for file, key in named if file}
+        return changes
 
     async def _net_changes(self, through: int) -> AsyncGenerator[Changes, None]:
         """What is left of the commits whose history is gone: the records that they wrote, and those that they took."""

@@ -6,6 +6,7 @@ import io
 import os
 import threading
 from collections import deque
+from collections.abc import Callable, Coroutine
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
@@ -22,6 +23,8 @@ from bucketlog.tasks import Progress, start_lazily, stop, to_the_end, unreported
 from bucketlog.transfer.exporting import replacing
 from bucketlog.transfer.streams import write_until_stopped
 
+_Read = Callable[[str], Coroutine[None, None, memoryview]]  # gives the piece with that key
+
 _PIECES_AT_ONCE: Final = 8
 
 
@@ -35,16 +38,21 @@ async def download(
 ) -> None:
     if not (file := files.file_in(value)):
         raise InvalidInput(f"The record {key!r} is not a file. Read it with `get`.")
-    if not isinstance(to, str | os.PathLike):
-        await _write(checkout, key, file, to, progress or unreported)
-        return await checkout.env.offload(to.flush)
+    read = partial(_read_following, checkout)
+    if isinstance(to, str | os.PathLike):
+        return await save_as(checkout, read, key, file, Path(to), progress or unreported)
+    await _write(checkout, read, key, file, to, progress or unreported)
+    await checkout.env.offload(to.flush)
+
+
+async def save_as(checkout: Checkout, read: _Read, key: str, file: File, path: Path, progress: Progress) -> None:
     with ExitStack() as draft:
-        stream = draft.enter_context(replacing(Path(to), checkout.env, may_gzip=False))
-        await _write(checkout, key, file, stream, progress or unreported)
+        stream = draft.enter_context(replacing(path, checkout.env, may_gzip=False))
+        await _write(checkout, read, key, file, stream, progress)
         await to_the_end(checkout.env.offload(draft.close))  # which waits for the disk
 
 
-async def _write(checkout: Checkout, key: str, file: File, stream: IO[bytes], progress: Progress) -> None:
+async def _write(checkout: Checkout, read: _Read, key: str, file: File, stream: IO[bytes], progress: Progress) -> None:
     """If it raises, the stream has only a start of the file."""
     keys, ahead = iter(files.piece_keys(file.id)), deque[asyncio.Task[memoryview]]()
     hash, size = hashlib.sha256(), 0
@@ -55,7 +63,7 @@ async def _write(checkout: Checkout, key: str, file: File, stream: IO[bytes], pr
 
     try:
         while True:
-            ahead += (start_lazily(_read(checkout.client, it)) for it in islice(keys, _PIECES_AT_ONCE - len(ahead)))
+            ahead += (start_lazily(read(it)) for it in islice(keys, _PIECES_AT_ONCE - len(ahead)))
             if not ahead:
                 break
             data = await ahead[0]
@@ -71,6 +79,18 @@ async def _write(checkout: Checkout, key: str, file: File, stream: IO[bytes], pr
         raise Corrupt(f"The bytes of the file {key!r} do not have its record's size and hash.")
 
 
-async def _read(client: BucketClient, key: str) -> memoryview:
+async def _read_following(checkout: Checkout, key: str) -> memoryview:
+    """The store may have moved since this process last read `head`."""
+    while True:
+        place = checkout.client.bucket
+        try:
+            return await read_piece(checkout.client, key)
+        except Missing:
+            await checkout.head()
+            if checkout.client.bucket is place:
+                raise
+
+
+async def read_piece(client: BucketClient, key: str) -> memoryview:
     async with client.part_downloads.turn() as leave:
         return await client.read(key, partial(files.unwrap_piece, key), leave)

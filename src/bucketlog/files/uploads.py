@@ -8,9 +8,9 @@ import os
 import stat
 import threading
 from collections.abc import Awaitable, Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from typing import IO, Final, TypeVar
+from typing import IO, Final, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -42,7 +42,11 @@ class Uploads:
     def __init__(self, checkout: Checkout, sources: Mapping[str, Source], progress: Progress | None = None) -> None:
         self._checkout = checkout
         self._sources = {encode_key(key): source for key, source in sources.items()}
-        self._total_bytes = sum(map(_size_of, self._sources.values()))
+        self._stamps = {key: _stamp_of(source) for key, source in self._sources.items()}
+        streams = [id(source) for key, source in self._sources.items() if not self._stamps[key]]
+        if len(set(streams)) < len(streams):
+            raise InvalidInput("Two files cannot come from one stream, so nothing was written.")
+        self._total_bytes = sum(stamp.size for stamp in self._stamps.values() if stamp)
         self._done_bytes = 0
         self._progress = progress or unreported
         self._stored: dict[bytes, File] = {}
@@ -102,10 +106,12 @@ class Uploads:
             self._progress(self._done_bytes, self._total_bytes)
             return True
 
-        with _opened(source) as stream:
+        with _opened(source, self._stamps[key]) as stream:
             cutter = _Cutter(stream, stem, checkout.env.tuning.file_piece_bytes, _name_of(source))
             await run_all(send_pieces() for _ in range(_PIECES_AT_ONCE))
-        self._stored[key] = cutter.file()
+        if not (file := cutter.file()).size and not self._stamps[key] and _may_have_failed(stream):
+            raise InvalidInput("The stream gave no bytes, so nothing was written. For an empty file, give a path.")
+        self._stored[key] = file
 
 
 class _Cutter:
@@ -158,30 +164,49 @@ def _reading(name: str) -> Iterator[None]:
         raise InvalidInput(f"Could not read {name} ({reason}), so nothing was written.") from error
 
 
-def _size_of(source: Source) -> int:
-    """0 if it is unknown. Raises for what is no file."""
+class _Stamp(NamedTuple):
+    """Of a path's file as the call began. An upload that starts again must not save what has replaced it."""
+
+    size: int
+    modified_ns: int
+
+    @classmethod
+    def of(cls, status: os.stat_result) -> "_Stamp":
+        return cls(status.st_size, status.st_mtime_ns)
+
+
+def _stamp_of(source: Source) -> _Stamp | None:
+    """None for a stream. Raises for what is no file."""
     if not isinstance(source, str | os.PathLike):
         if not hasattr(source, "read") or isinstance(source, io.TextIOBase):
             raise InvalidInput(f"A file must be a path or a binary stream, not {type(source).__name__}.")
-        return 0
+        return None
     with _reading(_name_of(source)):
         status = os.stat(source)
     if not stat.S_ISREG(status.st_mode):  # a pipe could not be read again, and might never open
         raise InvalidInput(f"{_name_of(source)} is not an ordinary file, so nothing was written. Pack a folder first.")
-    return status.st_size
+    return _Stamp.of(status)
+
+
+def _may_have_failed(empty: IO[bytes]) -> bool:
+    """More often than a wish, it is a failed command before a pipe, or a stream that was not rewound."""
+    with suppress(AttributeError, OSError, ValueError):
+        if not stat.S_ISREG(os.fstat(empty.fileno()).st_mode):
+            return True
+    with suppress(AttributeError, OSError, ValueError):
+        return empty.tell() > 0
+    return False
 
 
 @contextmanager
-def _opened(source: Source) -> Iterator[IO[bytes]]:
-    """Raises at the end if a path's file has changed meanwhile."""
+def _opened(source: Source, stamp: _Stamp | None) -> Iterator[IO[bytes]]:
+    """Raises at the end unless a path's file still has that stamp."""
     if not isinstance(source, str | os.PathLike):
         yield source
         return
     with ExitStack() as stack:
         with _reading(_name_of(source)):
             stream = stack.enter_context(open(source, "rb", buffering=0))
-        before = os.fstat(stream.fileno())
         yield stream
-        after = os.fstat(stream.fileno())
-    if (before.st_size, before.st_mtime_ns) != (after.st_size, after.st_mtime_ns):
-        raise InvalidInput(f"{_name_of(source)} changed while it was read, so nothing was written.")
+        if _Stamp.of(os.fstat(stream.fileno())) != stamp:
+            raise InvalidInput(f"{_name_of(source)} changed while it was stored, so nothing was written.")

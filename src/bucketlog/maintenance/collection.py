@@ -13,7 +13,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient, Missing, logger
+from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.bucket.interface import Listed
 from bucketlog.checkout import Checkout, Fence, naming_writes
 from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnknown, Unavailable, Unfinished
@@ -180,6 +180,7 @@ class _Collector:
         self._drops_history = self._oldest != before.index.snapshots[0]
         self._done = done
         self._passes: dict[bytes, int] = {}  # the second passes that were due as it began
+        self._damage: list[DamagedObject] = []  # for which its last survey kept every file
 
     async def rehearse(self) -> Collection:
         head, garbage = await self._survey(self._as_planned)
@@ -243,6 +244,11 @@ class _Collector:
             raise Unfinished(
                 "The oldest segment could not be rewritten, so it still holds commits from before the history. "
                 "Run `bucketlog snapshot`, and then this again."
+            )
+        if self._is_erasure and self._damage:
+            raise Unfinished(
+                f"The bytes of deleted files are not erased. {self._damage[0].problem}",
+                advice="Run `bucketlog snapshot --full`, and then this again.",
             )
         if self._is_erasure:
             await shed_former_handovers(checkout)
@@ -346,7 +352,8 @@ class _Collector:
 
     async def _survey(self, edited: Callable[[Head], Head]) -> tuple[Head, list[Listed]]:
         async def find(head: Head) -> tuple[Head, list[Listed]]:
-            is_garbage = await garbage_test(self._client, head := edited(head), self._spared_below(head))
+            head, self._damage = edited(head), []
+            is_garbage = await garbage_test(self._client, head, self._spared_below(head), self._damage.append)
             return head, [entry for entry in await list_with_files(self._client) if is_garbage(entry.key)]
 
         head, garbage = await replanning(self._checkout, find)
@@ -387,12 +394,14 @@ def ends_sparing(checkout: Checkout, head: Head, history_s: float) -> bool:
     return _spared_below(head, Ages(checkout, head, by_dates=True), history_s) < first_collected_round(checkout, head)
 
 
-async def garbage_test(client: BucketClient, head: Head, spared_below: int) -> Callable[[str], bool]:
-    """Raises unless every manifest was read."""
+async def garbage_test(
+    client: BucketClient, head: Head, spared_below: int, on_damage: Callable[[DamagedObject], object] = bool
+) -> Callable[[str], bool]:
+    """Raises unless every manifest was read. `on_damage` hears why it passes no file."""
     tables = await live_tables(client, (index := head.index).snapshots)
     needed = {segment.key for segment in index.segments} | keys_of(index.snapshots, tables)
     needed |= {names.outline_of(segment.key) for segment in index.segments} | spares_of_unsealed(head)
-    is_unused, is_dead_piece = await unused_test(client, head), await dead_piece_test(client, head, tables)
+    is_unused, is_dead_piece = await unused_test(client, head), await dead_piece_test(client, head, tables, on_damage)
 
     def is_garbage(key: str) -> bool:
         if (round := files.round_in(key)) is not None:

@@ -13,6 +13,7 @@ from bucketlog.history.archive import Archive
 from bucketlog.history.reading import replanning
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.snapshots_due import calls_for_base, is_base_old, is_upkeep_held
+from bucketlog.protocol import files, names
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Configure, SnapshotRef
 from bucketlog.protocol.manifest import Manifest
@@ -38,6 +39,13 @@ async def is_outdated(checkout: Checkout, head: Head, snapshot: SnapshotRef) -> 
         return (await Archive(checkout, head, keeps=False).round_of(commit)).change_count > 0
     except (Missing, Corrupt, HistoryGone):
         return True
+
+
+async def _precedes_an_upload(checkout: Checkout, snapshot: SnapshotRef) -> bool:
+    """An erasure reaches only the uploads that began by its snapshot's round, and a refused one makes no commit."""
+    after = snapshot.position.round
+    listed = await checkout.client.listing(names.FILES, f"{names.FILES}{after + 1:015d}")
+    return any((files.round_in(entry.key) or 0) > after for entry in listed)
 
 
 async def lacks_base(checkout: Checkout, head: Head) -> bool:
@@ -90,7 +98,8 @@ async def take_snapshot(
         head, view = await current(checkout)
         await uploader.delete_unused(head.index)
         newest = head.index.base if as_base else head.index.snapshots[-1]
-        if newest.commit >= goal and not full and not await is_outdated(checkout, head, newest):
+        is_enough = newest.commit >= goal and not full and not await is_outdated(checkout, head, newest)
+        if is_enough and not await _precedes_an_upload(checkout, newest):
             return await replanning(checkout, report_newest, head)
         try:
             if as_base and view.is_whole:

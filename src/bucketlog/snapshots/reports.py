@@ -100,6 +100,7 @@ class Retirement(Struct, frozen=True):
     file: str | None = None  # that holds them
     commit: int | None = None  # that recorded it
     dry_run: bool = False
+    files_folder: str | None = None  # that holds the bytes of their files, each named by its id
 
 
 def read_span(text: object) -> float | None:

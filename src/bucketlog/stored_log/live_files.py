@@ -52,11 +52,14 @@ async def live_files(
     return ids
 
 
-async def dead_piece_test(client: BucketClient, head: Head, tables: Iterable[PartRef]) -> Callable[[str], bool]:
-    """For the keys of pieces. It passes only those which no later `head` can name either."""
+async def dead_piece_test(
+    client: BucketClient, head: Head, tables: Iterable[PartRef], on_damage: Callable[[DamagedObject], object] = bool
+) -> Callable[[str], bool]:
+    """For the keys of pieces. It passes only those which no later `head` can name either, and after damage none."""
     floor = head.index.file_floor
     try:
         live = set(map(files.stem_of, await live_files(client, head, tables, floor)))
-    except DamagedObject:  # collecting is how that is got rid of
+    except DamagedObject as damage:  # collecting is how that is got rid of
+        on_damage(damage)
         return lambda _: False
     return lambda key: (stem := files.stem_in(key)) is not None and files.round_of(stem) < floor and stem not in live

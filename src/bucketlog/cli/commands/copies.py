@@ -99,7 +99,8 @@ def _retirement(it: Retirement) -> str:
     stranded = f"{text.counted(it.stranded_commits, 'commit')} that this store lacks{age}"
     if it.dry_run:
         return f"{it.url} holds {stranded}. This closes it for good, ends its leases, and exports them to {it.file}."
-    return f"{it.url} is closed. It held {stranded}; they are in {it.file}."
+    files = f", and their files in {it.files_folder}" if it.files_folder else ""
+    return f"{it.url} is closed. It held {stranded}; they are in {it.file}{files}."
 
 
 @takes(
