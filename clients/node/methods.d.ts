@@ -30,6 +30,7 @@ export interface Methods {
       key: string;
       to: string;
       at?: At | null;
+      missing_ok?: boolean;
     };
     result: Record;
   };

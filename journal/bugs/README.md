@@ -1180,3 +1180,10 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [maple-08](maple-08-frozen-results-keep-committing.md) | each result that waits out a freeze makes a commit every 30 s | fixed |
 | [maple-09](maple-09-a-job-with-writes-moves-the-store.md) | a job with `writes` can move the store | fixed |
 | [maple-10](maple-10-an-id-passes-for-a-triggers-own.md) | a trigger misses the writes of another job whose id begins like its own job's | fixed |
+| [teak-01](teak-01-retire-leaves-files-behind.md) | `retire` leaves the bytes of saved files at the old place | fixed |
+| [teak-02](teak-02-a-test-passes-on-another-build.md) | the manual's CI system passes a bad push, by testing another's build | fixed |
+| [teak-03](teak-03-a-second-upload-saves-other-bytes.md) | an upload that starts again saves what has replaced its file | fixed |
+| [teak-04](teak-04-an-empty-file-is-saved-by-mistake.md) | a used-up stream or a failed pipe is saved as an empty file | fixed |
+| [teak-05](teak-05-an-erasure-leaves-a-refused-upload.md) | an erasure leaves an upload that was refused after the last snapshot | fixed |
+| [teak-06](teak-06-an-erasure-beside-damage-erases-no-file.md) | an erasure beside a damaged table succeeds, and erases no file | fixed |
+| [teak-07](teak-07-a-reader-looks-at-the-old-place.md) | after a move, a reader looks for a file at the old place | fixed |

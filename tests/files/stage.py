@@ -22,7 +22,7 @@ async def put(db, key, data, **options):
 
 async def fetched(db, key, **options):
     await db.sync()
-    return stream.getvalue() if await db.get_file(key, stream := io.BytesIO(), **options) else None
+    return stream.getvalue() if await db.get_file(key, stream := io.BytesIO(), missing_ok=True, **options) else None
 
 
 def holds_secret(place):

@@ -144,7 +144,9 @@ async def test_what_is_no_file_is_refused():
         for target in path, 3, "":
             with pytest.raises(InvalidInput):
                 await db.get_file("k", target)
-        assert not await db.get_file("absent", path)
+        with pytest.raises(InvalidInput, match="no file"):
+            await db.get_file("absent", path)
+        assert not await db.get_file("absent", path, missing_ok=True)
         assert path.read_bytes() == OTHER
 
 

@@ -419,17 +419,20 @@ class AsyncDatabase(AsyncAdministration):
         to: str | os.PathLike[str] | IO[bytes],
         *,
         at: At | None = None,
+        missing_ok: bool = False,
         progress: Progress | None = None,
     ) -> Record:
         """Write a file's bytes to a path, whole or not at all, or to a binary stream. Gives its record.
 
-        If that is absent, nothing is written.
+        If that is absent, nothing is written. So it raises unless `missing_ok`, or an older file would pass for it.
         """
         from bucketlog.files.downloads import download, require_target
 
         require_target(to)
         if not (record := await (self.get(key, type=Raw) if at is None else self.get_at(key, at, type=Raw))):
-            return record
+            if missing_ok:
+                return record
+            raise InvalidInput(f"There is no file {key!r} at commit {record.commit}.")
         await download(self._checkout, key, stored := bytes(record.value), to, progress)
         return replace(record, value=decode_value(stored))
 

@@ -52,7 +52,7 @@ async def get_file(client: Client) -> None:
         if "$file" not in (found.value or ()):
             return
         try:
-            record = await client.node.db.get_file(key, fetched := io.BytesIO(), at=at)
+            record = await client.node.db.get_file(key, fetched := io.BytesIO(), at=at, missing_ok=True)
         except ValueError:  # a patch has come after a deletion
             return
     if record:

@@ -55,7 +55,7 @@ async def get(session: Session) -> int:
         with ExitStack() as stack:
             target = stack.enter_context(open(STDOUT, "wb", buffering=0, closefd=False)) if is_piped else args.output
             progress = stack.enter_context(console.progress("downloading"))
-            record = await db.get_file(args.key, target, at=args.at, progress=progress)
+            record = await db.get_file(args.key, target, at=args.at, missing_ok=True, progress=progress)
         place = session.place(record.commit)
         if not record.exists:
             return session.absent(f"There is no record {record.key!r} at {place}.", record, key=record.key)
