@@ -10,7 +10,7 @@ from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
 from files.stage import OTHER, SECRET, TUNING, erase, fetched, holds_secret, put
 from upkeep_helpers import fill, recover, standing_still
 
-from bucketlog import Unavailable, Unfinished
+from bucketlog import Conflict, Unavailable, Unfinished
 from bucketlog.protocol.names import FILES
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -192,3 +192,26 @@ async def test_a_retirement_leaves_no_file_only_at_the_old_place(endpoint):
         values = {it["key"]: it["value"] for it in map(json.loads, Path(done.file).read_text().splitlines())}
         saved = {path.name: path.read_bytes() for path in Path(done.files_folder).iterdir()}
         assert saved == {values["stranded"]["$file"]["id"]: OTHER}
+
+
+@virtual
+async def test_an_erasures_second_pass_takes_a_late_piece_from_among_what_a_recovery_spares():
+    with World(tuning=TUNING) as world:
+        a = await world.start("a", follow=False)
+        await put(a.db, "kept", OTHER)
+        await put(a.db, "deleted later", b"which is no part of the erasure")
+        with pytest.raises(Conflict):
+            await put(a.db, "kept", SECRET, if_absent=True)
+        pieces = {key: world.bucket.read(key) for key in world.bucket.keys(FILES)}
+        await erase(a.db)
+        kept = world.bucket.keys(FILES)
+        await a.db.delete("deleted later")
+        for key in pieces.keys() - kept:  # as requests that were given up may land late
+            world.bucket.write(key, pieces[key])
+        world.bucket.delete("head")
+        await recover(a)
+        await asyncio.sleep(20 * 60)
+        db = (await world.start("b", follow=False)).db
+        await db.gc()
+        assert (await db.status()).second_pass_at is None
+        assert world.bucket.keys(FILES) == kept and not holds_secret(world.bucket)

@@ -274,7 +274,11 @@ class _Collector:
         forks = [it.fork for it in head.index.lineages if it.cause == "recover" and it.fork and it.fork.round > erased]
         if forks and (spared_below := self._spared_below(head)):
             late = await erased_among_spared(client, checkout.store_id, base, chain, erased, spared_below)
-            await client.delete([entry.key for entry in late])
+            keys = [entry.key for entry in late]
+            if pieces := set(filter(files.stem_in, keys)):
+                is_dead = await dead_piece_test(client, head, await live_tables(client, head.index.snapshots))
+                keys = [key for key in keys if key not in pieces or is_dead(key)]
+            await delete_garbage(client, head, keys)
         if checkout.erase_pruned_output:
             await checkout.erase_pruned_output(checkout, min(at.commit for at in [*forks, head.position]))
 

@@ -35,9 +35,7 @@ async def live_files(
         ids.update(id for id in named if files.round_of(id) < below)
 
     async def add_table(ref: PartRef) -> None:
-        span = Piece.at(ref.files).span()
-        listed = await read_span(client, ref.key, span) or (await read_part(client, ref))[span.start : span.end]
-        add(unpack(listed, list[str]))
+        add(await files_of_table(client, ref))
 
     async def add_segment(ref: SegmentRef) -> None:
         frames = await read_segment(client, head.position.store_id, ref)
@@ -50,6 +48,13 @@ async def live_files(
         await run_each([ref for ref in segments if ref.key not in passed], add_segment)
     add(id for frame in head.frames if frame.round > head.index.history_round for id in frame.file_ids())
     return ids
+
+
+async def files_of_table(client: BucketClient, ref: PartRef) -> list[str]:
+    """Of one that has any."""
+    span = Piece.at(ref.files).span()
+    listed = await read_span(client, ref.key, span) or (await read_part(client, ref))[span.start : span.end]
+    return unpack(listed, list[str])
 
 
 async def dead_piece_test(
