@@ -164,3 +164,12 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - A refusal by `writes` advises `db.unfenced()`, which changes nothing in a job's own process. A runner that such a job starts holds all its jobs to the same `writes`.
 - By reading, if a large commit's writer cannot compile a schema that the round's maker can, its keys after the first under that schema are not checked.
 - With 900 idle triggers, one snapshot cost 900 commits, one for each cursor.
+- At 300 kB/s the test store took 102 s for a file of 12 MB, against the link's 40 s, as an 8 MiB piece timed out and was sent again. At 2 MB/s, 80 MB took 46 s. No lease was lost.
+- A job whose files take over 30 s to upload logs that its end "is not saved yet", with a last failure that may be about something else.
+- In virtual time, a `move` beside three writers that stored files of several pieces without a pause took 42 s, against 2 s beside files of one piece. Nothing bounds that.
+- `put_file` makes a narrow checkout wide, and the manual's list of such calls lacks it.
+- `recover --to` names a file whose piece is damaged only in a warning after it has landed, and not in its report or its dry run.
+- SIGKILL during `file get -o` leaves a hidden `.partial` file, which nothing deletes. `-o new/` writes a file named `new`.
+- By reading, a result's files are read when it is saved. If a later runner saves a dead one's result, it takes whatever is at those paths by then.
+- By reading, in the manual's CI system a push back to a revision that was superseded plans nothing, so that revision stays cancelled.
+- With one machine, a job whose runner was killed during its upload was done 94 s later, at `--ttl 8`. Untraced.

@@ -262,3 +262,6 @@ A tester, a model, checked these by reading.
 | The last verdict's pin, and the recipes for a tracker and for bad data | Yes. They only add to what was asked. |
 | Two free machines, not one, beside runners that are busy with other work | For two. One alone now waits on purpose, and a new test bounds that. |
 | The manual's worked pipeline is replaced | It is now. No test ran `--when ended` or `job retry --since` from the command any more, and one in `test_cli_pipelines.py` does. |
+
+`test_runners_that_are_busy_with_other_work_are_no_sign_that_a_job_is_sound` went from one free machine to two, since a lone one that fails now waits for the busy ones. That promise is gone on purpose.
+A model that did not write the change checked it: the test fails if busy machines count however many are failing, and a new test pins the lone machine's wait.
