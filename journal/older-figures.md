@@ -8,7 +8,7 @@ Stores have 100,000 records unless stated. A cell gives the median of three runs
 **Bold** misses its target. The previous release, c3467f6, ran in turn with the new code, through `--product`.
 Unless they name another release or need format 3, figures were measured on builds of 0.2.0 that led up to b1c2b94, ahead of its bug
 fixes, which [slow some commits](cost-of-the-fixes.md) on servers other than Amazon S3.
-Each round now makes one more PUT, which adds 4% to the bill. These figures are from stores that did not [wait](../docs/operations.md#waiting-for-spares) for it.
+Each round now makes one more PUT, which adds 4% to the bill. These figures are from stores that did not [wait](../docs/architecture.md#spares) for it.
 With that wait, which is the default, `lone` takes 131 ms and not 65.
 
 | Setting | Hardware |

@@ -14,7 +14,7 @@ writer's ETag never matches again. A round leaves `head` only once its segment i
 [floor rule](../docs/format.md). None of this uses a clock.
 
 Only a [rewind](../docs/operations.md) or a later write undoes a saved one. If the bucket itself loses data,
-[`recover`](../docs/operations.md) keeps what one checkout and the bucket still hold.
+[`recover`](../docs/recovery.md#recover) keeps what one checkout and the bucket still hold.
 
 - `test_saved_writes_survive_the_loss_of_their_checkout`
 - `test_a_paused_writer_cannot_overwrite_what_was_saved_meanwhile`
@@ -78,7 +78,7 @@ signing its swap, that swap can land when it wakes, unless a round has been made
 
 ### One live store
 
-A [move](../docs/copies.md) closes the old place by swapping `head`, so no round can follow there, and opens the new one only
+A [move](../docs/recovery.md) closes the old place by swapping `head`, so no round can follow there, and opens the new one only
 on evidence of that. It replaces every open grant's heartbeat at both places first, so no holder renews at one while a
 watcher counts at the other.
 
@@ -137,7 +137,7 @@ holds records outside the log is refused when it joins, and nothing is written.*
 
 Every read needs the copy's position in the log, and it has none until its first restore ends. `join` checks every byte
 of an existing copy, and discards it only if it can
-[prove it to be part of the log](../docs/operations.md). Only `init` makes an empty store, with
+[prove it to be part of the log](../docs/recovery.md#divergence). Only `init` makes an empty store, with
 `If-None-Match`, and only where it finds no trace of one. Each process writes under a random identity, so a cloned disk
 is just a checkout that is behind.
 

@@ -10,7 +10,7 @@ Showed: With that object's `xl.meta` zeroed, MinIO neither lists it nor lets it 
 Cause: A write must see that the last round owns its spare, and since the fix to again-26 so must a move. A spare whose data has
 rotted is still known by its listed ETag. This one gives no evidence.
 
-Fix: None exists, so the refusal is now in the [manual](../../docs/operations.md#recover). Take two stores, in one of which that
+Fix: None exists, so the refusal is now in the [manual](../../docs/recovery.md#recover). Take two stores, in one of which that
 object is the last round's own spare, and in the other a rival with saved writes, as in again-26. The server answers every
 request alike in both. Going on in the first therefore loses those writes in the second, and so does stopping the store for a
 recovery, which could not read it either. `recover` now fails on that read too, and no longer calls the store healthy.

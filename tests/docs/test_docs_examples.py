@@ -254,7 +254,7 @@ def test_the_recipe_for_upgrading(db, url):
 
 def test_the_commands_for_operators(url):
     bucketlog.init(url)
-    for _, script in blocks_of("docs/operations.md"):
+    for _, script in [*blocks_of("docs/operations.md"), *blocks_of("docs/recovery.md")]:
         with bucketlog.open(follow=False) as db:
             latest = db.commit(add={"n": 1}).commit
         # An earlier example drops the history.
