@@ -170,6 +170,5 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - `put_file` makes a narrow checkout wide, and the manual's list of such calls lacks it.
 - `recover --to` names a file whose piece is damaged only in a warning after it has landed, and not in its report or its dry run.
 - SIGKILL during `file get -o` leaves a hidden `.partial` file, which nothing deletes. `-o new/` writes a file named `new`.
-- By reading, a result's files are read when it is saved. If a later runner saves a dead one's result, it takes whatever is at those paths by then.
+- By reading, the renewer that saves a hung runner's result takes whatever is at its files' paths by then.
 - By reading, in the manual's CI system a push back to a revision that was superseded plans nothing, so that revision stays cancelled.
-- With one machine, a job whose runner was killed during its upload was done 94 s later, at `--ttl 8`. Untraced.
