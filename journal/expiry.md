@@ -36,6 +36,17 @@ went after 10.9 to 11.6 s. `gc` and `apply` can wait out their own half: at 11 s
 A rewind puts old versions back, so a rewind of a mistaken expiry would be undone by the next sweep. Starting every record's time again is safe, but
 then one rewind doubles a store, and weekly ones stop expiry. So a rewind notes the lowest and highest version that it put back under each rule.
 
+These records count as younger than they are:
+
+| Records | Count from |
+|---|---|
+| Written before the store's `upgrade` to format 3 | The store's first write after the upgrade |
+| Written before the first rule, in a store that keeps under an hour of history | The start of the history that the store had when it got that rule |
+| Written within the history that a `recover` lost | The first write after the recovery |
+| Put back by a `rewind`, even if their rule came later | The rewind |
+| With a version between those of two records that a rewind put back, if all three then had the same rule, or none | The rewind |
+| Written just after a write that was delayed on its way to the bucket | Their own write, plus about that delay |
+
 ## Sweeps
 
 Each commit expects the lineage, the rules' version and each record's, so no lease is needed for safety. Upkeep's lease would have held off

@@ -46,6 +46,18 @@ both zones nobody can seal, so writes stop while Standard is well. And no closin
 | Which inbox takes a post | Both; the mirror's, if `head` says that the combiner hears it | The second. Both would keep Standard's write limit, and a laptop's connections to Standard go cold. |
 | The inbox's folder | Under the token; under the store's id | The id. Only the home uses the mirror, and `recover --to` drops it, so no second store shares it unless someone sets it again. |
 
+## Where each request goes
+
+| Request | Goes to |
+|---|---|
+| The polls of a checkout that is in use, including a writer's polls for its verdict | The mirror |
+| A copy of each round | The mirror |
+| Posts to a combiner, and rings of the bell, while both sides can reach the mirror | The mirror |
+| Swaps of `head`, spares, leases' heartbeats and all stored history | The store's bucket |
+| Current reads, and the polls and posts of idle checkouts and short commands | The store's bucket |
+| A near writer's poll once the log has stood still, in case the combiner died before copying | The store's bucket |
+| Checks that the mirror lacks nothing, of which the whole fleet sends about 20 a second | The store's bucket |
+
 ## Measurements
 
 These are of the first build. [Tuning the mirror](mirror-tuning.md) has later ones, with real processes.
@@ -81,6 +93,15 @@ With real processes, on four cores of a host that other work had filled:
 - Small bursts were no quicker: with 60 checkouts, 6.8 and 7.1 s against 6.4 and 6.8, and with 100, 7.1 against 6.3. The cores
   were full, and the members used 20 to 55% more CPU. With CPU free, 400 writers took 4.3 and 4.4 s against 4.6 and 4.8. A crowd's
   posts are still paced for Standard's write limit.
+
+A later scale model, with real processes and run once, gave these p99s. A lone follower then used 1.4% of a core, against 0.8%.
+
+| Fleet | With no mirror, measured on twenty machines | With a mirror, in a scale model | The lowest p99 that a mirror could give |
+|---|---|---|---|
+| 2,000 checkouts | 0.587 s, $2,752 | 0.40 s | 0.37 s |
+| The same with more slow requests (the test store's `harsh` profile) | 0.66 s | 0.58 s, on an earlier build | 0.42 s |
+| 10,000 checkouts | 2.15 s, $4,514 | 0.45 s | 0.41 s |
+| The same, while the mirror's zone is lost | | 2.5 s | |
 
 ## Wrong guesses
 
