@@ -101,3 +101,9 @@ The kill does not raise the p99 there, since the start sets it. In virtual time,
 | Fewer checks | In virtual time they are 700 to 800 of 5,000 reads a second. The rest are mostly looks. Not built. |
 
 What is left on one host is the cost of a wake in Python, 2,000 times for each round. None of this has been timed on separate machines.
+
+
+## A deaf combiner is not counting
+
+A combiner that could not read the inbox never finished its count, so writers went on looking seldom, and took over from it later. One of 160 seeds of the check of fairness then missed its bound for that reason.
+It now states a count once it knows that it is deaf.

@@ -37,7 +37,8 @@ class Term:
     def next(self, facts: Facts, leave_at: float, now: float) -> Swap | Wait:
         heard, old = facts.heard, facts.known.combining
         crowd = max(heard.crowd + bool(facts.writes), self._inherited_crowd * (now - self._began_at < _COUNTING_S))
-        if heard.is_unread and is_calm(crowd) and not old.crowd:  # a small count would have a burst's writers hurry
+        is_counting = heard.is_unread and not (heard.is_deaf or old.crowd)
+        if is_counting and is_calm(crowd):  # a small count would have a burst's writers hurry
             crowd = 0
         if old.hears_mirror and not is_calm(crowd):
             self._crowded_until = now + _FALLING_BACK_S
