@@ -162,7 +162,6 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - `file put` uploads the whole file before a freeze or a job's `writes` refuses it.
 - A schema's misspelt keyword, such as `requried`, is ignored, as JSON Schema says, and `apply` does not warn.
 - A refusal by `writes` advises `db.unfenced()`, which changes nothing in a job's own process. A runner that such a job starts holds all its jobs to the same `writes`.
-- By reading, if a large commit's writer cannot compile a schema that the round's maker can, its keys after the first under that schema are not checked.
 - With 900 idle triggers, one snapshot cost 900 commits, one for each cursor.
 - At 300 kB/s the test store took 102 s for a file of 12 MB, against the link's 40 s, as an 8 MiB piece timed out and was sent again. At 2 MB/s, 80 MB took 46 s. No lease was lost.
 - A job whose files take over 30 s to upload logs that its end "is not saved yet", with a last failure that may be about something else.

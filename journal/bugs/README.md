@@ -1188,3 +1188,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [teak-06](teak-06-an-erasure-beside-damage-erases-no-file.md) | an erasure beside a damaged table succeeds, and erases no file | fixed |
 | [teak-07](teak-07-a-reader-looks-at-the-old-place.md) | after a move, a reader looks for a file at the old place | fixed |
 | [teak-08](teak-08-a-late-piece-stays-after-a-recovery.md) | a piece that lands after an erasure stays, if a recovery follows | fixed |
+| [maple-11](maple-11-unusable-schema-passes-later-keys.md) | a large commit passes a schema that its writer cannot use | fixed |

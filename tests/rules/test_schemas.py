@@ -6,6 +6,7 @@ import subprocess
 import sys
 from itertools import product
 from random import Random
+from unittest import mock
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from rule_helpers import BAD, ISSUE, OPEN, SMALL, WAYS, contents, others, overta
 
 from bucketlog import Forbidden, Frozen, InvalidInput
 from bucketlog.api.database import checkout_of
+from bucketlog.protocol import admission, forejudge
 from bucketlog.protocol.admission import Admissions
 from bucketlog.protocol.frames import Verdict
 from bucketlog.protocol.proposals import Request
@@ -77,6 +79,25 @@ async def test_it_is_the_value_at_its_place_that_counts(count, labels):
         [outcome] = await asyncio.gather(landing, return_exceptions=True)
         assert isinstance(outcome, Forbidden) == bool(labels)
         assert (await contents(admin.db))["issues/7"]["labels"] == (labels or ["bug"])
+
+
+@virtual
+async def test_a_large_commit_is_refused_if_only_its_writer_cannot_use_the_schema(monkeypatch):
+    def unusable(*_):
+        raise ValueError("an older validator")
+
+    def with_another_validator(*args, admitting=forejudge._admitting):
+        with mock.patch.object(admission._Schemas, "compile", unusable):
+            admission._decoded.cache_clear()
+            return admitting(*args)
+
+    with World(tuning=SMALL) as world:
+        node = await world.start("writer")
+        await set_schemas(node, {"issues/": ISSUE})
+        monkeypatch.setattr(forejudge, "_admitting", with_another_validator)
+        with pytest.raises(Forbidden, match="cannot be used here"):
+            await node.db.commit(put=others(12) | {"issues/z": BAD})
+        assert await contents(node.db) == {}
 
 
 @virtual

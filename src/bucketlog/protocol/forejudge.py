@@ -51,6 +51,7 @@ class Findings(Struct, array_like=True):
     doomed: int  # how many keys its attachment deletes only for being under a prefix
     named: list[bytes]  # the other keys under its prefixes that its attachment deletes
     rules: bytes = b""  # the fingerprint of those that admitted all but its open keys
+    breach: Refusal | None = None  # of those rules, after which no key was checked
 
     def encode(self) -> bytes:
         return compress(pack(self))
@@ -91,7 +92,7 @@ def forejudge(
     broken = next((check for check in request.ranges if not judge.is_unchanged(check)), None)
     lasting = next((failure for failure in failures if prefixes.over(failure[1] or b"") is not None), None)
     results.update(derived)
-    rules, refused = _admitting(results, derived, state, author, request)
+    rules, refused, breach = _admitting(results, derived, state, author, request)
     replaced = [record_hash(key, *found[key]) if key in found else 0 for key in keys if key in results]
     deletions = (key for key, value in zip(attached.keys, attached.values, strict=True) if value is None)
     return Findings(
@@ -106,24 +107,25 @@ def forejudge(
         doomed=len(doomed),
         named=[key for key in deletions if prefixes.over(key) is not None] if request.prefixes else [],
         rules=rules,
+        breach=breach,
     )
 
 
 def _admitting(
     results: dict[bytes, bytes | None], derived: Collection[bytes], state: State, author: str, request: Request
-) -> tuple[bytes, list[bytes]]:
-    """The rules' fingerprint, and the keys that they refuse, up to the first that no change of a record can mend."""
+) -> tuple[bytes, list[bytes], Refusal | None]:
+    """The rules' fingerprint, and the keys that they refuse, up to a breach that no change of a record can mend."""
     if not state.get(WRITE_RULES_KEY):
-        return b"", []
+        return b"", [], None
     from bucketlog.protocol.admission import admission_at
 
     admission, refused = admission_at(state, author, request), []
     for key, value in results.items():
         if breach := admission.admit(key, value):
-            refused.append(key)
             if breach.rule != "schema" or key not in derived:
-                break
-    return admission.fingerprint, refused
+                return admission.fingerprint, refused, breach.refusal()
+            refused.append(key)
+    return admission.fingerprint, refused, None
 
 
 class Forejudgement:
@@ -206,7 +208,8 @@ class Forejudgement:
         )
         rest = replace(request, writes=Writes(list(inline), list(inline.values())), ranges=[], prefixes=[], **terms)
         refusal = self._refusal or self._conflict_with(changed)
-        return Remainder(rest, Writes(attached, [results[key] for key in attached]), refusal, settled, findings.rules)
+        writes = Writes(attached, [results[key] for key in attached])
+        return Remainder(rest, writes, refusal, settled, findings.rules, findings.breach)
 
     def _concerning(self, keys: Collection[bytes]) -> set[bytes]:
         """Those that it read or writes."""

@@ -210,6 +210,7 @@ class Remainder(NamedTuple):
     refusal: Refusal | None
     settled: Settled
     rules: bytes  # the fingerprint of those that admitted what is settled
+    breach: Refusal | None  # of those
 
 
 # Takes the request, the keys that the round has written before it, and the records after those writes.
@@ -342,6 +343,8 @@ class Judge:
             draft.decide(proposal.id, Verdict.COLLECTED, Note())
         elif remainder and remainder.rules != (it.fingerprint if (it := self._admission(proposal, request)) else b""):
             draft.decide(proposal.id, Verdict.RULES_CHANGED, Note())
+        elif remainder and remainder.breach:
+            self._refuse(draft, proposal, *remainder.breach)
         elif request.files and not index.may_name(request.files, request.files_held_at):
             self._refuse(draft, proposal, Verdict.CONFLICT, OUT_OF_REACH)
         elif remainder:
