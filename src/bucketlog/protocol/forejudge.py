@@ -119,7 +119,7 @@ def _admitting(
         return b"", [], None
     from bucketlog.protocol.admission import admission_at
 
-    admission, refused = admission_at(state, author, request), []
+    admission, refused = admission_at(state, author, request), list[bytes]()
     for key, value in results.items():
         if breach := admission.admit(key, value):
             if breach.rule != "schema" or key not in derived:
