@@ -90,3 +90,6 @@ putting data in key names.
 Combining does not help a read-modify-write on one key: one wins each trip, and the combiner's own process wins most.
 After two conflicts a transaction takes a ticket, which is a record, and tickets are served in commit order. Sixteen
 writers then get 7 to 10 commits each where all get 4.7 a second. That is slow but fair; `add` does 561 a second.
+
+A transaction that dies or stalls during its turn holds up the next for 3 s. A slow function keeps its turn for up to twice as long as its
+last run took, unless it blocks the event loop.

@@ -24,6 +24,11 @@ The cost is that a type which computes from a long `float`, as in `total = price
 Allowing results that are nearly equal would need a threshold, and a difference of two long numbers passes none ([voe-02](bugs/voe-02-recomputed-number-is-refused.md)).
 An object of a plain class that the type's code builds is compared by its `repr`, so one that shows only its address is not checked.
 
+## Defaults
+
+A dataclass's field that was never assigned, as when the record lacked it, is written with its default, unless that is `None`, has no form in JSON or does not fit the field.
+Any other field that holds a default which does not fit it, as in `n: int = 1e6`, refuses the write. But `None` is written as `null`, which only an optional field reads back.
+
 ## Tables
 
 Five entries described damaged tables whose bytes are also those of a sound one. Refusing them would refuse a file with no last line end, or with an

@@ -86,6 +86,17 @@ It is one object, written whole for each layer. With made-up references, that is
 3,444 of 30 GB, which take 3 ms to encode and 2 ms to decode. A list of the base's parts in an object of its own would spare most of those bytes. But every reader,
 the collector, backups and recovery would have one more object to follow.
 
+## When each is due
+
+| Kind | Uploads | Is due |
+|---|---|---|
+| A layer | What changed, and some earlier layers again | For each 512 KiB of log, and at most every 30 s |
+| A base | Each file of records that has a change, which is often the whole store | When the last base is older than a sixth of the time that history is kept (56 hours by default), or the layers reach half its size. The log or the layers must also have grown by 1% of its size, and by 2 MiB. |
+
+A base is also due, however little has changed, if the last base has layers on it and is older than both 14 days and the time that history is kept. In a store with [files](../docs/files.md), a sixth of that is enough, with or without layers.
+
+A store under 4 MiB has no layers, and gets a new base whenever its log has grown enough.
+
 ## Who does it
 
 A checkout waits 3,000 times as long as its distance from the bucket exceeds 35 ms, so nearer ones go first and nobody has to

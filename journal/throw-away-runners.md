@@ -22,6 +22,9 @@ The moment is fixed, so that a busy fleet cannot keep a runner for ever, and eac
 | The wait after a recovery | A runner with a job to do stays for the 300 s. One with none does not, so the first that needs a lease waits in full. |
 | Snapshots, collection and expiry | Cut off after 5 s, or never begun on demand. A runner now finishes them (brief-01). |
 
+A checkout on demand first leaves upkeep to full ones for 80 s, so a brief one that is no runner skips some. It expires no prefix of which it would have to download over 512 KiB,
+and makes no base of a store over 64 MiB. A runner prunes a long list of ended jobs once it has been up for a minute, or nobody has done so for three hours.
+
 ## Who stays for a dead holder
 
 Each seat says since when its sweeper has been watching. A runner may leave once it has seen a senior one refresh its seat.
