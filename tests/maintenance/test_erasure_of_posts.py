@@ -6,7 +6,7 @@ import pytest
 from maintenance.test_erasure import SECRET, objects_with_secret
 from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, standing_still
-from writer.test_combining import s3_world
+from writer.test_combining import s3_world, the_combiner
 from writer.test_shared_posts import one_machines_crowd, write
 
 from bucketlog import Conflict
@@ -34,7 +34,9 @@ async def test_a_carrier_that_was_paused_past_an_erasure_does_not_upload_the_val
     with s3_world() as world:
         owner, *others = await one_machines_crowd(world)
         writing = {node: node.spawn(write(node.db, 30)) for node in others}
+        await the_combiner(others)  # or the owner might take the role, and post nothing
         while not paused:
+            assert not all(task.done() for task in writing.values()), "nobody carried its post"
             await owner.run(owner.db.put("token", SECRET))
         await asyncio.gather(*(writing[node] for node in others if node not in paused))
         await owner.run(erase(owner.db))
