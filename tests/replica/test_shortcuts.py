@@ -150,6 +150,69 @@ async def test_nobody_stores_a_spare_that_a_far_writer_relies_on_before_checking
 
 
 @virtual
+async def test_whoever_settles_anothers_write_reads_the_anchor_itself():
+    """That write's own proposal did not ask for the anchor first, so its round's spare vouches for nothing."""
+    with World() as world:
+        combiner, settler = await beside_a_combiner(world)
+        await settler.run(settler.db.put("k", 0))
+        near = await world.start("near")
+        post = world.bucket.inject("hold", "PUT", names.INBOX, client="near")
+        cancellation = world.bucket.inject("hold", "PUT", names.INBOX, client="poster")
+        near.spawn(near.db.put("k", 1))
+        await post.reached()
+        [write] = checkout_of(near.db)._writer._pending.waiting()
+        settling = settler.spawn(settler.db.outcome(write.id.hex()))
+        await cancellation.reached()
+        at = (head := head_of(world)).position
+        world.bucket.write(names.ANCHOR, anchor.Reached(at.round + 100, head.index.home.id).encode(at.store_id))
+        for node in combiner, near:
+            world.bucket.inject("hang", "GET", names.ANCHOR, client=node.name)
+        world.bucket.heal(post)
+        with pytest.raises((OutcomeUnknown, Unavailable), match="recover"):
+            await settling
+
+
+async def lose_to_a_collected_rival(world, maker, ahead, before, spare):
+    """The held `spare` is of the round in `head`. The log goes on without that round, and then it is put back."""
+    await spare.reached()
+    await asyncio.sleep(0.1)
+    maker.pause()
+    head = world.bucket.read(names.HEAD)
+    world.bucket.write(names.HEAD, before)
+    await ahead.run(go_on(ahead))
+    await ahead.run(ahead.db.gc(keep_history=0))
+    ahead.crash()
+    world.bucket.write(names.HEAD, head)
+    world.bucket.heal(spare)
+
+
+@virtual
+async def test_a_maker_whose_spare_is_late_reads_the_anchor_again():
+    with World() as world:
+        (maker, ahead), before = await in_step(world, "maker", "ahead")
+        spare = world.bucket.inject("hold", "PUT", client="maker", when=is_spare)
+        writing = maker.spawn(maker.db.put("owner", "second", if_absent=True))
+        await lose_to_a_collected_rival(world, maker, ahead, before, spare)
+        maker.resume()
+        with pytest.raises(OutcomeUnknown, match="recover"):
+            await writing
+
+
+@virtual
+async def test_a_late_spare_does_not_vouch_for_the_anchor():
+    with World() as world:
+        (maker, poster, ahead), before = await in_step(world, "maker", "poster", "ahead")
+        confirmer, began = checkout_of(poster.db)._log.confirmer, poster.env.moment()
+        spare = world.bucket.inject("hold", "PUT", client="maker", when=is_spare)
+        maker.spawn(maker.db.put("owner", "second", if_absent=True))
+        await lose_to_a_collected_rival(world, maker, ahead, before, spare)
+        await poster.run(poster.db.sync())
+        frame = head_of(world).frames[-1]
+        with pytest.raises(Unavailable, match="recover"):
+            await poster.run(confirmer.confirm_verdict(frame, frame.lineage, began, None, anchor_first=True))
+
+
+@virtual
 async def test_a_collection_deletes_no_spare_while_a_read_of_the_old_anchor_may_count():
     with World() as world:
         (node,), head = await in_step(world, "a")

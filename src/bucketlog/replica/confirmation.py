@@ -7,7 +7,8 @@ It takes three facts:
 2. **No rival lacks its spare.** The anchor shows that: it goes with the whole prefix, and says how far the log had come
    at the last collection, move, upgrade or recovery. It may have been put back with `head`, so if an old round lacks
    its spare, other traces of later rounds are looked for too. The anchor is read only once the round is in `head`.
-   A spare vouches for that read if a proposal of its round asked for the *anchor first*.
+   That read counts only for a spare that is found within `PROMPT_SPARE_S`, since a collection waits for longer.
+   A spare vouches for it if a proposal of its round asked for the *anchor first*, and its write is no older than that.
 3. **No recovery can have missed the spare.** A recovery lists well over `PROMPT_SPARE_S` after it has read `head`. So
    either the spare was stored within that time of sending a request that showed the round in `head`, or of the start
    of a write that it decides, or a read of `head` that is sent afterwards must still descend from the round.
@@ -138,7 +139,10 @@ class Confirmer:
             self._confirmed = frame.chain
             return
         is_open &= not (looks or known.is_tight or self._has_anchor_rotted or may_swap_twice(self._client.bucket))
-        if is_open and await shortcuts.is_secured(frame, known.advanced_at + _MAKERS_TIME_S, anchor_first):
+        vouches = anchor_first and self._is_recent(began)
+        anchor_read_after = began if vouches else self._client.env.moment()
+        makers_until = known.advanced_at + _MAKERS_TIME_S
+        if is_open and await shortcuts.is_secured(frame, makers_until, vouches) and self._is_recent(anchor_read_after):
             self._secured = frame.chain
         with suppress(_HasSuccessor):
             await self._confirm(frame, lineage_before, known.etag, max(began, known.when_shown(frame)), _Role.WRITER)
@@ -199,7 +203,7 @@ class Confirmer:
     async def _confirm(self, frame: Frame, lineage_before: bytes, etag: str, shown: Moment, role: _Role) -> None:
         async with AsyncExitStack() as checks:
             await self._secure(frame, lineage_before, etag, role, checks)
-            if self._client.env.age_s(shown) > PROMPT_SPARE_S and not await _answered(self._is_still_in_log(frame)):
+            if not (self._is_recent(shown) or await _answered(self._is_still_in_log(frame))):
                 raise Unavailable(
                     f"The store may have been recovered without round {frame.round}, whose spare came late"
                 )
@@ -237,7 +241,10 @@ class Confirmer:
         def is_needless() -> bool:
             return role is _Role.WRITER and self._replica.has_seen_successor(frame)
 
-        anchor = asyncio.create_task(read_anchor(client, at.store_id, self._has_anchor_rotted, is_needless))
+        def read() -> asyncio.Task[Reached | None]:
+            return asyncio.create_task(read_anchor(client, at.store_id, self._has_anchor_rotted, is_needless))
+
+        anchor, began = read(), client.env.moment()
         recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
 
         is_anchored = False
@@ -263,12 +270,19 @@ class Confirmer:
         try:
             if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, before_storing)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
+            is_outdated = not (self._is_recent(began) or (anchor.done() and not anchor.result()))
             if not is_anchored:
+                await require_anchored(True)
+            if is_outdated:
+                anchor, is_own = read(), False  # others may have reported its round by now
                 await require_anchored(True)
         finally:
             await stop(recheck, anchor)
         if anchor.result() or role is not _Role.READER:
             self._secured = frame.chain
+
+    def _is_recent(self, moment: Moment) -> bool:
+        return self._client.env.age_s(moment) <= PROMPT_SPARE_S
 
     def _is_old(self, frame: Frame) -> bool:
         """Its date may be wrong, so the time since this process first saw it counts too."""
