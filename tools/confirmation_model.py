@@ -25,6 +25,7 @@ class Rule(NamedTuple):
     reads_anchor: bool = True  # the poster
     reads_it_early: bool = False
     anchor_first: bool = False  # the makers
+    vouches_late: bool = False  # for a write of any age
     needs_spare: bool = True
     mirror_dates: bool = False  # a poll of the mirror counts as a read of `head`
     marks_end: bool = True  # if not, as at a place that does not answer, only the time limit stops a late spare
@@ -110,7 +111,8 @@ def poster(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
             yield w, p._replace(spare=spare)
     wanted = {log for log in w.versions - {FIRST} if p.log == FIRST and p.spare in ((), log)}
     if w.head in wanted:
-        yield w, p._replace(log=w.head, is_prompt=True, waits=frozenset())
+        is_dated = rule.reads_anchor or rule.vouches_late  # otherwise only the write's start counts
+        yield w, p._replace(log=w.head, is_prompt=True, waits=frozenset()) if is_dated else p._replace(log=w.head)
     for log in wanted:  # from the mirror, however late
         if rule.mirror_dates:
             yield w, p._replace(log=log, is_prompt=True, waits=frozenset())
@@ -202,6 +204,8 @@ CASES = [  # with whether it must hold
     ("the spare vouches: two faults", VOUCHES, Setting((1, 1), 2), True),
     ("the spare vouches: collected", VOUCHES, COLLECTS, True),
     ("the spare vouches: emptied", VOUCHES, EMPTIES, True),
+    ("the spare vouches: collected, two faults", VOUCHES, COLLECTS._replace(faults=2), True),
+    ("it vouches for an old write", VOUCHES._replace(vouches_late=True), COLLECTS._replace(faults=2), False),
     ("an early anchor: emptied", Rule(reads_it_early=True), EMPTIES, False),
     ("no wait after a raise", Rule(raising_waits=False), COLLECTS, False),
     ("no anchor", Rule(reads_anchor=False), COLLECTS, False),

@@ -233,3 +233,21 @@ async def test_where_segments_are_many_others_leave_the_last_listing_to_a_recove
     assert (await reader.db.sync()).commit > 10**12
     assert (names.LINEAGES in listings) == is_killed
     recovering.cancel() if is_killed else await recovering
+
+
+@virtual
+async def test_commands_finish_a_recovery_that_was_killed_long_ago(world, monkeypatch):
+    """None of them lives for as long as its maker would have needed."""
+    monkeypatch.setattr("bucketlog.stored_log.end_marks._KEYS_LISTED_IN_A_WAIT", 1)
+    (reader, operator), _ = await in_step(world, "reader", "operator")
+    await reader.db.close()
+    await fill(operator.db, 30)
+    world.bucket.delete(names.HEAD)
+    recovering, fault = await held_up(world, operator, "head")
+    world.bucket.on_write = lambda key, _: key == names.HEAD and operator.machine.reboot()
+    world.bucket.heal(fault)
+    await asyncio.sleep(300)
+    recovering.cancel()
+    world.bucket.on_write = None
+    command = await world.start("reader", follow=False, timeout=30)
+    assert (await command.db.sync()).commit > 10**12

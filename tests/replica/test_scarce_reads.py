@@ -2,8 +2,9 @@
 
 import asyncio
 from itertools import pairwise
+from math import inf
 from random import Random
-from statistics import median
+from statistics import mean, median
 
 import pytest
 
@@ -21,13 +22,13 @@ async def times_of(*work):
     return began, true_time()
 
 
-def usual_gap_s(fleet, begins, ends):
-    """Between laptops' polls. A rate would also count the looks of whichever few happened to write."""
+def usual_gaps_s(fleet, begins, ends):
+    """Between each laptop's polls. A rate would also count the looks of whichever few happened to write."""
     times = {}
     for sent in fleet.bucket.requests:
         if sent.key == "head" and sent.client.startswith(("office", "far")) and begins <= sent.time < ends:
             times.setdefault(sent.client, []).append(sent.time)
-    return median(median(later - earlier for earlier, later in pairwise(each)) for each in times.values())
+    return {name: median([b - a for a, b in pairwise(each)] or [inf]) for name, each in times.items()}
 
 
 @virtual
@@ -43,7 +44,8 @@ async def test_ten_thousand_checkouts_stay_under_the_read_limit_and_give_way_in_
         fleet.bucket.taken_per_s = 0
         await asyncio.sleep(10)
         after = await times_of(asyncio.sleep(6))
-        assert usual_gap_s(fleet, *after) < usual_gap_s(fleet, *calm) / 0.9
+        usual_s, after_s = usual_gaps_s(fleet, *calm), usual_gaps_s(fleet, *after)
+        assert mean(min(1, gap_s / after_s.get(name, inf)) for name, gap_s in usual_s.items()) > 0.9
         calm, storm, throttled = (fleet.spell(*times) for times in (calm, storm, throttled))
         assert calm.refused_share < 0.01 and max(calm.visible_p99_s.values()) < 2.5
         assert calm.reads_per_s.total() < 0.9 * READS_PER_S

@@ -28,6 +28,7 @@ from bucketlog.stored_log.recovery_claims import claim, claim_of, find_claim
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
 _KEYS_LISTED_IN_A_WAIT: Final = 2000  # of that length, on a slow link
+_LISTINGS_AFTER_ITS_DATE: Final = 3  # by a recovery
 
 
 async def mark_end(client: BucketClient, last: Position, mark: bytes) -> bool:
@@ -110,7 +111,9 @@ async def settle_recovery(client: BucketClient, head: Head, is_recovering: bool 
     owner = claim_of(head.position) if await has_opened(client, head) else await find_claim(client, number)
     seen = head.index.lineages[-1].segments_seen
     looks = 0 if is_recovering or not seen else seen[0] // _KEYS_LISTED_IN_A_WAIT
-    while not owner and (looks := looks - 1) >= 0:  # its maker lists first, or a whole fleet would
+    # Its maker lists first, or a whole fleet would. But a command may not live that long, so the wait also has a date.
+    abandoned_at = head.position.time + _LISTINGS_AFTER_ITS_DATE * (looks + 1) * LATE_SPARE_WAIT_S
+    while not owner and (looks := looks - 1) >= 0 and client.time() < abandoned_at:
         await asyncio.sleep(LATE_SPARE_WAIT_S)
         owner = await find_claim(client, number)
     if owner not in (None, claim_of(head.position)):
