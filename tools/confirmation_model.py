@@ -49,6 +49,7 @@ class Process(NamedTuple):
     anchor: int = 0  # likewise; 0 if unread
     waits: frozenset[str] = frozenset()  # that have begun since its moment in `head`
     is_prompt: bool = True
+    older: frozenset[Log] = frozenset({FIRST})  # than the poster's write
 
 
 class World(NamedTuple):
@@ -101,7 +102,7 @@ def maker(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
 
 
 def poster(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
-    """Its requests go in any order. Its write began before every new round, which dates them all."""
+    """Its requests go in any order. The start of its write dates every round that is made afterwards."""
     if p.at != "start":
         return
     if rule.reads_anchor and not p.anchor and (p.log != FIRST or rule.reads_it_early):
@@ -109,7 +110,9 @@ def poster(w: World, p: Process, rule: Rule, setting: Setting) -> Steps:
     for _, spare in () if p.spare else w.spares:
         if p.log in (FIRST, spare):
             yield w, p._replace(spare=spare)
-    wanted = {log for log in w.versions - {FIRST} if p.log == FIRST and p.spare in ((), log)}
+    if not (rule.reads_anchor or p.is_prompt) and p.log == FIRST:
+        yield w, Process(p.name, "start", older=w.versions)
+    wanted = {log for log in w.versions - p.older if p.log == FIRST and p.spare in ((), log)}
     if w.head in wanted:
         is_dated = rule.reads_anchor or rule.vouches_late  # otherwise only the write's start counts
         yield w, p._replace(log=w.head, is_prompt=True, waits=frozenset()) if is_dated else p._replace(log=w.head)

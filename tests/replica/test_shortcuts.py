@@ -2,6 +2,7 @@
 
 import asyncio
 from statistics import median
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from copies.test_head_from_before_a_collection import go_on
@@ -20,6 +21,9 @@ from bucketlog.protocol.polling import Polling
 from bucketlog.replica.mirror_trust import NEVER
 from bucketlog.stored_log import anchor
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S
+from bucketlog.writer.lookout import Lookout
+from bucketlog.writer.mailbox import OutgoingPost
+from bucketlog.writer.vocabulary import RequestResult
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
@@ -149,27 +153,61 @@ async def test_nobody_stores_a_spare_that_a_far_writer_relies_on_before_checking
         assert (await writing).commit == at.commit + 1
 
 
+async def held_post(world, node, work):
+    post = world.bucket.inject("hold", "PUT", names.INBOX, client=node.name)
+    doing = node.spawn(work)
+    await post.reached()
+    return doing, post
+
+
+def id_of_write(node):
+    [write] = checkout_of(node.db)._writer._pending.waiting()
+    return write.id.hex()
+
+
+def pass_head(world, *blind):
+    """The anchor now says that `head` was put back, but those nodes cannot read it."""
+    at = (head := head_of(world)).position
+    world.bucket.write(names.ANCHOR, anchor.Reached(at.round + 100, head.index.home.id).encode(at.store_id))
+    for node in blind:
+        world.bucket.inject("hang", "GET", names.ANCHOR, client=node.name)
+
+
+@pytest.mark.parametrize("asks_later", [False, True])
 @virtual
-async def test_whoever_settles_anothers_write_reads_the_anchor_itself():
-    """That write's own proposal did not ask for the anchor first, so its round's spare vouches for nothing."""
+async def test_a_writer_reads_the_anchor_itself_unless_all_its_posts_asked_for_it_first(asks_later, monkeypatch):
     with World() as world:
-        combiner, settler = await beside_a_combiner(world)
-        await settler.run(settler.db.put("k", 0))
+        combiner, poster = await beside_a_combiner(world, 0.0)
+        writing, first = await held_post(world, poster, poster.db.put("k", 1))
+        if asks_later:
+            monkeypatch.setattr(Lookout, "wants_anchor_first", True)
+            [write] = (writer := checkout_of(poster.db)._writer)._pending.waiting()
+            with patch.object(OutgoingPost, "send", AsyncMock(return_value=RequestResult.DONE)):
+                await poster.run(writer._send([write], None))
+                await asyncio.sleep(0.01)
+        pass_head(world, combiner)
+        world.bucket.heal(first)
+        with pytest.raises(OutcomeUnknown, match="recover"):
+            await writing
+
+
+@pytest.mark.parametrize("far", ["settler", "writer"])
+@virtual
+async def test_a_spare_vouches_for_no_verdict_on_anothers_proposal(far):
+    """A near writer's commit lands before a far settler's cancellation, or the other way round."""
+    with World() as world:
+        combiner, poster = await beside_a_combiner(world)
+        await poster.run(poster.db.put("k", 0))
         near = await world.start("near")
-        post = world.bucket.inject("hold", "PUT", names.INBOX, client="near")
-        cancellation = world.bucket.inject("hold", "PUT", names.INBOX, client="poster")
-        near.spawn(near.db.put("k", 1))
-        await post.reached()
-        [write] = checkout_of(near.db)._writer._pending.waiting()
-        settling = settler.spawn(settler.db.outcome(write.id.hex()))
-        await cancellation.reached()
-        at = (head := head_of(world)).position
-        world.bucket.write(names.ANCHOR, anchor.Reached(at.round + 100, head.index.home.id).encode(at.store_id))
-        for node in combiner, near:
-            world.bucket.inject("hang", "GET", names.ANCHOR, client=node.name)
-        world.bucket.heal(post)
-        with pytest.raises((OutcomeUnknown, Unavailable), match="recover"):
-            await settling
+        writer, settler = (near, poster) if far == "settler" else (poster, near)
+        writing, post = await held_post(world, writer, writer.db.put("k", 1))
+        id = id_of_write(writer)
+        settling, cancellation = await held_post(world, settler, settler.db.outcome(id))
+        pass_head(world, combiner, near)
+        world.bucket.heal(post if far == "settler" else cancellation)
+        with pytest.raises(OutcomeUnknown, match="recover") as doubt:
+            await (settling if far == "settler" else writing)
+        assert doubt.value.id == id
 
 
 async def lose_to_a_collected_rival(world, maker, ahead, before, spare):
