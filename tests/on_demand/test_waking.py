@@ -17,6 +17,7 @@ from bucketlog.leases.grants import MAINTENANCE
 from bucketlog.maintenance.merging import merge_segments
 from bucketlog.maintenance.snapshots import take_snapshot
 from bucketlog.protocol import names
+from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -238,6 +239,20 @@ async def test_a_stamp_spares_it_the_segment_that_proves_its_place(world, fault)
         world.bucket.inject(fault, "GET", names.outline_of(segment.key), count=2)
     assert not await fetches_a_base_to_wake(world, laptop)
     assert (segment.key in asked_by(laptop)) == (fault in ("missing", "corrupt_body"))
+    await require_same(full, laptop)
+
+
+@pytest.mark.parametrize("refusals", [6, None])
+@virtual
+async def test_a_large_fleet_waits_out_a_stamps_refusals_but_not_for_ever(world, refusals):
+    """MinIO answers 503 for an object that has rotted."""
+    full, laptop = await asleep(world)
+    count = Polling(None, 5000, 10_000, world.bucket.time(), 5400)
+    await checkout_of(full.db).update(lambda view: count.replacing(view, "count"))
+    segment = await with_a_long_segment_after(world, full, laptop)
+    world.bucket.inject("slow_down", "GET", names.outline_of(segment.key), count=refusals)
+    await laptop.db.sync()
+    assert (segment.key in asked_by(laptop)) == (refusals is None)
     await require_same(full, laptop)
 
 

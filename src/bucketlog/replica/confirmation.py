@@ -244,10 +244,16 @@ class Confirmer:
         def read() -> asyncio.Task[Reached | None]:
             return asyncio.create_task(read_anchor(client, at.store_id, self._has_anchor_rotted, is_needless))
 
-        anchor, began = read(), client.env.moment()
+        anchor, asked, earlier = read(), client.env.moment(), []
         recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
 
         is_anchored = False
+
+        def read_again_after(age_s: float) -> None:
+            nonlocal anchor, asked, is_anchored
+            if client.env.age_s(asked) > age_s and not (anchor.done() and not anchor.result()):
+                earlier.append(anchor)
+                anchor, asked, is_anchored = read(), client.env.moment(), False
 
         async def require_anchored(has_spare: bool, may_be_collected: bool = False) -> None:
             if not (stated := await anchor) and is_needless():
@@ -267,17 +273,15 @@ class Confirmer:
             await require_anchored(False, may_be_collected=not is_own and self._is_old(frame))
             is_anchored = True
 
+        hooks = before_storing, partial(read_again_after, PROMPT_SPARE_S / 2)  # so that a slow link spends no trip
         try:
-            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, before_storing)):
+            if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, *hooks)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
-            is_outdated = not (self._is_recent(began) or (anchor.done() and not anchor.result()))
+            read_again_after(PROMPT_SPARE_S)
             if not is_anchored:
                 await require_anchored(True)
-            if is_outdated:
-                anchor, is_own = read(), False  # others may have reported its round by now
-                await require_anchored(True)
         finally:
-            await stop(recheck, anchor)
+            await stop(recheck, anchor, *earlier)
         if anchor.result() or role is not _Role.READER:
             self._secured = frame.chain
 
@@ -339,6 +343,7 @@ class Confirmer:
         makers_until: float,
         role: _Role,
         before_storing: Callable[[], Awaitable[None]],
+        before_each_try: Callable[[], None],
     ) -> bytes:
         """Empty once it is the round's. Otherwise, the other round or the end mark that has its name.
 
@@ -356,6 +361,7 @@ class Confirmer:
             nonlocal is_absent, gap_s, may_have_stored, throttles
             if role is _Role.WRITER and not may_have_stored and self._replica.has_seen_successor(frame):
                 raise _HasSuccessor
+            before_each_try()
             if not is_absent:
                 if not isinstance(found := await looks.next(), Unknown):
                     return frame.chain in found.body

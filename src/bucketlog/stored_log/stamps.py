@@ -11,6 +11,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import stamp, stamp_offset
 
 _TRIES: Final = 6  # besides throttled ones, since a waking crowd must not turn to the segments
+_THROTTLED_SHARE: Final = 0.25  # of its patience. MinIO answers 503 for ever for an object that has rotted
 
 
 async def is_stamped(client: BucketClient, head: Head, held: Position) -> bool:
@@ -20,11 +21,15 @@ async def is_stamped(client: BucketClient, head: Head, held: Position) -> bool:
     if not ref or ref.size < client.env.tuning.outlined_bytes or (head.frames and head.frames[0].round <= round):
         return False
     key, expected = names.outline_of(ref.key), stamp(ref, held.chain)
+    throttled_until = client.env.now() + _THROTTLED_SHARE * client.patience_s
 
     async def attempt() -> bool | Unknown:
         nonlocal tries_left
         reply = await tries.next()
-        tries_left -= not (client.refusals.pace_s and is_throttled(reply))
+        if not (client.refusals.pace_s and is_throttled(reply)):
+            tries_left -= 1
+        elif client.env.now() > throttled_until:
+            return False
         if isinstance(reply, Unknown) and tries_left and not (reply.may_be_missing or reply.status == 416):
             return reply
         return isinstance(reply, Fetched) and reply.body == expected
