@@ -145,3 +145,5 @@ An answer from the combiner would also do, but it takes a PUT after the spare, w
 new spare, and the first maker wakes and stores its own. The full check had always had that gap. Only an erasure's wait of 4 s, which goes by dates and has another purpose, kept it from mattering.
 So a collection now waits 2.5 s between its raise and its deletions, by which time that writer must read `head` again. Moves and recoveries no longer wait.
 The model now also empties the prefix. The rule holds in nine settings, with 790,000 states, and five weakenings each fail.
+
+A review found that the model had never had two faults beside a collection. With them, a spare must not vouch for a read of any age: see [yew-02](bugs/yew-02-late-spare-old-anchor.md). It now has that setting too.

@@ -171,3 +171,8 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - SIGKILL during `file get -o` leaves a hidden `.partial` file, which nothing deletes. `-o new/` writes a file named `new`.
 - By reading, the renewer that saves a hung runner's result takes whatever is at its files' paths by then.
 - By reading, in the manual's CI system a push back to a revision that was superseded plans nothing, so that revision stays cancelled.
+- After a killed `recover`, a command whose timeout is under 2.5 s can never finish it, and says only "no answer in time". Any longer one does.
+- Of 19 recoveries that were killed just after their swaps, two left the store stopped, with "took a write". Each had a collector that woke then. Another `recover` needed no `--discard`.
+- If the prefix is emptied between a check's read of the anchor and its spare, at most 2 s, after `head` was put back, the model of confirmation breaks. Only a read after the spare would close that.
+- With 90% of a large fleet's reads refused, 400 virtual runners send twice as many as they did before anyone insisted. The combiner's looks at the bell are 290 a second of those, and about 20 watchers insist.
+- With half of all requests refused in a store that counts as large, a write took up to 17 s on real processes, as it did before others gave way.

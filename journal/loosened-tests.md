@@ -265,3 +265,11 @@ A tester, a model, checked these by reading.
 
 `test_runners_that_are_busy_with_other_work_are_no_sign_that_a_job_is_sound` went from one free machine to two, since a lone one that fails now waits for the busy ones. That promise is gone on purpose.
 A model that did not write the change checked it: the test fails if busy machines count however many are failing, and a new test pins the lone machine's wait.
+## The anchor first, recovery's last listing, and storms
+
+| Change | As strict? |
+|---|---|
+| Four tests replace those of the early anchor | They are now. One took any `Unavailable` for a refusal. No test failed if a writer trusted a spare that it had not asked for, or had asked for only in a later post, or whose round cancelled its write. |
+| The fleet's recovered pace is judged by the gaps between polls, not their rate | It is now. A median passed with up to half of the laptops slow or silent. Each now counts, and extra looks make up for nothing. |
+| The test of ahead-04 also expects `Diverged` | Yes. It is pinned to one variant, and the recovery must still refuse. |
+| A check of c3467f6's recovered store takes a refusal, and then `--discard` | No, it is looser, by [older-01](bugs/older-01-first-releases-recovery-proves-nothing.md). It still demands every write. Only dates could tell those objects from a write on a `head` that was put back. |

@@ -1189,3 +1189,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [teak-07](teak-07-a-reader-looks-at-the-old-place.md) | after a move, a reader looks for a file at the old place | fixed |
 | [teak-08](teak-08-a-late-piece-stays-after-a-recovery.md) | a piece that lands after an erasure stays, if a recovery follows | fixed |
 | [maple-11](maple-11-unusable-schema-passes-later-keys.md) | a large commit passes a schema that its writer cannot use | fixed |
+| [yew-01](yew-01-outcome-trusts-a-spare.md) | `outcome` calls a write saved on a `head` that was put back | fixed |
+| [yew-02](yew-02-late-spare-old-anchor.md) | a late spare is confirmed by a read of the anchor from before a collection | fixed |
+| [yew-03](yew-03-commands-never-finish-a-recovery.md) | commands never finish a killed recovery of a long log | fixed |
+| [yew-04](yew-04-rotted-stamp-in-a-large-fleet.md) | a rotted outline keeps a large fleet's checkout from catching up | fixed |

@@ -11,7 +11,7 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.segments import stamp, stamp_offset
 
 _TRIES: Final = 6  # besides throttled ones, since a waking crowd must not turn to the segments
-_THROTTLED_SHARE: Final = 0.25  # of its patience. MinIO answers 503 for ever for an object that has rotted
+_THROTTLED_SHARE: Final = 0.5  # of its patience. MinIO answers 503 for ever for an object that has rotted
 
 
 async def is_stamped(client: BucketClient, head: Head, held: Position) -> bool:
