@@ -134,7 +134,7 @@ async def collect(_, node):
 async def test_a_poster_that_asked_ahead_confirms_no_rival(lose_spare):
     with World() as world:
         poster, confirmer, frame = await rival_after(world, lose_spare)
-        with pytest.raises(Unavailable, match="put back|have been deleted"):
+        with pytest.raises(Unavailable, match=r"put back|have been deleted"):
             await poster.run(confirmer.confirm_verdict(frame, frame.lineage, NEVER, None))
 
 
