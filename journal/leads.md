@@ -172,7 +172,7 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - By reading, the renewer that saves a hung runner's result takes whatever is at its files' paths by then.
 - By reading, in the manual's CI system a push back to a revision that was superseded plans nothing, so that revision stays cancelled.
 - After a killed `recover`, a command whose timeout is under 2.5 s can never finish it, and says only "no answer in time". Any longer one does.
-- Of 19 recoveries that were killed just after their swaps, two left the store stopped, with "took a write". Each had a collector that woke then. Another `recover` needed no `--discard`.
+- Of 28 recoveries that were killed just after their swaps, three left the store stopped, with "took a write". Each had a collector that woke then. Another `recover` needed no `--discard`.
 - If the prefix is emptied between a check's read of the anchor and its spare, at most 2 s, after `head` was put back, the model of confirmation breaks. Only a read after the spare would close that.
 - With 90% of a large fleet's reads refused, 400 virtual runners send twice as many as they did before anyone insisted. The combiner's looks at the bell are 290 a second of those, and about 20 watchers insist.
 - Giving way costs writers where it does not lower the share refused. In a store that counts as large, with a fixed 10%, 30% and 50% refused, eight virtual writers' p99 went from 1.1, 3.8 and 13 s to 4.6, 7.7 and 18. None failed.
