@@ -176,3 +176,5 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - If the prefix is emptied between a check's read of the anchor and its spare, at most 2 s, after `head` was put back, the model of confirmation breaks. Only a read after the spare would close that.
 - With 90% of a large fleet's reads refused, 400 virtual runners send twice as many as they did before anyone insisted. The combiner's looks at the bell are 290 a second of those, and about 20 watchers insist.
 - Giving way costs writers where it does not lower the share refused. In a store that counts as large, with a fixed 10%, 30% and 50% refused, eight virtual writers' p99 went from 1.1, 3.8 and 13 s to 4.6, 7.7 and 18. None failed.
+- The fleet test in `test_scarce_reads.py` bounds throttled reads at 1.15 times the calm ones. On five other seeds they were 0.92 to 1.25 times, and three were over it.
+- `test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again` failed once on a busy host, because its last line found no whole `head` in the process. Untraced.

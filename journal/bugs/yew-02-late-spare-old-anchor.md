@@ -9,7 +9,7 @@ A far poster said the same, and the model agreed once it had two faults beside a
 
 Cause: A late check read `head` again, but not the anchor. And a spare vouched for a read of any age.
 
-Fix: A read of the anchor counts only for a spare that is found within 2 s, since a collection waits for longer. A slow check reads it again beside its next try.
-We first read it again afterwards, which cost ten writers on slow links up to 7 s and broke their bound.
+Fix: A read of the anchor counts only for a spare that is found within 2 s, since a collection waits for longer. A slower check reads it again, and on a slow link does so beside its next try.
+We first read it again afterwards, which cost ten writers on slow links up to 7 s and broke their bound. Doing it beside every late try added reads in a throttled fleet.
 
 Test: `test_a_maker_whose_spare_is_late_reads_the_anchor_again` and the next, in `tests/replica/test_shortcuts.py`.

@@ -71,6 +71,7 @@ _MAKERS_TIME_S, _LOOK_GAP_S = 0.1, 0.03  # in which a new round's maker will pro
 _READERS_PATIENCE_S = 0.5  # longer, since readers are many
 _OLD_ROUND_S = 60.0  # a younger one's spare is not suspected of having been collected, so a busy log pays nothing
 _SLOWEST_BYTES_PER_S = 1000
+_SLOW_LINK_S = 0.5  # a few such trips outlast a read of the anchor
 
 
 class Unconfirmed(Unavailable):
@@ -273,7 +274,12 @@ class Confirmer:
             await require_anchored(False, may_be_collected=not is_own and self._is_old(frame))
             is_anchored = True
 
-        hooks = before_storing, partial(read_again_after, PROMPT_SPARE_S / 2)  # so that a slow link spends no trip
+        def before_each_try() -> None:
+            """A slow link saves a trip by that. Retries after refusals must not add reads."""
+            if client.distance_s > _SLOW_LINK_S:
+                read_again_after(PROMPT_SPARE_S / 2)
+
+        hooks = before_storing, before_each_try
         try:
             if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, *hooks)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
