@@ -290,3 +290,41 @@ async def test_an_answer_from_before_a_rollback_is_not_believed_after_it(is_pass
         with suppress(OutcomeUnknown, Unavailable):
             saved = await writing
             assert (await node.run(node.db.get(f"{OWN}lost"))).version == saved.commit
+
+
+@pytest.mark.parametrize("by_layer", [False, True])
+@virtual
+async def test_an_answer_that_comes_while_a_restore_passes_its_round_is_checked(by_layer):
+    async with busy_store(section_keep_s=2, layer_log_bytes=30_000, inline_max_bytes=30_000) as store:
+        node, bucket = await store.laptop(max_staleness=None, timeout=200), store.bucket
+        await node.run(node.db.sync())
+        polls = bucket.inject("missing", "GET", names.HEAD, client=node.name)
+        backup, twins = dict(bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        answers = bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        writing = node.spawn(node.db.put(f"{OWN}lost", 1))
+        await until_async(lambda: any(names.ANSWERS in key for key in bucket.objects), 5, 0.01)
+        node.pause()
+        for each in store.writers:
+            each.crash()
+        bucket.objects = backup | {key: it for key, it in bucket.objects.items() if names.ANSWERS in key}
+        store.writers = [await store.world.start(each.name) for each in twins]
+        store.start_writing()
+        await asyncio.sleep(10)
+        await (full := store.writers[0]).run(full.db.snapshot())
+        bucket.inject("internal", "PUT", client=node.name)  # or the new log would take the write too
+        folder = next(key for key in bucket.objects if "/snapshots/" in key).rpartition("/")[0]
+        bucket.inject("hold", "GET", folder, client=node.name)
+        bucket.heal(polls)
+        await asyncio.sleep(4 * by_layer)  # then the log since that snapshot is too long to chase
+        node.resume()
+        if by_layer:
+            await asyncio.sleep(3)
+            await full.run(full.db.snapshot())
+        newest = max(bucket.keys(folder))
+        await until_async(lambda: bucket.count("GET", newest, node.name), 60, 0.01)
+        bucket.heal(answers)
+        await writing
+        bucket.heal()
+        await asyncio.sleep(5)
+        with pytest.raises(Diverged, match="has lost a write"):
+            await node.run(node.db.get(f"{OWN}lost"))

@@ -35,6 +35,8 @@ _BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further a
 _FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
 
+LastCheck = Callable[[], Awaitable[object]]  # before the switch to the files of a restore
+
 
 class CatchUp:
     """Applies rounds, and replaces a copy only once nothing in it can be lost."""
@@ -49,7 +51,7 @@ class CatchUp:
         self.lost_snapshots = LostSnapshots(client, client.env.tuning.streamed_bytes)  # a tail is held in memory
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
-        self.before_switching: Callable[[], Awaitable[object]] | None = None  # to the files of a restore
+        self.before_switching: LastCheck | None = None  # a join's
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
         """They may end before the confirmed position, which then only says when they were asked for."""
@@ -86,7 +88,9 @@ class CatchUp:
             with suppress(Corrupt):  # whoever next reads the damaged file starts the repair
                 await self._client.env.offload(partial(self._local.compact, quick=True))
 
-    async def reach(self, held: Position, head: Head, confirmation: Confirmation) -> None:
+    async def reach(
+        self, held: Position, head: Head, confirmation: Confirmation, check: LastCheck | None = None
+    ) -> None:
         tuning, planner = self._client.env.tuning, None
         cost = self._replay_cost(held, head) - tuning.replay_bias_bytes
         if self._local.keep_prefixes is None:
@@ -103,30 +107,39 @@ class CatchUp:
             self._local.confirm(confirmation)
             self._tailfuls = 0.0
             return
-        await self.restore(head, confirmation, held=held, planner=planner)
+        await self.restore(head, confirmation, check, held=held, planner=planner)
 
     async def restore(
         self,
         head: Head,
         confirmation: Confirmation,
+        check: LastCheck | None = None,
         *,
         repair: bool = False,
         held: Position | None = None,
         planner: "Planner | None" = None,
     ) -> None:
         """For a poll, which is made again if this raises `Missing`."""
+
+        async def check_all() -> None:
+            for each in filter(None, (self.before_switching, check)):
+                await each()
+
         if (keep := self._local.keep_prefixes) is None:
             planner = planner or self._planner(head)
             if not self._has_asked_again and planner.offer_beyond_head():
                 self._has_asked_again = True  # once, since the offer may be of another history with this store's id
                 raise Missing("Another checkout on this machine has seen a newer head")
-            await self._restore_whole(head, confirmation, repair, held, planner)
+            await self._restore_whole(head, confirmation, repair, held, planner, check_all)
         else:
-            await self._restore_on_demand(head, confirmation, keep, repair)
+            await self._restore_on_demand(head, confirmation, keep, repair, check_all)
 
     async def rebuild(self, head: Head, keep: Keep | None) -> None:
         """Replace a copy on demand that has reached `head` with one that keeps those prefixes, or every record."""
-        await (self._restore_whole(head, None) if keep is None else self._restore_on_demand(head, None, keep))
+        if keep is None:
+            await self._restore_whole(head, None, check=self.before_switching)
+        else:
+            await self._restore_on_demand(head, None, keep, check=self.before_switching)
 
     async def move_by_thin(self, head: Head) -> None:
         """To its newest snapshot, if thin rounds lead there. It needs only the index, and is no fresher afterwards."""
@@ -143,17 +156,31 @@ class CatchUp:
         from bucketlog.replica.on_demand import restore_on_demand
 
         held, at = self._local.status(), head.index.snapshots[-1].position
-        may_pass = (owed := self._local.owed.highest()).round > at.round or self._local.shows(owed)
-        if not (may_pass or only_by_thin):
-            may_pass = await self._has_saved_round(head, owed)
-        if not (held and held.keep is not None and held.confirmed_at is not None and may_pass):
+
+        async def may_pass(owed: Owed) -> bool:
+            if owed.round > at.round or self._local.shows(owed):
+                return True
+            return not only_by_thin and await self._has_saved_round(head, owed)
+
+        async def require_passable(owed: Owed) -> None:
+            if not await may_pass(owed):
+                raise Missing("The log does not show a round that this checkout has just saved")
+
+        owed = self._local.owed.highest()
+        if not (await may_pass(owed) and held and held.keep is not None and held.confirmed_at is not None):
             return False
+        check = None if only_by_thin else partial(self.check_newly_owed, owed, at, require_passable)
         stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
-        options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None
+        options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, check
         await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=only_by_thin)
         if has_moved := self._local.files.state().position == at:
             note_leap(self._local.folder, held.position, at)
         return has_moved
+
+    async def check_newly_owed(self, checked: Owed, goal: Position, require: Callable[[Owed], Awaitable[None]]) -> None:
+        """An answer may have come during a restore's downloads. Once the copy has passed its round, none can tell."""
+        while checked.round < (owed := self._local.owed.highest()).round <= goal.round:
+            await require(checked := owed)
 
     async def _has_saved_round(self, head: Head, owed: Owed) -> bool:
         with suppress(HistoryGone):
@@ -162,11 +189,16 @@ class CatchUp:
         return False
 
     async def _restore_on_demand(
-        self, head: Head, confirmation: Confirmation | None, keep: Keep, repair: bool = False
+        self,
+        head: Head,
+        confirmation: Confirmation | None,
+        keep: Keep,
+        repair: bool = False,
+        check: LastCheck | None = None,
     ) -> None:
         from bucketlog.replica.on_demand import restore_on_demand
 
-        options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, self.before_switching
+        options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, check
         restore = partial(restore_on_demand, self._client, self._objects, self._local)
         await self.lost_snapshots.go_round(head, lambda it: restore(it, *options))
 
@@ -177,13 +209,14 @@ class CatchUp:
         repair: bool = False,
         held: Position | None = None,
         planner: "Planner | None" = None,
+        check: LastCheck | None = None,
     ) -> None:
         """A layer of the log is only a short cut. It goes round one that is lost, and a repair trusts none."""
         from bucketlog.replica.restore import restore
 
         planner, limit = planner or self._planner(head), self.limit_bytes_per_s
         run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
-        run = partial(run, before_switching=self.before_switching)
+        run = partial(run, before_switching=check)
         try:
             await run(plan=await planner.plan(held, only_resets=repair), repair=repair, limit_bytes_per_s=limit)
         except (Missing, DamagedObject):

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -381,14 +382,16 @@ class Replica:
                 await self._require_owed(found, owed)
             if held and (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
                 await self._require_shown(found, thin.position)
+            require_owed = partial(self._require_owed, found)
+            check = partial(self.catch_up.check_newly_owed, owed, found.header.position, require_owed)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
             elif found.step is Step.CATCH_UP and held:
-                await self.catch_up.reach(held.position, found.head, confirmation)
+                await self.catch_up.reach(held.position, found.head, confirmation, check)
             else:
                 if held:
                     await self.catch_up.require_prefix(held.position, found.head, is_damaged=True)
-                await self.catch_up.restore(found.head, confirmation, repair=self.is_damaged)
+                await self.catch_up.restore(found.head, confirmation, check, repair=self.is_damaged)
                 self.is_joining = self.is_damaged = False
         finally:
             self.applying -= 1
