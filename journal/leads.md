@@ -178,3 +178,8 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - Giving way costs writers where it does not lower the share refused. In a store that counts as large, with a fixed 10%, 30% and 50% refused, eight virtual writers' p99 went from 1.1, 3.8 and 13 s to 4.6, 7.7 and 18. None failed.
 - The fleet test in `test_scarce_reads.py` bounds throttled reads at 1.15 times the calm ones. On five other seeds they were 0.92 to 1.25 times, and three were over it.
 - `test_an_id_that_is_cancelled_after_its_swap_has_failed_is_not_used_again` failed once on a busy host, because its last line found no whole `head` in the process. Untraced.
+- With one machine, a job whose runner was killed during its upload was done 94 s later, at `--ttl 8`. Untraced.
+- If every writer dies while the combiner's reads are being refused, a large fleet's followers regain their pace slowly: in virtual time, gaps of 3.8 s were still 2.7 after 45 s, against 1.5. A new combiner ends that at once.
+- With a `keep` of 10 s, laptops that had once widened went on sweeping, which kept them wide for most of a run. By reading, that needs sweeps under a minute apart.
+- A handle's `settle`, and the next write after an interrupted one, widen a narrow checkout for a minute. The manual's table lists neither.
+- By reading, a restore checks the thin rounds that were shown only as it begins. A neighbour's reply from before a rollback that is applied during it is then dropped with no `Diverged`.
