@@ -182,4 +182,4 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - If every writer dies while the combiner's reads are being refused, a large fleet's followers regain their pace slowly: in virtual time, gaps of 3.8 s were still 2.7 after 45 s, against 1.5. A new combiner ends that at once.
 - With a `keep` of 10 s, laptops that had once widened went on sweeping, which kept them wide for most of a run. By reading, that needs sweeps under a minute apart.
 - A handle's `settle`, and the next write after an interrupted one, widen a narrow checkout for a minute. The manual's table lists neither.
-- By reading, a restore checks the thin rounds that were shown only as it begins. A neighbour's reply from before a rollback that is applied during it is then dropped with no `Diverged`.
+- By reading, [walnut-03](bugs/walnut-03-thin-rounds-during-a-restore.md) has a twin with whole rounds: a neighbour's reply from before a rollback, applied to the copy during a restore, would be dropped with no `Diverged`.

@@ -1167,6 +1167,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [twin-03](twin-03-late-answer-is-believed.md) | an answer from before a rollback is believed after it | fixed |
 | [walnut-01](walnut-01-answer-during-a-restore.md) | a restore passes a lost write whose answer came during its downloads | fixed |
 | [walnut-02](walnut-02-gap-on-a-link-slower-than-the-log.md) | on a link slower than the log, a gap stalls a narrow checkout's reads for minutes | open |
+| [walnut-03](walnut-03-thin-rounds-during-a-restore.md) | a restore drops lost rounds that a neighbour showed during its downloads | fixed |
 | [ivy-03](ivy-03-made-full-goes-back.md) | a narrow checkout goes back in time when a join makes it full | fixed |
 | [ivy-04](ivy-04-narrow-process-outlives-its-copy.md) | a narrow process that saw lost commits goes on without them | fixed |
 | [ivy-05](ivy-05-repair-hides-lost-thin-rounds.md) | a narrow checkout's repair hides that the bucket has lost commits that it showed | fixed |

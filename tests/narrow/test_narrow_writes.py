@@ -292,6 +292,27 @@ async def test_an_answer_from_before_a_rollback_is_not_believed_after_it(is_pass
             assert (await node.run(node.db.get(f"{OWN}lost"))).version == saved.commit
 
 
+async def regrow_and_stall_a_restore(store, node, backup, twins, by_layer):
+    """The paused `node` wakes to another history, and has asked for its newest snapshot when this returns."""
+    bucket = store.bucket
+    for each in store.writers:
+        each.crash()
+    bucket.objects = backup | {key: it for key, it in bucket.objects.items() if names.ANSWERS in key}
+    store.writers = [await store.world.start(each.name) for each in twins]
+    store.start_writing()
+    await asyncio.sleep(10)
+    await (full := store.writers[0]).run(full.db.snapshot())
+    folder = next(key for key in bucket.objects if "/snapshots/" in key).rpartition("/")[0]
+    bucket.inject("hold", "GET", folder, client=node.name)
+    await asyncio.sleep(4 * by_layer)  # then the log since that snapshot is too long to chase
+    node.resume()
+    if by_layer:
+        await asyncio.sleep(3)
+        await full.run(full.db.snapshot())
+    newest = max(bucket.keys(folder))
+    await until_async(lambda: bucket.count("GET", newest, node.name), 60, 0.01)
+
+
 @pytest.mark.parametrize("by_layer", [False, True])
 @virtual
 async def test_an_answer_that_comes_while_a_restore_passes_its_round_is_checked(by_layer):
@@ -304,27 +325,36 @@ async def test_an_answer_that_comes_while_a_restore_passes_its_round_is_checked(
         writing = node.spawn(node.db.put(f"{OWN}lost", 1))
         await until_async(lambda: any(names.ANSWERS in key for key in bucket.objects), 5, 0.01)
         node.pause()
-        for each in store.writers:
-            each.crash()
-        bucket.objects = backup | {key: it for key, it in bucket.objects.items() if names.ANSWERS in key}
-        store.writers = [await store.world.start(each.name) for each in twins]
-        store.start_writing()
-        await asyncio.sleep(10)
-        await (full := store.writers[0]).run(full.db.snapshot())
-        bucket.inject("internal", "PUT", client=node.name)  # or the new log would take the write too
-        folder = next(key for key in bucket.objects if "/snapshots/" in key).rpartition("/")[0]
-        bucket.inject("hold", "GET", folder, client=node.name)
         bucket.heal(polls)
-        await asyncio.sleep(4 * by_layer)  # then the log since that snapshot is too long to chase
-        node.resume()
-        if by_layer:
-            await asyncio.sleep(3)
-            await full.run(full.db.snapshot())
-        newest = max(bucket.keys(folder))
-        await until_async(lambda: bucket.count("GET", newest, node.name), 60, 0.01)
+        bucket.inject("internal", "PUT", client=node.name)  # or the new log would take the write too
+        await regrow_and_stall_a_restore(store, node, backup, twins, by_layer)
         bucket.heal(answers)
         await writing
         bucket.heal()
         await asyncio.sleep(5)
         with pytest.raises(Diverged, match="has lost a write"):
+            await node.run(node.db.get(f"{OWN}lost"))
+
+
+@pytest.mark.parametrize("by_layer", [False, True])
+@virtual
+async def test_rounds_that_a_neighbour_shows_while_a_restore_passes_them_are_checked(by_layer):
+    async with busy_store(section_keep_s=2, layer_log_bytes=30_000, inline_max_bytes=30_000) as store:
+        node, bucket = await store.laptop(max_staleness=None), store.bucket
+        other = await store.second_process(node, max_staleness=None)
+        await other.run(other.db.sync())
+        follower = checkout_of(other.db).narrowing.follower()
+        node.pause(), other.pause()
+        backup, twins = dict(bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        await store.commit(put={f"{OWN}lost": 1})
+        heard = await store.call(follower.reader.read(checkout_of(other.db).shown_position))
+        bucket.inject("outage", client=other.name)
+        await regrow_and_stall_a_restore(store, node, backup, twins, by_layer)
+        other.resume()
+        await other.run(follower._take(heard, heard.rounds))  # as if it had been stopped with that reply in hand
+        assert (await other.run(other.db.get(f"{OWN}lost"))).exists
+        other.crash()
+        bucket.heal()
+        await asyncio.sleep(5)
+        with pytest.raises(Diverged):
             await node.run(node.db.get(f"{OWN}lost"))

@@ -143,19 +143,20 @@ class CatchUp:
 
     async def move_by_thin(self, head: Head) -> None:
         """To its newest snapshot, if thin rounds lead there. It needs only the index, and is no fresher afterwards."""
-        await self._move_to_newest(head, only_by_thin=True)
+        await self._move_to_newest(head, None)
 
     async def leap_to_newest(self, head: Head) -> bool:
         """Like `move_by_thin`, but by layers. One of its segments must hold the round after the last that was shown."""
         shown, newest = self._local.shown_position(), head.index.snapshots[-1]
         if newest.reset_commit or head.position.lineage != shown.lineage or shown.round >= newest.position.round:
             return False
-        return await self._is_in_history(self._client, shown, head) and await self._move_to_newest(head, False)
+        return await self._is_in_history(self._client, shown, head) and await self._move_to_newest(head, shown)
 
-    async def _move_to_newest(self, head: Head, only_by_thin: bool) -> bool:
+    async def _move_to_newest(self, head: Head, shown: Position | None) -> bool:
+        """`shown` is where it leaps from, and has been proved to be in the log. Without it, it goes by thin rounds."""
         from bucketlog.replica.on_demand import restore_on_demand
 
-        held, at = self._local.status(), head.index.snapshots[-1].position
+        held, at, only_by_thin = self._local.status(), head.index.snapshots[-1].position, shown is None
 
         async def may_pass(owed: Owed) -> bool:
             if owed.round > at.round or self._local.shows(owed):
@@ -169,7 +170,14 @@ class CatchUp:
         owed = self._local.owed.highest()
         if not (await may_pass(owed) and held and held.keep is not None and held.confirmed_at is not None):
             return False
-        check = None if only_by_thin else partial(self.check_newly_owed, owed, at, require_passable)
+
+        async def check_again() -> None:
+            await self.check_newly_owed(owed, at, require_passable)
+            is_new = (later := self._local.shown_position()) not in (shown, at) and later.round <= at.round
+            if is_new and not await self._is_in_history(self._client, later, head):
+                raise Missing("Another process has shown more rounds, which the log may lack")
+
+        check = check_again if shown else None
         stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
         options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, check
         await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=only_by_thin)

@@ -380,10 +380,7 @@ class Replica:
             is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round
             if is_owed and not self._is_among_thin(owed, found, held):
                 await self._require_owed(found, owed)
-            if held and (thin := self._thin_header(held)) and thin.position.round <= found.header.position.round:
-                await self._require_shown(found, thin.position)
-            require_owed = partial(self._require_owed, found)
-            check = partial(self.catch_up.check_newly_owed, owed, found.header.position, require_owed)
+            check = partial(self._check_again, found, held, owed, await self._require_thin(found, held))
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
             elif found.step is Step.CATCH_UP and held:
@@ -396,6 +393,20 @@ class Replica:
         finally:
             self.applying -= 1
             self._client.refusals.showing -= found.step is Step.APPLY
+
+    async def _check_again(self, found: Finding, held: CopyStatus | None, owed: Owed, thin: Position | None) -> None:
+        """For what the checkout has saved or shown during a restore's downloads."""
+        await self.catch_up.check_newly_owed(owed, found.header.position, partial(self._require_owed, found))
+        await self._require_thin(found, held, checked=thin)
+
+    async def _require_thin(
+        self, found: Finding, held: CopyStatus | None, checked: Position | None = None
+    ) -> Position | None:
+        """Gives the last of the thin rounds, if there are any."""
+        shown = thin.position if held and (thin := self._thin_header(held)) else None
+        if shown and shown != checked and shown.round <= found.header.position.round:
+            await self._require_shown(found, shown)
+        return shown
 
     async def _require_owed(self, found: Finding, owed: Owed) -> None:
         """A bucket that was rolled back may have given the round's number to another."""
