@@ -8,6 +8,12 @@ Runs on one host of 32 cores have left two questions that only more machines can
    Twenty hosts of 8 cores [were enough for format 3](format-3-on-separate-machines.md). `everyday` runs there too, since its peaks also fill one host.
 2. Ten thousand checkouts do not fit in one host's memory, and [the scale model](a-model-that-throttles.md) predicts that they collapse under the bucket's read limit. Does a real fleet match the model? [It does](#the-whole-large-fleet) in reads, and its tails are worse.
 
+Both must be asked again, since the product has changed.
+
+3. [Channels](channels-to-the-end.md), [one pace](one-pace-for-a-fleet.md) and [the answer to storms](storms.md) were tuned on a model of 2%. Its tails were 1.4 to 4 times too kind before, and it cannot show thousands of runners that start or leave together.
+   Do 10,000 real checkouts on one bucket now show a commit within about 2 s at p99? What do the peak, 600 starts and the mass start and exit cost, and what binds? That takes one run on the 37 machines that were enough before.
+4. One host's cores hide what [the changes for crowds](a-crowd-on-a-full-host.md) and to confirmation did to `burst`, `sustained` and `everyday`. What do they reach on twenty hosts?
+
 ## The table
 
 This is the product of 35b43233 at full size: 2,000 checkouts and 40 million records (0.8 GB), on one bucket with the `s3` profile. They ran on twenty virtual machines of 8 AMD EPYC cores, and the store on another.
