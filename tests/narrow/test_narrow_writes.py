@@ -35,6 +35,25 @@ async def test_it_writes_reads_its_writes_and_hears_of_conflicts_without_widenin
 
 
 @virtual
+async def test_a_peaks_answers_do_not_wait_for_later_rounds(monkeypatch):
+    monkeypatch.setattr("bucketlog.writer.answers._MOST_UPLOADS", 2)
+    async with busy_store() as store:
+        nodes = await asyncio.gather(*(store.laptop(f"laptop{number}") for number in range(6)))
+        await store.commit(put={f"{OWN}n": 0})
+        uploads = store.bucket.inject("hold", "PUT", names.ANSWERS)
+        puts = [node.spawn(node.db.add(f"{OWN}n", 1)) for node in nodes]
+        while (await store.call(store.full.db.get(f"{OWN}n"))).value != len(nodes):
+            await asyncio.sleep(0.05)
+        swaps = store.bucket.inject("hold", "PUT", names.HEAD)
+        await swaps.reached()
+        assert len(uploads.held) == 2
+        store.bucket.heal(uploads)
+        await asyncio.gather(*puts)
+        assert sum(key.startswith(names.ANSWERS) for key in store.bucket.objects) == len(nodes)
+        store.bucket.heal(swaps)
+
+
+@virtual
 async def test_a_steady_writer_becomes_narrow():
     async with busy_store() as store:
         node = await store.laptop()

@@ -1,5 +1,6 @@
 """The two ends of an answer: the combiner that stores it, and the writer that fetches it in place of the log."""
 
+import asyncio
 from collections import defaultdict
 from contextlib import suppress
 from functools import partial
@@ -21,6 +22,7 @@ from bucketlog.writer.lag import Lag
 from bucketlog.writer.pending import PendingWrites
 
 _MOST_UPLOADS = 100  # at once
+_MOST_QUEUED = 2000  # with those. They are begun only between rounds, and a peak's round has hundreds
 _UPLOAD_TRIES = 4
 _EARLIER_MARKS = 32  # before a post was made, since answers to its checkout's earlier posts may come after that
 
@@ -37,7 +39,7 @@ class Answerer:
     def __init__(self, client: BucketClient, log: Log, children: Children) -> None:
         self._client, self._log, self._children = client, log, children
         self.owed: dict[bytes, tuple[list[Proposal], float]] = {}  # by the post's first id, with its expiry
-        self._uploads = 0
+        self._queued, self._room = 0, asyncio.Semaphore(_MOST_UPLOADS)
 
     def note(self, post: Post) -> None:
         if post.wants_answer and (proposals := [entry for entry in post.entries if isinstance(entry, Proposal)]):
@@ -49,13 +51,18 @@ class Answerer:
         for first_id, (proposals, expires) in list(self.owed.items()):
             by_round: dict[int | None, list[Proposal]] = defaultdict(list)
             for proposal in proposals:
-                by_round[recent.round_deciding(proposal.id) if self._uploads < _MOST_UPLOADS else None].append(proposal)
+                by_round[recent.round_deciding(proposal.id) if self._queued < _MOST_QUEUED else None].append(proposal)
             self.owed[first_id] = (undecided := by_round.pop(None, [])), expires
             if not undecided or expires <= time:
                 del self.owed[first_id]
             for round, decided in by_round.items():
-                self._uploads += 1
-                self._children.start(self._upload(round or 0, decided, _marks(recent, decided, round or 0)))
+                self._queued += 1
+                self._children.start(self._in_turn(round or 0, decided, _marks(recent, decided, round or 0)))
+
+    async def _in_turn(self, round: int, proposals: list[Proposal], marks: dict[int, bytes]) -> None:
+        async with self._room:
+            await self._upload(round, proposals, marks)
+        self._queued -= 1
 
     async def _upload(self, round: int, proposals: list[Proposal], marks: dict[int, bytes]) -> None:
         client, retry = self._client, Retry(self._client.env)
@@ -69,7 +76,6 @@ class Answerer:
                 if isinstance(reply, Stored) or reply.hint is Hint.RACED:
                     break
                 await retry.pause()
-        self._uploads -= 1
 
 
 class AnswerFetcher:
