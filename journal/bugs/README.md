@@ -1160,7 +1160,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [thin-10](thin-10-earlier-post-hides-a-lost-write.md) | the answer to an earlier post hides that the bucket has lost a saved write | fixed |
 | [narrow-01](narrow-01-widening-costs-more-than-it-saves.md) | a laptop that widens often downloads more than with no channel | fixed |
 | [narrow-02](narrow-02-ten-times-the-writes-on-one-bucket.md) | at ten times the large fleet's writes, laptops on one bucket lag by most of a minute | open |
-| [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | fixed |
+| [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | partly fixed |
 | [twin-09](twin-09-neighbour-moves-a-recoverys-copy.md) | `recover` refuses over a round that its own checkout has | fixed |
 | [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [twin-02](twin-02-post-on-its-way-hides-a-lost-write.md) | a post that was on its way hides that the bucket has lost a neighbour's write | fixed |
@@ -1196,3 +1196,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [yew-02](yew-02-late-spare-old-anchor.md) | a late spare is confirmed by a read of the anchor from before a collection | fixed |
 | [yew-03](yew-03-commands-never-finish-a-recovery.md) | commands never finish a killed recovery of a long log | fixed |
 | [yew-04](yew-04-rotted-stamp-in-a-large-fleet.md) | a rotted outline keeps a large fleet's checkout from catching up | fixed |
+| [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |

@@ -1,6 +1,6 @@
 # storm-01: the log nearly stops when thousands of runners start or leave together
 
-State: fixed
+State: partly fixed
 
 Found by: [a run of the whole large fleet](../where-the-time-goes.md#the-whole-large-fleet), at 0b1752d6.
 
@@ -8,6 +8,9 @@ Showed: The log made one round a second for 10 to 25 s, and then recovered. No a
 
 Cause: The bucket refuses the combiner's requests with everyone else's. The combiner backed off and was deposed, while refused writers soon posted and looked again.
 
-Fix: The combiner insists, and all others give way. See [storms](../storms.md). It was checked in a scale model, and not on thirty machines.
+Fix: The combiner insists, and all others give way. See [storms](../storms.md).
 
-Test: `tests/replica/test_storms.py`.
+What remains: On thirty machines, at bf21f837, the log kept going while runners left. While they started it made 1.3 rounds a second for 10 s, and writes took 13 s at p99 and up to 22.
+Those hosts' cores were full, so part of that is the test's. And giving way has doubled the time for 600 cold starts, to 11 s at the median and 22 at p99.
+
+Test: none for what remains, which needs thirty machines. `tests/replica/test_storms.py` covers the fix.
