@@ -183,3 +183,4 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - With a `keep` of 10 s, laptops that had once widened went on sweeping, which kept them wide for most of a run. By reading, that needs sweeps under a minute apart.
 - A handle's `settle`, and the next write after an interrupted one, widen a narrow checkout for a minute. The manual's table lists neither.
 - By reading, [walnut-03](bugs/walnut-03-thin-rounds-during-a-restore.md) has a twin with whole rounds: a neighbour's reply from before a rollback, applied to the copy during a restore, would be dropped with no `Diverged`.
+- Beside a busy writer that cannot read the inbox and combiners that die, 2 of 480 seeds of the check of fairness miss their bound, by up to 20%. At 58e8a8a1 two did too, by up to 35%.

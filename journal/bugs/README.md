@@ -1162,6 +1162,7 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [narrow-02](narrow-02-ten-times-the-writes-on-one-bucket.md) | at ten times the large fleet's writes, laptops on one bucket lag by most of a minute | open |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | partly fixed |
 | [twin-09](twin-09-neighbour-moves-a-recoverys-copy.md) | `recover` refuses over a round that its own checkout has | fixed |
+| [twin-10](twin-10-recovery-crashes-on-a-deleted-spare.md) | `recover` crashes if an object that it has listed is deleted | fixed |
 | [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [twin-02](twin-02-post-on-its-way-hides-a-lost-write.md) | a post that was on its way hides that the bucket has lost a neighbour's write | fixed |
 | [twin-03](twin-03-late-answer-is-believed.md) | an answer from before a rollback is believed after it | fixed |

@@ -669,3 +669,22 @@ async def test_a_round_that_a_neighbour_applies_during_a_recovery_is_not_left_ou
         world.bucket.heal()
         await recovering
         assert set(await joined_records(world)) == {"saved"}
+
+
+@virtual
+async def test_a_recovery_outlasts_the_deletion_of_spares_that_it_has_listed():
+    with World() as world:
+        behind, writer = await idle(world, "a", "b")
+        for number in range(100):
+            await writer.db.put("k", number)
+        await writer.db.snapshot()
+        await writer.db.close()
+        world.bucket.delete("head")
+        reading = world.bucket.inject("hold", "GET", when=lambda key: "/segments/" in key)
+        recovering = asyncio.create_task(recover_to(behind, None))
+        await reading.reached()
+        for key in spares_in(world.bucket)[:80]:
+            world.bucket.delete(key)
+        world.bucket.heal()
+        await recovering
+        assert await joined_records(world) == {"k": (99, 100)}

@@ -84,7 +84,8 @@ class Salvage:
     async def run(self, heads: list[bytes], *, is_copy: bool) -> None:
         held, self._spans, self._bridges = self._checkout.position, [], []
         self.stated_rounds[address := self._address] = await self.stated_round(self._client)
-        named = {key: round for key in await self._stored_keys() if (round := names.round_of(key)) is not None}
+        listed = await self._stored_keys()  # a failed read lists again
+        named = {key: round for key in listed if (round := names.round_of(key)) is not None}
         self._surveyed[address] = named
         self.highest_round = max([self.highest_round, *named.values()])
         for key, round in named.items():
@@ -95,19 +96,19 @@ class Salvage:
             """A rival may have any round and any date. Only a copy's `head` is sure to show those with lower rounds."""
             if unsaved_notice(named[key], key) in heads:
                 return False
-            is_new = not is_copy and (address, self._listed[key]) not in self._noted
+            is_new = not is_copy and (address, listed[key]) not in self._noted
             may_be_rival = named[key] == held.round and ("/heads/" in key or is_segment(key))
             return named[key] > held.round or is_new or may_be_rival
 
         async def note(key: str) -> None:
             if key not in named or may_have_news(key):
-                self._noted.add((address, self._listed[key]))
+                self._noted.add((address, listed[key]))
                 await self._note_object(key)
 
         self._note_spares_of(self._checkout.local.recent_frames())
-        keys = [*named, *filter(names.LINEAGE_NOTE.fullmatch, self._listed)]
-        keys.sort(key=lambda key: -self._listed[key].size)  # segments before their spares
-        large = sum(self._listed[key].size > _SMALL_BYTES for key in keys)
+        keys = [*named, *filter(names.LINEAGE_NOTE.fullmatch, listed)]
+        keys.sort(key=lambda key: -listed[key].size)  # segments before their spares
+        large = sum(listed[key].size > _SMALL_BYTES for key in keys)
         await run_each(keys[:large], note)
         await run_each(keys[large:], note, _SMALL_AT_ONCE)
         for head in heads:
