@@ -16,6 +16,7 @@ from bucketlog.files import uploads
 from bucketlog.history import events
 from bucketlog.jobs import model
 from bucketlog.jobs.output.transcript import Output
+from bucketlog.jobs.triggers import backlog
 from bucketlog.protocol.conditions import _OPERATORS
 
 TARGET = Path(__file__).parents[1] / "clients/node/methods.d.ts"
@@ -57,6 +58,7 @@ PARAMETERS = {  # by name, for those that also take text or that the signature l
 }
 PLAIN = {str: "string", int: "number", float: "number", bool: "boolean", NoneType: "null", Decimal: "bigint | Exact"}
 IMPORTED_FOR_TYPE_CHECKERS = {
+    "Trigger": backlog.Trigger,
     **vars(views),
     **vars(events),
     **vars(model),

@@ -348,7 +348,7 @@ export interface Methods {
   "triggers.list": {
     params: {
     };
-    result: Json;
+    result: Trigger[];
   };
   "runners.aside": {
     params: {
@@ -618,4 +618,14 @@ export interface Submission {
   when?: "done" | "ended";
   group?: string | null;
   supersede?: boolean;
+}
+
+export interface Trigger {
+  name: string;
+  prefix: string;
+  job: string;
+  cursor: number;
+  state: "idle" | "due" | "busy" | "history_gone";
+  job_id: string | null;
+  due_since: number | null;
 }

@@ -180,6 +180,11 @@ EVERY_CALL = """
     await db.call("jobs.retry_many", { state: "cancelled", dry_run: true });
     await db.call("jobs.retry", { id: "new" });
     await db.call("jobs.delete", { id: "ran" });
+    await db.call("triggers.list");
+    await db.call("put_file", { key: "f", file: "bucketlog.toml" });
+    await db.call("get_file", { key: "f", to: "copy.toml" });
+    await db.call("freeze", { prefix: "f", message: "why" });
+    await db.call("unfreeze", { prefix: "f" });
     await db.call("runners.pause", { name: "box" });
     await db.call("runners.aside");
     await db.call("runners.list");

@@ -14,6 +14,7 @@ from bucketlog.api.database import AsyncDatabase, checkout_of, with_max_stalenes
 from bucketlog.api.jobs import AsyncJobLedger
 from bucketlog.api.results import Position
 from bucketlog.api.runners import AsyncRunners
+from bucketlog.api.triggers import AsyncTriggers
 from bucketlog.cli.options import commit_or_moment, dated, moment, span
 from bucketlog.cli.rpc.leases import ClientLeases
 from bucketlog.cli.rpc.messages import NoSuchMethod, Noted, Request, bounded_list, bounded_records
@@ -270,7 +271,7 @@ METHODS: Final = {
     **_of_ledger(Kind.WAIT, "watch"),
     "jobs.wait": Method(Kind.WAIT, _wait_for_job, None),
     "jobs.wait_many": Method(Kind.WAIT, _wait_for_jobs, None),
-    "triggers.list": Method(Kind.READ, lambda triggers: triggers.list(), "db.triggers"),
+    "triggers.list": Method(Kind.READ, AsyncTriggers.list, "db.triggers"),
     **_of_runners(Kind.READ, "aside"),
     **_of_runners(Kind.WRITE, "list", "drain", "reload", "pause", "resume"),
 }
