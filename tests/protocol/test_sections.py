@@ -298,6 +298,14 @@ def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
     assert after[500] > 2 * calm[-1] > after[-1]
 
 
+def test_a_short_peak_seldom_moves_a_section_twice():
+    log = SectionedLog(declared={"teams": Channel(["teams/*/"], 8)})
+    for _ in range(100):
+        busy_round(log, 4)
+    rows = [log.rows] + [busy_round(log, 80) and log.rows for _ in range(20)]
+    assert sum(old[id].offset != new[id].offset for old, new in pairwise(rows) for id in new) < 1.5 * len(log.rows)
+
+
 def test_beyond_the_cap_the_largest_lose_their_oldest_entries():
     log = SectionedLog(
         declared={"teams": Channel(["teams/*/"], 8), "pay": Channel(["pay/"])}, sections_most_bytes=99_000

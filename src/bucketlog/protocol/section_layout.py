@@ -43,6 +43,7 @@ _LONGEST_KEEP_S: Final = 60.0
 _MOST_ROUNDS_PER_S: Final = 32  # a faster log keeps fewer seconds
 _TICKS: Final = 6  # in the time for which entries are kept
 _MOST_FORMER_PLACES: Final = 8
+_LATEST_S, _PEAK_S = 0.4, 2.5  # over which the present rate is taken, and for which a new room allows it to last
 _NOTES_BYTES, _PLACE_BYTES = ENVELOPE_BYTES + 32 + 19 * (_TICKS + 3), 16 + 15 * _MOST_FORMER_PLACES  # at most
 
 Tick = tuple[int, float]  # a round, and its time
@@ -66,12 +67,17 @@ class _Section(Struct, gc=False):
     entries: bytes = b""
     totals: tuple[int, ...] = (0,)  # its `channel_bytes` before each entry, oldest first, and then now
     need: int = 0  # the size of the entries that it should hold
+    usual_per_s: float = 0.0  # of its bytes, in the time for which entries are kept
 
     def after(self, entry: bytes, needed_rounds: int, most_rounds: int) -> "_Section":
         totals = (*self.totals, self.totals[-1] + len(entry))[-most_rounds - 1 :]
         need = totals[-1] - totals[max(0, len(totals) - 1 - needed_rounds)]
         place = self.id, self.offset, self.room, self.filled_at, self.former
         return _Section(*place, entry + self.entries, totals, need)
+
+    def bytes_in(self, rounds: int) -> int:
+        """Its last so many, as far as it has them."""
+        return self.totals[-1] - self.totals[max(0, len(self.totals) - 1 - rounds)]
 
     def trim(self) -> None:
         """Older entries stay as far as they fit, since zeros would cost as much."""
@@ -127,6 +133,7 @@ class Layout(NamedTuple):
         is_busy: bool,
         tuning: Tuning,
         only_keys: bool = False,
+        earlier: Sequence[Frame] = (),
     ) -> "Layout":
         """After one more round. A log that has been quiet for a while has none: everyone can afford all of it."""
         now = frame.time
@@ -146,7 +153,9 @@ class Layout(NamedTuple):
             for id, body in zip(_ids(channels), bodies, strict=True)
             if id == RECENT_KEYS or not only_keys
         ]
-        end = _Placer(sections, now, tuning).place() + SECTIONS_CHECKSUM_BYTES
+        for section in sections:
+            section.usual_per_s = section.bytes_in(frame.round + 1 - ticks[0][0]) / max(1.0, now - ticks[0][1])
+        end = _Placer(sections, now, _surge(sections, frame, earlier), tuning).place() + SECTIONS_CHECKSUM_BYTES
         for section in sections:
             section.trim()
         ample = min(end + end // 8, max(end, tuning.sections_most_bytes))
@@ -163,16 +172,12 @@ class Layout(NamedTuple):
     def encode(self, header: HeadHeader) -> bytes:
         """For `Head.sections`."""
         data, packed = bytearray(self.sections_end), pack(header)
-        ids, seconds = (header.position.store_id, header.position.lineage), header.position.time - self.ticks[0][1]
+        ids = header.position.store_id, header.position.lineage
 
         def put(at: int, part: bytes) -> None:
             data[at : at + len(part)] = part
 
-        totals = self.sections[-1].totals[self.ticks[0][0] - header.position.round - 2 :]  # the recent keys need more
-        sizes = [*(each.need for each in self.sections[:-1]), totals[-1] - totals[0]]
-        rows = [
-            Row(it.id, it.offset, int(size / max(1.0, seconds))) for it, size in zip(self.sections, sizes, strict=True)
-        ]
+        rows = [Row(it.id, it.offset, int(it.usual_per_s)) for it in self.sections]
         notes = _Notes(self.busy_at, list(self.ticks), [(it.room, it.filled_at, it.former) for it in self.sections])
         put(HEADER_ROOM, wrap(Kind.DIRECTORY, *ids, pack(rows)))
         put(HEADER_ROOM + directory_bytes(len(rows)), wrap(Kind.PLACES, *ids, pack(notes)))
@@ -201,6 +206,14 @@ def _log_bytes_per_s(head: Head, tuning: Tuning) -> float:
     return (head.position.log_bytes - start) / (tuning.inline_recent_s or 1)
 
 
+def _surge(sections: Sequence[_Section], frame: Frame, earlier: Sequence[Frame]) -> float:
+    """Their present rate, in times their usual one. One alone has too few commits to show it."""
+    if since := next((it for it in reversed(earlier) if it.time <= frame.time - _LATEST_S), None):
+        latest_per_s = sum(it.bytes_in(frame.round - since.round) for it in sections) / (frame.time - since.time)
+        return latest_per_s / max(1.0, sum(it.usual_per_s for it in sections))
+    return 1.0
+
+
 def _ids(channels: Channels) -> list[bytes]:
     return [*(scope.id for scope in channels.scopes), RECENT_KEYS]
 
@@ -215,8 +228,9 @@ def _ticked(ticks: Sequence[Tick], frame: Frame, keep_s: float) -> Sequence[Tick
 class _Placer:
     """Gives one round's sections their rooms and offsets."""
 
-    def __init__(self, sections: list[_Section], now: float, tuning: Tuning) -> None:
+    def __init__(self, sections: list[_Section], now: float, surge: float, tuning: Tuning) -> None:
         self._sections, self._now, self._tuning = sections, now, tuning
+        self._coming_s = max(0.0, surge - 1) * _PEAK_S  # of its usual bytes, so that a peak moves a section once
         count = len(sections)
         self._start = HEADER_ROOM + directory_bytes(count) + _NOTES_BYTES + _PLACE_BYTES * count
 
@@ -257,7 +271,8 @@ class _Placer:
             is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + tuning.section_quiet_s
             if is_refitted or 2 * each.need > each.room:
                 each.filled_at = self._now
-            room = max(tuning.section_least_bytes, each.need * 3 // 2) if is_refitted else each.room
+            fitting = each.need * 3 // 2 + int(self._coming_s * each.usual_per_s)
+            room = max(tuning.section_least_bytes, fitting) if is_refitted else each.room
             rooms.append(room if each.need > each.room or not each.room else min(room, each.room))
         rooms[-1] = min(rooms[-1], tuning.sections_most_bytes // 8)  # the recent keys'
         budget = tuning.sections_most_bytes * 3 // 4 - self._start - _FRONT_BYTES * len(rooms)

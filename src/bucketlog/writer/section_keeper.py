@@ -41,7 +41,7 @@ class SectionKeeper:
         channels = Channels.of(state)
         before = self._layouts.get(head.position.chain) or self._inherited(head, channels)
         terms = head.pace_ms, is_busy(head, self._tuning), self._tuning, self._is_giving_notice(head, before, frame)
-        after = before.then(frame, changes, channels, index, *terms)
+        after = before.then(frame, changes, channels, index, *terms, head.frames)
         self._wasted_since = min(self._wasted_since, frame.time) if after.is_wasted(head, self._tuning) else math.inf
         if frame.time > self._wasted_since + _WASTED_KEEPS * self._tuning.section_keep_s:
             after, self._wasted_since, self._rests_until = _NONE, math.inf, frame.time + _REST_S
