@@ -165,6 +165,20 @@ async def test_a_peak_costs_few_more_requests_and_is_not_remembered_in_the_size_
 
 
 @virtual
+async def test_a_refusal_of_one_section_does_not_waste_the_reads_of_the_others():
+    async with busy_store() as store:
+        node = await store.laptop(keep=["flags/", *(f"teams/{n}/" for n in range(1, 4))])
+        refusals = store.bucket.inject("slow_down", "GET", names.HEAD, client=node.name, probability=0.5)
+        requests, polls = store.bucket.count(client=node.name), 12
+        for _ in range(polls):
+            await node.run(node.db.sync())
+        assert store.bucket.count(client=node.name) - requests < 2 * 2 * 3 * polls
+        store.bucket.heal(refusals)
+        assert is_on(node)
+        await store.require_right(node, "teams/3/")
+
+
+@virtual
 async def test_an_idle_laptop_polls_often_enough_to_meet_no_gap():
     async with busy_store(idle_after_s=5) as store:
         node = await store.laptop()

@@ -1,5 +1,6 @@
 """Sends a narrow checkout's requests for its sections, and says what they show. It changes nothing on disk."""
 
+import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
@@ -7,7 +8,7 @@ from typing import Final, NamedTuple, Protocol
 
 from msgspec import Struct
 
-from bucketlog.bucket.interface import Fetched, NotModified, Unknown
+from bucketlog.bucket.interface import Fetched, Hint, NotModified, Unknown
 from bucketlog.errors import Corrupt
 from bucketlog.local.thin import Place
 from bucketlog.protocol.channels import Scope
@@ -39,6 +40,7 @@ _ROUND_S: Final = 0.1  # by which a poll may find more than the time since the l
 _COMMIT_BYTES, _DEVIATIONS = 500, 1.4  # commits come at random, and the guess allows for so many more
 _SLACK_BYTES: Final = 100
 _AGAIN_FACTOR, _MOST_GROWTH = 1.3, 2.0
+_REFUSED_PAUSE_S, _MOST_REFUSALS = 0.12, 10  # of one section, in a poll that has another
 
 
 class Source(Protocol):
@@ -109,6 +111,10 @@ async def fetch_frames(
     return []
 
 
+def _is_refusal(result: object) -> bool:
+    return isinstance(result, Unknown) and result.hint is Hint.THROTTLED
+
+
 class SectionReader:
     def __init__(self, requests: HeadRequests, places: list[Place], scope_count: int, now: Callable[[], float]) -> None:
         self._requests, self._now = requests, now
@@ -127,16 +133,21 @@ class SectionReader:
 
     async def read(self, held: Position, source: Source | None = None) -> Heard | Lacking | Unknown:
         """As a rule it takes one request for each section. `held` must have been shown before this call."""
-        results: list[tuple[Verified | Gap, Sent] | Lacking | Unknown] = []
+        results: dict[bytes, tuple[Verified | Gap, Sent] | Lacking | Unknown] = {}
 
         async def read_one(cursor: _Cursor) -> None:
-            results.append(await self._read(cursor, held, source or self._requests))
+            results[cursor.scope.id] = await self._read(cursor, held, source or self._requests)
 
         await (run_all(map(read_one, self._cursors)) if self._cursors[1:] else read_one(self._cursors[0]))
-        for result in results:
+        for _ in range(_MOST_REFUSALS):  # or all would have to get through at once
+            if not 0 < len(refused := [it for it in self._cursors if _is_refusal(results[it.scope.id])]) < len(results):
+                break
+            await asyncio.sleep(_REFUSED_PAUSE_S)
+            await run_all(map(read_one, refused))
+        for result in results.values():
             if isinstance(result, Lacking | Unknown):
                 return result
-        readings = [result for result in results if isinstance(result, tuple)]
+        readings = [result for result in results.values() if isinstance(result, tuple)]
         first = min((sent for _, sent in readings), key=lambda sent: (sent.number, sent.at))
         for reading, _ in readings:
             if isinstance(reading, Gap):
