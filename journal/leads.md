@@ -173,7 +173,6 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - By reading, in the manual's CI system a push back to a revision that was superseded plans nothing, so that revision stays cancelled.
 - After a killed `recover`, a command whose timeout is under 2.5 s can never finish it, and says only "no answer in time". Any longer one does.
 - Of 28 recoveries that were killed just after their swaps, three left the store stopped, with "took a write". Each had a collector that woke then. Another `recover` needed no `--discard`.
-- If the prefix is emptied between a check's read of the anchor and its spare, at most 2 s, after `head` was put back, the model of confirmation breaks. Only a read after the spare would close that.
 - With 90% of a large fleet's reads refused, 400 virtual runners send twice as many as they did before anyone insisted. The combiner's looks at the bell are 290 a second of those, and about 20 watchers insist.
 - Giving way costs writers where it does not lower the share refused. In a store that counts as large, with a fixed 10%, 30% and 50% refused, eight virtual writers' p99 went from 1.1, 3.8 and 13 s to 4.6, 7.7 and 18. None failed.
 - The fleet test in `test_scarce_reads.py` bounds throttled reads at 1.15 times the calm ones. On five other seeds they were 0.92 to 1.25 times, and three were over it.
@@ -182,5 +181,4 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - If every writer dies while the combiner's reads are being refused, a large fleet's followers regain their pace slowly: in virtual time, gaps of 3.8 s were still 2.7 after 45 s, against 1.5. A new combiner ends that at once.
 - With a `keep` of 10 s, laptops that had once widened went on sweeping, which kept them wide for most of a run. By reading, that needs sweeps under a minute apart.
 - A handle's `settle`, and the next write after an interrupted one, widen a narrow checkout for a minute. The manual's table lists neither.
-- By reading, [walnut-03](bugs/walnut-03-thin-rounds-during-a-restore.md) has a twin with whole rounds: a neighbour's reply from before a rollback, applied to the copy during a restore, would be dropped with no `Diverged`.
 - Beside a busy writer that cannot read the inbox and combiners that die, 2 of 480 seeds of the check of fairness miss their bound, by up to 20%. At 58e8a8a1 two did too, by up to 35%.

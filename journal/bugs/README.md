@@ -1198,3 +1198,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [yew-03](yew-03-commands-never-finish-a-recovery.md) | commands never finish a killed recovery of a long log | fixed |
 | [yew-04](yew-04-rotted-stamp-in-a-large-fleet.md) | a rotted outline keeps a large fleet's checkout from catching up | fixed |
 | [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |
+| [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | open |
+| [hemlock-02](hemlock-02-emptied-during-a-check.md) | a write on a `head` that was put back is saved, if the prefix is emptied during its check | open |

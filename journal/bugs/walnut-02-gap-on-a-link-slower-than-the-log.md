@@ -13,4 +13,4 @@ their entries, so one gap ends in the next.
 
 Why it is open: One process would have to fill the gap for all, and leave room for the sections.
 
-Test: none.
+Test: `tests/known_issues/test_open_gaps.py`.

@@ -1,5 +1,6 @@
 """Open bugs in which a `head` that was put back takes a write."""
 
+import asyncio
 from contextlib import suppress
 
 from copies.test_head_from_before_a_collection import go_on
@@ -7,6 +8,7 @@ from copies.test_rival_rounds import in_step
 from files.stage import TUNING as FILE_TUNING
 from files.test_copied_files import recover_from_before_a_collection
 from open_bugs import expect, expect_no, open_bug
+from replica.test_shared_checks import is_spare
 
 from bucketlog import Error, Unavailable
 from bucketlog.protocol import names
@@ -25,6 +27,22 @@ async def test_a_young_head_that_is_put_back_with_its_anchor_after_an_erasure_ta
     world.bucket.write(names.ANCHOR, FIRST_ANCHOR)
     with suppress(Error):
         expect(not await behind.db.put("owner", "second", if_absent=True), "two writers won one key")
+
+
+@open_bug("hemlock-02")
+@virtual
+async def test_a_write_on_a_head_that_was_put_back_is_not_saved_if_the_prefix_is_emptied_during_its_check(world):
+    (behind, ahead), head = await in_step(world, "behind", "ahead")
+    await ahead.db.put("owner", "first", if_absent=True)
+    world.bucket.write(names.HEAD, head)
+    spare = world.bucket.inject("hold", "PUT", client="behind", when=is_spare)
+    writing = behind.spawn(behind.db.put("owner", "second", if_absent=True))
+    await spare.reached()
+    await asyncio.sleep(0.1)  # it has read the anchor
+    world.bucket.objects.clear()
+    world.bucket.heal(spare)
+    with suppress(Error):
+        expect(not await writing, "two writers won one key")
 
 
 @open_bug("piece-01")

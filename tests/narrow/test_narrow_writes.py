@@ -322,7 +322,7 @@ async def regrow_and_stall_a_restore(store, node, backup, twins, by_layer):
     await asyncio.sleep(10)
     await (full := store.writers[0]).run(full.db.snapshot())
     folder = next(key for key in bucket.objects if "/snapshots/" in key).rpartition("/")[0]
-    bucket.inject("hold", "GET", folder, client=node.name)
+    hold = bucket.inject("hold", "GET", folder, client=node.name)
     await asyncio.sleep(4 * by_layer)  # then the log since that snapshot is too long to chase
     node.resume()
     if by_layer:
@@ -330,6 +330,7 @@ async def regrow_and_stall_a_restore(store, node, backup, twins, by_layer):
         await full.run(full.db.snapshot())
     newest = max(bucket.keys(folder))
     await until_async(lambda: bucket.count("GET", newest, node.name), 60, 0.01)
+    return hold
 
 
 @pytest.mark.parametrize("by_layer", [False, True])

@@ -1,0 +1,124 @@
+"""Open bugs in which a restore passes rounds that its checkout gained meanwhile, and that a rollback has lost."""
+
+import asyncio
+from contextlib import suppress
+from random import Random
+
+import pytest
+from narrow.narrow_stores import OWN, busy_store
+from narrow.test_narrow_writes import regrow_and_stall_a_restore
+from open_bugs import expect, open_bug
+from waiting import until_async
+
+from bucketlog import Diverged
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol import names
+from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation.world import World
+
+
+async def stop_at_the_switch(node):
+    """Lets its restore go on to the switch of files, which then waits for the event that this gives."""
+    offload, reached, may_switch = node.env.offload, asyncio.Event(), asyncio.Event()
+
+    async def gated(work):
+        if getattr(work, "func", work).__name__ == "publish":
+            reached.set()
+            await may_switch.wait()
+        return await offload(work)
+
+    node.env.offload = gated
+    await asyncio.wait_for(reached.wait(), 60)
+    return may_switch
+
+
+async def expect_no_absence(node, key):
+    await asyncio.sleep(5)
+    with suppress(Diverged):
+        expect((await node.run(node.db.get(key))).exists, "a record that the checkout had is absent")
+
+
+@open_bug("hemlock-01")
+@pytest.mark.parametrize("joining", [{}, {"on_demand": True, "keep": ["lost"]}], ids=["full", "on demand"])
+@pytest.mark.parametrize("is_at_the_switch", [False, True])
+@virtual
+async def test_whole_rounds_that_a_neighbour_shows_while_a_restore_passes_them_are_checked(is_at_the_switch, joining):
+    with World(tuning=Tuning(replay_bias_bytes=0, layer_log_bytes=100, inline_max_bytes=2000)) as world:
+        bucket, writer = world.bucket, await world.start("writer", follow=False)
+        await writer.run(writer.db.put("first", 1))
+        node, other = (machine := world.machine("laptop")).new_node(), machine.new_node()
+        await node.run(node.join(**joining))
+        for each in node, other:
+            await each.run(each.open(follow=False, max_staleness=0))
+        backup, twin = dict(bucket.objects), writer.machine.clone("twin")
+        await writer.run(writer.db.put("lost", 1))
+        reply = bucket.inject("hold_reply", "GET", names.HEAD, client=other.name)
+        reading = other.spawn(other.db.get("lost"))
+        await asyncio.wait_for(reply.reached(), 5)
+        other.pause()
+        bucket.heal(reply)
+        writer.crash()
+        bucket.objects = backup
+        writer = await world.start(twin.name, follow=False)
+        for n in range(40):
+            await writer.run(writer.db.put("other", Random(n).randbytes(600).hex()))
+        await writer.run(writer.db.snapshot())
+        hold = bucket.inject("hold", "GET", client=node.name, when=lambda key: "/snapshots/" in key)
+        node.spawn(node.db.sync())
+        await asyncio.wait_for(hold.reached(), 5)
+        if is_at_the_switch:
+            bucket.heal(hold)
+        may_switch = await stop_at_the_switch(node) if is_at_the_switch else asyncio.Event()
+        other.resume()
+        assert (await reading).exists
+        other.crash()
+        bucket.heal(), may_switch.set()
+        await expect_no_absence(node, "lost")
+
+
+@open_bug("hemlock-01")
+@pytest.mark.parametrize("by_layer", [False, True])
+@virtual
+async def test_an_answer_that_comes_during_the_switch_is_checked(by_layer):
+    async with busy_store(section_keep_s=2, layer_log_bytes=30_000, inline_max_bytes=30_000) as store:
+        node, bucket = await store.laptop(max_staleness=None, timeout=200), store.bucket
+        await node.run(node.db.sync())
+        polls = bucket.inject("missing", "GET", names.HEAD, client=node.name)
+        backup, twins = dict(bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        answers = bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        writing = node.spawn(node.db.put(f"{OWN}lost", 1))
+        await until_async(lambda: any(names.ANSWERS in key for key in bucket.objects), 5, 0.01)
+        node.pause()
+        bucket.heal(polls)
+        bucket.inject("internal", "PUT", client=node.name)  # or the new log would take the write too
+        bucket.heal(await regrow_and_stall_a_restore(store, node, backup, twins, by_layer))
+        may_switch = await stop_at_the_switch(node)
+        bucket.heal(answers)
+        await writing
+        bucket.heal(), may_switch.set()
+        await expect_no_absence(node, f"{OWN}lost")
+
+
+@open_bug("hemlock-01")
+@pytest.mark.parametrize("by_layer", [False, True])
+@virtual
+async def test_thin_rounds_that_a_neighbour_shows_during_the_switch_are_checked(by_layer):
+    async with busy_store(section_keep_s=2, layer_log_bytes=30_000, inline_max_bytes=30_000) as store:
+        node, bucket = await store.laptop(max_staleness=None), store.bucket
+        other = await store.second_process(node, max_staleness=None)
+        await other.run(other.db.sync())
+        follower = checkout_of(other.db).narrowing.follower()
+        node.pause(), other.pause()
+        backup, twins = dict(bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        await store.commit(put={f"{OWN}lost": 1})
+        heard = await store.call(follower.reader.read(checkout_of(other.db).shown_position))
+        bucket.inject("outage", client=other.name)
+        bucket.heal(await regrow_and_stall_a_restore(store, node, backup, twins, by_layer))
+        may_switch = await stop_at_the_switch(node)
+        other.resume()
+        await other.run(follower._take(heard, heard.rounds))  # as if it had been stopped with that reply in hand
+        assert (await other.run(other.db.get(f"{OWN}lost"))).exists
+        other.crash()
+        bucket.heal(), may_switch.set()
+        await expect_no_absence(node, f"{OWN}lost")
