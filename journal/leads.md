@@ -34,9 +34,6 @@ Testers and developers, all models, left these, from reading the code unless it 
 - With no free file descriptors, a call that imports a module on first use may raise a raw `OSError`, and not `DiskError`.
   There are about 160 such imports. A tester's load met it in six calls.
 - In a tester's run on SeaweedFS with restarts of the server, two writes took 7 and 9 s. The cause is unknown.
-- The simulation's seed 704190 fails "failed by an outage" at c3f3903, and the checker is at fault. Only PUTs of `head` were held.
-  A job's write with a timeout of 2 s gave up after 16 s of unbroken renewals, as [the manual](../docs/jobs.md#outages) allows.
-  `_check_endings` excuses that only if the log took a commit meanwhile, so another seed may do the same.
 - Seen once each: a client hung after its listener died of `MemoryError`; a forked `Pool` worker that began during a lost
   block refused even `unfenced` work; a program's write overran its timeout while its holder was paused in the release.
 - Taking a lease can last two timeouts while PUTs fail.

@@ -1200,3 +1200,5 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |
 | [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | open |
 | [hemlock-02](hemlock-02-emptied-during-a-check.md) | a write on a `head` that was put back is saved, if the prefix is emptied during its check | open |
+| [spell-01](spell-01-renewals-do-not-prove-commits.md) | a job's write gives up while commits fail and renewals work | fixed |
+| [spell-02](spell-02-long-outage-of-commits-alone.md) | a long outage of commits alone fails a job that writes | open |

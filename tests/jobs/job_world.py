@@ -61,3 +61,19 @@ async def end_as_old_runner(db, id, state):
     checkout = checkout_of(db)
     entry = await checkout.read(lambda view: ledger.load(view, id), 0)
     await checkout.commit(ledger.transition(entry, entry.stored.ended(state, checkout.clock.time()), ""))
+
+
+async def outcomes_of_a_job_that_writes_while_nobody_can_commit(world, kind, seconds):
+    """Its runner's polls and renewals work throughout."""
+
+    async def job(_):
+        fault = world.bucket.inject(kind, "PUT", "head")
+        asyncio.get_running_loop().call_later(seconds, world.bucket.heal, fault)
+        await holder.db.commit(add={"count": 1})
+
+    db = (await world.start("director", max_staleness=0)).db
+    await db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": job})
+    ended = await db.jobs.wait("one", seconds + 100)
+    assert ended.state != "done" or (await db.get("count")).value == 1
+    return outcomes(ended)

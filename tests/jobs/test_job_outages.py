@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from job_world import outcomes, start_runner, until
+from job_world import outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
 from upkeep_helpers import recover
 
 from bucketlog import Error, JobDefinition, LeaseLost
@@ -425,6 +425,29 @@ async def test_no_job_starts_again_though_nobody_could_commit_while_leases_were_
     await asyncio.sleep(outage_s)
     world.bucket.heal()
     assert (outcomes(await db.jobs.wait("one", 100)), starts.ids) == (["done"], ["x", "one"])
+
+
+@pytest.mark.parametrize("kind", ["internal", "hang", "slow_down"])
+@virtual
+async def test_a_jobs_write_waits_for_commits_to_work_though_its_lease_is_renewed(world, kind):
+    assert await outcomes_of_a_job_that_writes_while_nobody_can_commit(world, kind, 300) == ["done"]
+
+
+@virtual
+async def test_a_jobs_write_does_not_wait_for_ever_if_its_runner_alone_cannot_commit(world):
+    raised = []
+
+    async def job(_):
+        for prefix in "head", "inbox/":
+            world.bucket.inject("internal", "PUT", prefix, client="holder")
+        try:
+            await holder.db.put("k", 1)
+        except Error as error:
+            raised.append(error)
+
+    await (await world.start("director")).db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": job})
+    await until(lambda: raised, 700)
 
 
 @virtual

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from jobs.job_world import Starts, outcomes, start_runner, until
+from jobs.job_world import Starts, outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
 from open_bugs import comes_true, expect, open_bug
 
 import bucketlog
@@ -135,3 +135,10 @@ def test_a_job_that_keeps_the_gil_is_not_started_again_if_its_renewer_is_killed(
     is_started_again = comes_true(25, (cli.folder / "again").exists)
     assert runner.poll() is None
     expect(not is_started_again, "it started beside its first run")
+
+
+@open_bug("spell-02")
+@virtual
+async def test_a_jobs_write_sits_out_any_outage_of_commits_alone(world):
+    ended = await outcomes_of_a_job_that_writes_while_nobody_can_commit(world, "internal", 900)
+    expect(ended == ["done"], f"its attempts ended as {ended}")

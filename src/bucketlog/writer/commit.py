@@ -41,6 +41,7 @@ from bucketlog.writer.timing import most_posted
 from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog.writer.verdicts import lineage_ended, with_effects
 
+_HINDERED_TIMEOUTS = 10  # then a job's write gives up, since its runner alone may be in trouble
 _LONGEST_WITHDRAWAL_S = 3.0
 _DENIAL_CHECK_S = 0.7
 _ANNOUNCING_S, _LONGEST_LEAD_S = 5.0, 20.0
@@ -146,13 +147,26 @@ class Committer:
         """Gives whether it has moved since last asked, or a transfer has: a slow link may carry others' first."""
         headway, moves = self._client.headway(lambda: self._decided), line and line.moves
         jobs_line = line if current_clock() else None
+        was_hindered = self._was_hindered() if current_clock() else bool
 
         def is_moving() -> bool:
             nonlocal moves
             before, moves = moves, line and line.moves
-            return headway.was_made() or moves != before or bool(jobs_line and jobs_line.is_behind_a_long_call)
+            is_behind = bool(jobs_line and jobs_line.is_behind_a_long_call)
+            return headway.was_made() or moves != before or is_behind or was_hindered()
 
         return is_moving
+
+    def _was_hindered(self) -> Callable[[], bool]:
+        """Gives whether a request has failed since last asked. A job's renewals do not prove that commits work."""
+        failures, timeouts = self._client.other_failures, 0
+
+        def was_hindered() -> bool:
+            nonlocal failures, timeouts
+            before, failures, timeouts = failures, self._client.other_failures, timeouts + 1
+            return failures != before and timeouts < _HINDERED_TIMEOUTS
+
+        return was_hindered
 
     async def _take_room(self, place: Place, is_large: bool, timeout_s: float) -> asyncio.Semaphore:
         """Calls ask in their lines' order, so none waits for room that one behind it has.
