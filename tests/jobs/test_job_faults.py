@@ -2,11 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
 
 import pytest
 from job_world import outcomes, start_runner, until
 
-from bucketlog import LeaseLost, aio
+from bucketlog import LeaseLost, OutcomeUnknown, aio
+from bucketlog.api.database import checkout_of
+from bucketlog.protocol.proposals import new_id
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -146,3 +149,30 @@ async def test_until_idle_waits_for_a_job_that_runs_elsewhere(world, starts):
     db, _ = await one_running_job(world, starts)
     await db.work({"other": starts.run}, until_idle=True)
     assert (await db.jobs.show("one")).state == "done"
+
+
+@pytest.mark.parametrize("is_completion", [False, True])
+@virtual
+async def test_a_far_runner_settles_a_commit_that_takes_over_its_timeout_to_find(
+    world, starts, monkeypatch, is_completion
+):
+    db = (await world.start("director")).db
+    await db.jobs.submit("job", "one")
+    far = await world.start("far", timeout=2)
+    checkout, doubts = checkout_of(far.db), []
+    commit = checkout.commit
+
+    async def unheard_once(request, *arguments, **options):
+        if doubts or not request.message.startswith("job one: done" if is_completion else "start job"):
+            return await commit(request, *arguments, **options)
+        unsent = new_id(checkout.position.round, 512, Random(0))  # a completion that landed would end the lease
+        id = unsent if is_completion else (await commit(request, *arguments, **options)).id
+        await db.put("k", 1)
+        monkeypatch.setattr(checkout._log, "_held_rounds", lambda after: [])  # as after a restore
+        doubts.append(world.bucket.inject("slow_reply", "GET", "head", client="far", seconds=1.1))
+        raise OutcomeUnknown("No reply came.", id.hex())
+
+    monkeypatch.setattr(checkout, "commit", unheard_once)
+    working = far.spawn(far.db.work(starts.definition(), ttl=60, max_jobs=1))
+    assert (await asyncio.wait_for(working, 50)).done == 1
+    assert doubts and len(starts) == 1 and outcomes(await db.jobs.wait("one")) == ["done"]

@@ -106,7 +106,7 @@ async def test_a_grant_whose_history_is_gone_stays_unknown_and_is_not_renewed(mo
         async def unheard(*arguments):
             raise OutcomeUnknown("No reply came.", (await commit(*arguments)).id.hex())
 
-        async def gone(id):
+        async def gone(id, timeouts):
             raise HistoryGone("It was collected.")
 
         monkeypatch.setattr(checkout_of(a), "commit", unheard)

@@ -666,7 +666,7 @@ class Checkout:
         """Each whose write is under way is alive, so the checkout's other processes need not stay behind those."""
         self._unsettled.under_way.vouch()
 
-    async def outcome(self, id: bytes) -> Decision | None:
+    async def outcome(self, id: bytes, timeouts: int = 1) -> Decision | None:
         """The decision on a write whose outcome was unknown. None if it was never made, and never will be."""
         may_be_clone = False
         try:
@@ -678,7 +678,7 @@ class Checkout:
             with suppress(Unavailable):
                 await self._access.require()
         was_unsettled = may_be_clone and id in self._unsettled.ids()
-        decision = await self._committer.outcome(id, self.timeout_s)
+        decision = await self._committer.outcome(id, self.timeout_s * timeouts)
         if may_be_clone and not await self.residence.is_in_homes_log(self.position):
             if was_unsettled:
                 self._unsettled.add(id)

@@ -269,6 +269,24 @@ class HeldLease:
         await self.note_closed()
 
 
+class Inquiry:
+    """For whoever asks about an unknown outcome until it is known.
+
+    Each try searches the log afresh. So one that ran out while the bucket answered gives the next more time.
+    """
+
+    def __init__(self, checkout: Checkout, unknown: OutcomeUnknown) -> None:
+        self._checkout, self._id, self._timeouts = checkout, bytes.fromhex(unknown.id), 1
+
+    async def ask(self) -> Decision | None:
+        checkout, asked_at = self._checkout, self._checkout.env.now()
+        try:
+            return await checkout.outcome(self._id, self._timeouts)
+        except OutcomeUnknown:
+            self._timeouts += checkout.health.confirmed_at >= asked_at
+            raise
+
+
 async def commit_and_settle(
     checkout: Checkout, request: Request, fences: Sequence[Fence], keep_asking: Callable[[], bool]
 ) -> Decision:
@@ -279,9 +297,10 @@ async def commit_and_settle(
     try:
         return await _commit_past_rewinds(checkout, request, fences)
     except OutcomeUnknown as unknown:
+        inquiry = Inquiry(checkout, unknown)
         while keep_asking():
             try:
-                decision = await checkout.outcome(bytes.fromhex(unknown.id))
+                decision = await inquiry.ask()
             except OutcomeUnknown:
                 await Retry(checkout.env).pause()
             except (DiskError, Corrupt):  # the local copy's trouble settles nothing

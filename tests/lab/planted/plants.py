@@ -632,7 +632,7 @@ def absence_is_not_checked(refusal, judge, request):
 
 
 @plant(Checkout, "outcome", breaks=["refused write applied"], needs=["put", "settle", "stalled writes"])
-async def outcome_takes_undecided_for_refused(outcome, checkout, id):
+async def outcome_takes_undecided_for_refused(outcome, checkout, id, timeouts=1):
     window, at = window_of(id), (await checkout.head()).position
     with suppress(HistoryGone):
         return (await checkout._log.find_decisions([id], window.start - 1, min(at.round, window[-1]))).get(id)

@@ -40,7 +40,7 @@ from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.fences import borrowers, enclosing_fences, parent_leases
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holder import HeldLease, Inquiry
 from bucketlog.leases.holders_above import HoldersFence
 from bucketlog.leases.holdings import holdings_of
 from bucketlog.leases.parents import ParentLease
@@ -139,9 +139,8 @@ class Custody:
             if not self.lease.is_lost:
                 return
         except OutcomeUnknown as unknown:
-            write_id = bytes.fromhex(unknown.id)
             with suppress(HistoryGone):
-                await self._persist(lambda: self._checkout.outcome(write_id))
+                await self._persist(Inquiry(self._checkout, unknown).ask)
         if not await self._persist(self._regain_or_withdraw, also=Conflict):
             raise Conflict(f"The job {self.id!r} is no longer this runner's to start.")
 
