@@ -172,6 +172,26 @@ async def test_in_a_large_fleet_it_waits_out_a_change_of_combiner():
         assert is_on(node) and copy_round(node) == round
 
 
+@virtual
+async def test_a_far_one_goes_on_writing_once_its_combiner_is_overdue(monkeypatch):
+    monkeypatch.setattr("bucketlog.writer.machine._NARROW_LOOK_S", 3.0)  # so that it is overdue before any look
+    async with busy_store() as store:
+        store.bucket.distances_s["laptop"] = 0.2
+        node, checkout = await store.laptop(), checkout_of(store.full.db)
+        count = Polling(budget=1000, machines=1500, checkouts=1500, counted_at=store.bucket.time())
+        await store.call(checkout.update(lambda view: count.replacing(view, "count the fleet")))
+        await asyncio.sleep(4)
+        for each in store.writers:
+            each.pause()
+        writing = node.spawn(node.db.put(f"{OWN}x", 1))
+        for _ in range(20):  # each shows that the log stands still
+            await node.run(node.db.sync())
+        for each in store.writers:
+            each.resume()
+        await writing
+        assert is_on(node)
+
+
 async def lose_a_write_that_it_never_showed(store, node, regrown_s):
     """It leaves the node paused."""
     await node.run(node.db.sync())

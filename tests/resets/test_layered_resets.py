@@ -190,3 +190,27 @@ async def test_a_recovery_passes_a_layered_import_that_its_checkout_has_not_seen
         world.bucket.delete("head")
         await recover(away)
         assert await joined_records(world) == expected
+
+
+@virtual
+async def test_a_rewind_ends_though_its_layer_takes_longer_to_upload_than_snapshots_last():
+    with World(tuning=replace(LAYERED, most_layers=20)) as world:
+        a, _ = await large_store(world)
+        b, good, expected = await world.start("b"), a.db.position.commit, await records(a.db)
+        await b.db.commit(put=SCATTERED)
+
+        async def write_and_make_layers():
+            for n in count():
+                await b.db.put(f"k/{n:04d}", "later")
+                with suppress(Conflict):
+                    await b.db.snapshot()
+                await asyncio.sleep(0.3)
+
+        writing = b.spawn(write_and_make_layers())
+        await asyncio.sleep(2)
+        world.bucket.inject("latency", "PUT", client="a", seconds=2, when=lambda key: "/parts/" in key)
+        await asyncio.wait_for(a.db.rewind(good), 40)
+        writing.cancel()
+        await asyncio.gather(writing, return_exceptions=True)
+        assert await records(a.db) == await joined_records(world) == expected
+        await a.db.verify(bucket=True)

@@ -75,6 +75,11 @@ class Replacement:
     def parts(self) -> Sequence[Table]:
         return self._tables.parts
 
+    @property
+    def is_rewritten_for_each_upload(self) -> bool:
+        """Or else a second upload sends little."""
+        return False
+
     def carry(self, changes: Changes) -> None:
         blocks: dict[Table, Changes] = {}
         if self.dependents:
@@ -167,6 +172,10 @@ class LayeredReplacement(Replacement):
         super().__init__([], at, went_back_to=went_back_to, dependents=dependents)
         self._tables = Tables(beneath.parts, [*beneath.runs, *layer])
         self._layer = layer
+
+    @property
+    def is_rewritten_for_each_upload(self) -> bool:
+        return bool(self.undone)
 
     def _undo(self, key: bytes, value: bytes | None, version: int) -> None:
         self._add_carried(key, value, version)

@@ -37,6 +37,7 @@ from bucketlog.tasks import Progress
 
 _BUILDS = 4
 _REFOLDS = 2
+_VAIN_UPLOADS = 3
 _MOST_CARRIED_BYTES = 64 << 20
 _CARRIED_IN_THREAD = 1000
 
@@ -49,6 +50,10 @@ def decide_reset(draft: Draft, id: bytes, note: Note, uploaded: Uploaded) -> Non
 
 class _Stale(Unavailable):
     """The upload must be made again before the reset can land."""
+
+
+class Outrun(Unavailable):
+    """The snapshots that a rewind's layer must lie on are replaced faster than it can be uploaded."""
 
 
 class Reset(LargeWrite):
@@ -74,6 +79,7 @@ class Reset(LargeWrite):
         self._message, self._author = message, self._env.author()
         self._uploader = Uploader(checkout.client, progress, uploaded_keys)
         self._uploaded: Uploaded | None = None
+        self._vain_uploads = 0
 
     async def commit(
         self, fences: Sequence[Fence], lenders: Sequence[SnapshotRef] = (), force: bool = False
@@ -127,6 +133,9 @@ class Reset(LargeWrite):
             elif records.carried_bytes > _MOST_CARRIED_BYTES:
                 raise Unavailable("Others are writing faster than a snapshot can be built. Nothing was written.")
             elif self._uploaded is None or not self._uploaded.is_safe_from_collection(head.index):
+                self._vain_uploads += self._uploaded is not None and records.is_rewritten_for_each_upload
+                if self._vain_uploads == _VAIN_UPLOADS:
+                    raise Outrun
                 self._uploaded = None  # which no longer fits, even if this fails
                 self._uploaded = await records.upload(checkout, self._uploader, head, lenders)
             else:

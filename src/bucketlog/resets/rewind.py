@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 
 from bucketlog.checkout import Checkout, Fence, lineage_ended
@@ -22,7 +22,7 @@ from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.records import END, SYSTEM
 from bucketlog.resets.differences import differences
 from bucketlog.resets.replacement import Dependents, LayeredReplacement, Replacement
-from bucketlog.resets.reset import Reset, until_not_overtaken
+from bucketlog.resets.reset import Outrun, Reset, until_not_overtaken
 from bucketlog.resets.restored import RestoredVersions
 from bucketlog.resets.undoing import Undoing
 from bucketlog.snapshots.folding import current_in_full, in_thread
@@ -37,13 +37,14 @@ async def rewind(
     dependents: Dependents | None = None,
     force: bool = False,
 ) -> Decision:
-    async def prepare(view: LocalView, head: Head) -> tuple[Reset, list[SnapshotRef]]:
+    async def prepare(view: LocalView, may_layer: bool, head: Head) -> tuple[Reset, list[SnapshotRef]]:
         lenders = [snapshot_for(head, to)]
         now = await checkout.env.offload(partial(with_tail_as_run, checkout.local.scratch(), view))
         if dependents:
             await _note_undone(checkout, dependents, to, head)
         restored = RestoredVersions(rules_in(view), now, view.position.commit, dependents)
-        if (layer := await Undoing(checkout, head, now, view.position).layer_back_to(to)) is not None:
+        layer = await Undoing(checkout, head, now, view.position).layer_back_to(to) if may_layer else None
+        if layer is not None:
             within: Callable[[bytes, bytes], Stream] = Level(layer).stream
             records: Replacement = LayeredReplacement(now, layer, view.position, went_back_to=to, dependents=restored)
         else:
@@ -54,15 +55,17 @@ async def rewind(
         await restored.note_changes(checkout, within)
         return Reset(checkout, records, partial(within, b"", SYSTEM), message), lenders
 
-    async def attempt() -> Decision:
+    async def attempt(may_layer: bool) -> Decision:
         head, view = await current_in_full(checkout)
         if view.position.lineage != await checkout.current_lineage():
             raise lineage_ended()
         require_made(head, to)
-        reset, lenders = await replanning(checkout, partial(prepare, view))
+        reset, lenders = await replanning(checkout, partial(prepare, view, may_layer))
         return await reset.commit(fences, lenders, force)
 
-    return await until_not_overtaken(checkout, attempt)
+    with suppress(Outrun):
+        return await until_not_overtaken(checkout, partial(attempt, True))
+    return await until_not_overtaken(checkout, partial(attempt, False))  # no write of others changes a base's parts
 
 
 def undone_again(head: Head, to: int) -> set[range]:

@@ -251,7 +251,9 @@ class Machine:
             is_late = now - min(write.first_sent_at for write in facts.writes) > _NARROW_LOOK_S
             actions = [each for each in self._post_ahead(facts, now) if not isinstance(each, Look)]
             actions[:0] = [Look(_NARROW_LOOK_S)] * is_late
-        return [*actions[:-1], *self.lag.asks(facts, now), Wait(min(*cast(Wait, actions[-1]), self.lag.ask_at))]
+        # A far writer whose combiner is overdue is given no wait, since it would read for a claim.
+        (until,) = cast(Wait, actions.pop()) if actions and isinstance(actions[-1], Wait) else Wait(now)
+        return [*actions, *self.lag.asks(facts, now), Wait(min(until, self.lag.ask_at))]
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """Those of the log, if the copy is behind it and another process will answer. A read is then not waited for."""

@@ -29,7 +29,10 @@ def _some_key(client: Client) -> str:
 async def put_file(client: Client) -> None:
     key, size = _some_key(client), client.rng.choice((0, PIECE_BYTES, client.rng.randrange(4 * PIECE_BYTES)))
     if not (path := client.stage.world.folder / f"file of {size}").exists():
-        path.write_bytes(_contents(size))
+        try:
+            path.write_bytes(_contents(size))
+        except OSError:  # its disk has been filled
+            return path.unlink(missing_ok=True)
     others = {f"bulk/{number}": client.new_id() for number in range(client.rng.choice((0, 0, 25)))}
 
     def send(id: str) -> Any:
