@@ -179,3 +179,9 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - With a `keep` of 10 s, laptops that had once widened went on sweeping, which kept them wide for most of a run. By reading, that needs sweeps under a minute apart.
 - A handle's `settle`, and the next write after an interrupted one, widen a narrow checkout for a minute. The manual's table lists neither.
 - Beside a busy writer that cannot read the inbox and combiners that die, 2 of 480 seeds of the check of fairness miss their bound, by up to 20%. At 58e8a8a1 two did too, by up to 35%.
+- By reading, a reset whose upload outlasts the floor's hour starts again at each collection, with no limit.
+- An `outcome` that runs out of time can name an earlier, unrelated 404 as its reason. It reads `head` up to three times, where once would do.
+- By reading, a file that is replaced during `file put` by one of the same size and date, as reproducible builds make, is not noticed.
+- By reading, an erasure's second pass counts as done though a damaged table made it keep every late piece.
+- By reading, `retire` leaves out of `EXPORT.files` a stranded record's file that the store has only in its history.
+- By reading, a large commit that deletes a frozen key by prefix is refused even if that record has gone before its round.

@@ -1202,3 +1202,6 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [hemlock-02](hemlock-02-emptied-during-a-check.md) | a write on a `head` that was put back is saved, if the prefix is emptied during its check | open |
 | [spell-01](spell-01-renewals-do-not-prove-commits.md) | a job's write gives up while commits fail and renewals work | fixed |
 | [spell-02](spell-02-long-outage-of-commits-alone.md) | a long outage of commits alone fails a job that writes | open |
+| [alder-01](alder-01-runner-asks-for-ever.md) | a runner asks for ever what became of its claim | fixed |
+| [alder-02](alder-02-layers-starve-a-rewind.md) | a large rewind never ends beside steady writes | fixed |
+| [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
