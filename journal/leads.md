@@ -185,3 +185,4 @@ The tester `fir`, a model, saw these in the write path of 0.5.0. The figures are
 - By reading, an erasure's second pass counts as done though a damaged table made it keep every late piece.
 - By reading, `retire` leaves out of `EXPORT.files` a stranded record's file that the store has only in its history.
 - By reading, a large commit that deletes a frozen key by prefix is refused even if that record has gone before its round.
+- `simulate --disasters` ignores `--files`, `--rules`, `--channels`, `--on-demand` and `--mirror` without a word, so no chain of recoveries has had files.
