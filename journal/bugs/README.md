@@ -818,7 +818,8 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [stalls-14](stalls-14-join-on-a-thin-link.md) | a join gives up on a link of 30 kB/s | open |
 | [stalls-15](stalls-15-renewer-starts-too-late.md) | threads that are already busy starve the start of the renewer | fixed |
 | [stalls-16](stalls-16-crowd-on-an-overloaded-host.md) | a crowd of writers on an overloaded host missed its bounds | open |
-| [stalls-17](stalls-17-scan-raises-not-fetched.md) | an online scan on demand once raised `NotFetched` | open |
+| [stalls-17](stalls-17-scan-raises-not-fetched.md) | an awaited scan on demand raised `NotFetched` | fixed |
+| [pins-01](pins-01-get-after-a-fetched-prefix.md) | `get` raises `NotFetched` under a prefix that the view has fetched | open |
 | [stalls-18](stalls-18-herd-misses-commits.md) | the checker of `chaos herd --full` once never saw 4 of 7,015 commits | open |
 | [stalls-19](stalls-19-slashes-in-a-mirrors-posts.md) | posts to a mirror have slashes in their names | open |
 | [ticks-01](ticks-01-one-error-ends-all-renewals.md) | one unexpected error stops a process from renewing new leases | fixed |

@@ -19,6 +19,7 @@ from upkeep_helpers import head_of
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
+from bucketlog.checkout.fetching import Fetching
 from bucketlog.local.holding import Miss
 from bucketlog.local.remote_attachments import RemoteAttachment
 from bucketlog_lab.simulation import virtual
@@ -169,3 +170,46 @@ async def miss_of(node, key):
     with pytest.raises(Miss) as missed:
         checkout_of(node.db).local.view().get(key)
     return missed.value
+
+
+def erase_pieces(node):
+    """As any checkout of the machine does once history is dropped, or to make room."""
+    paths = list(node.machine.cache.glob("bucketlog-fetched/*"))
+    for path in paths:
+        path.unlink()
+    return paths
+
+
+@pytest.mark.parametrize("options", [{}, {"reverse": True, "limit": 900}, {"fields": ["a"]}])
+@virtual
+async def test_an_awaited_scan_keeps_what_it_has_fetched_though_the_cache_loses_it(options, monkeypatch):
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        world.machine("runner").beside(world.machine("neighbour"))
+        runner, fetch, erased = await on_demand(world), Fetching.fetch, []
+
+        async def erase_and_fetch(fetching, miss):
+            if not erased and fetches(world, runner) > 20:
+                erased.extend(erase_pieces(runner))
+            await fetch(fetching, miss)
+
+        monkeypatch.setattr(Fetching, "fetch", erase_and_fetch)
+        records = iter(await runner.db.scan(**options))
+        assert erased and erase_pieces(runner)
+        assert list(records) == list(await full.db.scan(**options))
+
+
+@virtual
+async def test_a_view_keeps_what_it_was_told_to_fetch_until_it_is_dropped():
+    with World(tuning=TUNING) as world:
+        full = await varied_store(world)
+        world.machine("runner").beside(world.machine("neighbour"))
+        runner = await on_demand(world)
+        view = await runner.db.view()
+        await view.fetch("k/0010", "k/3010", prefix="k/2")
+        assert erase_pieces(runner)
+        assert view.get_many(["k/0010", "k/3010"]) == await full.db.get_many(["k/0010", "k/3010"])
+        assert list(view.scan("k/2")) == list(await full.db.scan("k/2"))
+        del view
+        with pytest.raises(Miss):
+            list((await runner.db.view()).scan("k/2"))

@@ -4,7 +4,7 @@ import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
@@ -20,6 +20,7 @@ from bucketlog.local.view import Columns, LocalView
 from bucketlog.protocol.documents import encode_key, encode_text, key_range, require_limit
 
 if TYPE_CHECKING:
+    from bucketlog.local.pins import Pins
     from bucketlog.questions.search import Search
 
 T = TypeVar("T")
@@ -105,16 +106,23 @@ class View:
 
     async def fetch(self, *keys: str, prefix: str | None = None) -> None:
         """For an async view of a checkout on demand: fetch those records, so that reading them needs no wait."""
+        read = partial(self._view.get_many, sorted(map(encode_key, keys)))
         try:
-            await self._view.fetching(partial(self._view.get_many, sorted(map(encode_key, keys))))
+            await self._view.fetching(partial(self._pins.keeping, read))
         except Corrupt as error:
             raise self._damaged(error) from error
         if prefix is not None:
             await self._fetch_range(*key_range(prefix), False, None)
 
+    @cached_property
+    def _pins(self) -> "Pins":
+        from bucketlog.local.pins import Pins
+
+        return Pins()
+
     async def _fetch_range(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> None:
         try:
-            await self._view.fetch(start, end, reverse, limit)
+            await self._view.fetch(start, end, reverse, limit, self._pins)
         except Corrupt as error:
             raise self._damaged(error) from error
 

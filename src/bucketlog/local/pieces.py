@@ -7,6 +7,7 @@ and damage all mean the same: it has not been fetched.
 import os
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -17,6 +18,7 @@ from bucketlog.errors import DiskError, Error
 from bucketlog.local.disk import Descriptor, disk_errors, entries, raise_if_interruption, require_room
 from bucketlog.local.lazy import lazy
 from bucketlog.local.machine_cache import PartPool, private_folder
+from bucketlog.local.pins import Pinned
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, unwrap_first, wrap
 from bucketlog.protocol.tables import POINTER
 
@@ -91,13 +93,14 @@ class PieceCache:
         self._own = checkout / _OWN_FOLDER
         self._store = f"{store_id.hex()}-"
         self._prefix = f"{self._store}{base_round}-"
+        self._pinned = Pinned()
 
     @lazy
     def _folders(self) -> list[Path]:
         root = self.env.cache_folder()
         return [root / _MACHINES_FOLDER, self._own] if root else [self._own]
 
-    def paths(self, name: str) -> list[str]:
+    def _paths(self, name: str) -> list[str]:
         return [f"{folder}/{self._prefix}{name}" for folder in self._folders]
 
     @staticmethod
@@ -109,8 +112,14 @@ class PieceCache:
         """What to write of an object that no pointer vouches for."""
         return wrap(Kind.LOCAL_STATE, bytes.fromhex(name), NO_LINEAGE, data)
 
+    def read(self, name: str, piece: Piece) -> bytes | None:
+        return self._pinned.or_read((name, piece), partial(piece.read, self._paths(name)))
+
     def read_whole(self, name: str) -> bytes | None:
-        for path in self.paths(name):
+        return self._pinned.or_read(name, partial(self._read_whole, name))
+
+    def _read_whole(self, name: str) -> bytes | None:
+        for path in self._paths(name):
             with suppress(OSError, Error):
                 if (envelope := unwrap_first(Kind.LOCAL_STATE, Path(path).read_bytes())).store_id.hex() == name:
                     return envelope.payload

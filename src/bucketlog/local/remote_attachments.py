@@ -35,7 +35,7 @@ class RemoteAttachment:
 
     def _follow(self, pointers: bytes, number: int = 0) -> bytes:
         piece = Piece.at(pointers, number)
-        if (data := piece.read(self._cache.paths(self._name))) is None:
+        if (data := self._cache.read(self._name, piece)) is None:
             raise Miss(self, piece)
         return data
 
@@ -104,7 +104,7 @@ class RemoteAttachment:
         return [piece.span() for piece in pieces if not self.holds(piece)]
 
     def holds(self, piece: Piece) -> bool:
-        return piece.read(self._cache.paths(self._name)) is not None
+        return self._cache.read(self._name, piece) is not None
 
     def verified(self, whole: bytes) -> bytes:
         payload = attachment_payload(self._store_id, whole)

@@ -67,7 +67,7 @@ class RemoteManifest:
 
     def _held(self, pointer: bytes) -> bytes | None:
         piece = Piece.at(pointer)
-        return piece._replace(offset=0).read(self._cache.paths(_name_of(piece)))
+        return self._cache.read(_name_of(piece), piece._replace(offset=0))
 
     def _adding_up(self, manifest: Manifest) -> Manifest:
         if total_digest(manifest.tables) != self.snapshot.position.digest:

@@ -54,9 +54,8 @@ class RemoteTable(Table):
         words = self.root.filter and self._held(self.root.filter)
         return memoryview(words).cast("I") if words else PASSES_ALL
 
-    @lazy
-    def _cached_paths(self) -> list[str]:
-        return self._cache.paths(self.ref.checksum.hex()) if self._cache else []
+    def _cached(self, piece: Piece) -> bytes | None:
+        return self._cache.read(self.ref.checksum.hex(), piece) if self._cache else None
 
     @lazy
     def _may_have_file(self) -> bool:
@@ -64,7 +63,7 @@ class RemoteTable(Table):
 
     def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
         piece = Piece.at(pointers, number)
-        return (self._may_have_file and self._in_own_file(piece)) or piece.read(self._cached_paths)
+        return (self._may_have_file and self._in_own_file(piece)) or self._cached(piece)
 
     def _in_own_file(self, piece: Piece) -> bytes | None:
         try:
@@ -80,7 +79,7 @@ class RemoteTable(Table):
         return data
 
     def holds(self, piece: Piece) -> bool:
-        return piece.read([self.path, *self._cached_paths]) is not None
+        return (piece.read([self.path]) or self._cached(piece)) is not None
 
     def verified(self, whole: bytes) -> bytes:
         return self.ref.verified(whole)
@@ -184,7 +183,7 @@ class KeptTable(RemoteTable):
     def _held(self, pointers: bytes, number: int = 0) -> bytes | None:
         if data := self._in_own_file(piece := Piece.at(pointers, number)):
             return data
-        if data := piece.read(self._cached_paths):
+        if data := self._cached(piece):
             write_at(self._table_set.env, self.path, piece.offset, data)
         return data
 

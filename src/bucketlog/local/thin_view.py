@@ -1,7 +1,7 @@
 """The records of a narrow checkout: its copy, under thin rounds. It answers only within their reach."""
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import Final, cast
+from typing import TYPE_CHECKING, Final, cast
 
 from msgspec.structs import replace
 
@@ -16,6 +16,9 @@ from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import Changes, Entry
 from bucketlog.protocol.sections import MARK_BYTES, Hashed, Lacking, ThinRound, rounds_to_fetch
+
+if TYPE_CHECKING:
+    from bucketlog.local.pins import Pins
 
 _MOST_KEYS_ELSEWHERE: Final = 20  # in one read. Each is sought in every round's hashes, and may cost a request
 
@@ -99,10 +102,10 @@ class ThinView(LocalView):
             return super().stream(start, end, reverse)
         return _LateStream(lambda: self._widened().stream(start, end, reverse))
 
-    async def fetch(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> None:
+    async def fetch(self, start: bytes, end: bytes, reverse: bool, limit: int | None, pins: "Pins") -> None:
         if start >= end or self.reach.covers(start, end):
-            return await super().fetch(start, end, reverse, limit)
-        await (await self.fetching(self._widened)).fetch(start, end, reverse, limit)
+            return await super().fetch(start, end, reverse, limit, pins)
+        await (await self.fetching(self._widened)).fetch(start, end, reverse, limit, pins)
 
     def _widened(self) -> LocalView:
         while self.wide is None:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from copy import copy
 from functools import partial
 from itertools import chain, pairwise, starmap
-from typing import TypeVar, cast
+from typing import TYPE_CHECKING, TypeVar, cast
 
 from bucketlog.errors import Error
 from bucketlog.local.disk import damaged
@@ -22,6 +22,9 @@ from bucketlog.local.tail import AnyLayer
 from bucketlog.protocol.manifest import reaching, total_digest
 from bucketlog.protocol.records import END, Changes, Entry, Row, Writes, digest_bytes, record_hash
 from bucketlog.protocol.tables import passing
+
+if TYPE_CHECKING:
+    from bucketlog.local.pins import Pins
 
 T = TypeVar("T")
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
@@ -179,14 +182,15 @@ class LocalView:
         holding = self.tables.holding
         return await holding.waiting.run(work) if holding and holding.waiting else read()
 
-    async def fetch(self, start: bytes, end: bytes, reverse: bool, limit: int | None) -> None:
+    async def fetch(self, start: bytes, end: bytes, reverse: bool, limit: int | None, pins: "Pins") -> None:
         """All that such a scan reads, unless the cache would drop its first records to make room for more."""
         if (holding := self.tables.holding) is None or holding.covers(start, end):
             return
         for _ in range(_MOST_PASSES):
             tables, stream = self.tables, _ResumingStream(self, holding, start, end, reverse)
             records_left, bytes_left = math.inf if limit is None else limit, holding.cache.env.tuning.fetched_bytes // 2
-            while records_left > 0 and bytes_left > 0 and (batch := await self.fetching(partial(next, stream, None))):
+            step = partial(pins.keeping, partial(next, stream, None))
+            while records_left > 0 and bytes_left > 0 and (batch := await self.fetching(step)):
                 records_left -= len(batch.keys)
                 bytes_left -= Writes(batch.keys, batch.values).size()
                 await asyncio.sleep(0)
