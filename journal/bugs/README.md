@@ -1206,3 +1206,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [alder-01](alder-01-runner-asks-for-ever.md) | a runner asks for ever what became of its claim | fixed |
 | [alder-02](alder-02-layers-starve-a-rewind.md) | a large rewind never ends beside steady writes | fixed |
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
+| [spent-01](spent-01-write-hears-of-the-loss-first.md) | a job fails because its write hears of a lapse before its runner does | fixed |

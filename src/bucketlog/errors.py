@@ -67,6 +67,7 @@ class LeaseLost(Error):
     """The lease has ended, for good. Nothing was written."""
 
     exit_code = 6
+    closed_grant: bytes | None = None  # its key, if this is the log's verdict
 
 
 class Unavailable(Error):

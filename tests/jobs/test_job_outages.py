@@ -1,7 +1,8 @@
 """A live runner's job starts once, and nothing of it goes on without a lease. Times here are virtual."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from unittest.mock import patch
 
 import pytest
 from job_world import outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
@@ -11,6 +12,7 @@ from bucketlog import Error, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Holds
 from bucketlog.job_clock import current_clock, on_clock
+from bucketlog.leases.holdings import Holdings
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
@@ -546,3 +548,29 @@ async def test_a_write_that_may_be_a_jobs_outwaits_a_long_call_ahead_of_it(world
     assert await holder.spawn(holder.db.put("k", 1))
     assert ahead.done()
     is_written.set()
+
+
+@pytest.mark.parametrize("has_own_lease", [False, True])
+@virtual
+async def test_a_write_that_learns_of_the_loss_before_its_runner_waits_for_the_next_lease(world, has_own_lease):
+    """The machine's clocks stand still, so only the log can tell the runner that its lease has ended."""
+    db, is_thawed = (await world.start("director", max_staleness=0)).db, asyncio.Event()
+
+    async def job(_):
+        async with holder.db.lease("own", ttl=100) if has_own_lease else nullcontext():
+            await is_thawed.wait()
+            await holder.db.commit(add={"count": 1})
+
+    await db.jobs.submit("job", "one")
+    holder = await start_runner(world, "holder", {"job": job}, ttl=TTL)
+    await asyncio.sleep(3)
+    holder.machine.freeze()
+    frozen_at = true_time()
+    world.bucket.heal(await cut_off_until_noticed(world, db))
+    holder.machine.clock.wall_error_s = frozen_at - true_time()
+    with patch.object(Holdings, "_look_at_log", return_value=0.0):  # as while its poll has more to fetch
+        holder.machine.thaw()
+        is_thawed.set()
+        await asyncio.sleep(1)
+    assert outcomes(await db.jobs.wait("one", timeout=60)) == ["done"]
+    assert (await db.get("count")).value == 1

@@ -17,7 +17,11 @@ import bucketlog
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.parents import InheritedFence, ParentLease
+from bucketlog.protocol.frames import Decision, Verdict
+from bucketlog.protocol.proposals import Request
 from bucketlog.supervisor.strays import create_marker
+from bucketlog.writer.fencing import may_write_again
+from bucketlog.writer.verdicts import refusal
 from bucketlog_lab.store import Fault
 
 TRACER = """
@@ -272,6 +276,22 @@ def test_a_refused_write_waits_to_learn_whether_its_job_goes_on(tmp_path, store_
     if then == "resumed":
         assert asyncio.run(parent.fence.goes_on_after(generation))
         assert parent.fence.generation == (9 if store_id == b"ours" else 0)
+
+
+@pytest.mark.parametrize("can_resume", [True, False])
+def test_a_write_that_the_log_refuses_first_waits_for_its_runner_to_hear(tmp_path, can_resume):
+    parent = Parent(tmp_path)
+    parent.write(7, 120, can_resume)
+    error = refusal(Decision(b"", Verdict.LEASE_LOST, 8, b"", 8, parent.fence.key), Request())
+
+    async def ask():
+        asking = asyncio.create_task(may_write_again([parent.fence], [7], error))
+        await asyncio.wait([asking], timeout=0.3)
+        parent.write(9, 120, can_resume)
+        return await asking
+
+    with open(create_marker(parent.path), "wb"):
+        assert asyncio.run(ask()) == can_resume
 
 
 @pytest.mark.parametrize(("generation", "can_resume"), [(6, True), (9, False)])

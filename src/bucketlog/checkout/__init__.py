@@ -14,6 +14,7 @@ from bucketlog.writer.calls import note_callers_code as note_callers_code
 from bucketlog.writer.calls import queued_in as queued_in
 from bucketlog.writer.fencing import Fence as Fence
 from bucketlog.writer.fencing import Lapse as Lapse
+from bucketlog.writer.fencing import is_held_resumably as is_held_resumably
 from bucketlog.writer.fencing import lapse_of as lapse_of
 from bucketlog.writer.fencing import may_write_again as may_write_again
 from bucketlog.writer.fencing import require_fences as require_fences

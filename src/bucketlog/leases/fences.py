@@ -13,7 +13,7 @@ from itertools import repeat
 from pathlib import Path
 from typing import NamedTuple
 
-from bucketlog.checkout import BorrowedFence, Checkout, Fence, Lapse, borrowing_writes, lapse_of
+from bucketlog.checkout import BorrowedFence, Checkout, Fence, Lapse, borrowing_writes, is_held_resumably, lapse_of
 from bucketlog.errors import LeaseHeld, LeaseLost
 from bucketlog.job_clock import JobClock, current_clock, slowest
 from bucketlog.leases.ancestry import inherited_leases
@@ -73,6 +73,10 @@ class _Borrowed(BorrowedFence):
     @property
     def lapse(self) -> Lapse | None:
         return lapse_of(self._fence) if self._fence else None
+
+    @property
+    def is_held_resumably(self) -> bool:
+        return self._fence is not None and is_held_resumably(self._fence)
 
     def check(self) -> None:
         # A block waits for the writes under way. One that it ended too soon to see counts as begun after it.

@@ -112,6 +112,13 @@ class InheritedFence:
                 return lapsed.state(self._env)
         return None
 
+    @property
+    def is_held_resumably(self) -> bool:
+        with suppress(LeaseLost):
+            stamp, has_time = self._read()
+            return stamp.can_resume and has_time
+        return False
+
     def check(self) -> None:
         if not self._read()[1]:
             raise self._lost(TOO_LATE)

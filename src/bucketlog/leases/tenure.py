@@ -93,6 +93,10 @@ class Tenure:
         return self.lease.is_lost and not self.has_ended
 
     @property
+    def is_held_resumably(self) -> bool:
+        return not (self.lease.is_lost or self.has_ended)
+
+    @property
     def freezes(self) -> bool:
         """Whether a coroutine that runs under it is to be held back."""
         return self.is_suspended

@@ -53,6 +53,11 @@ def lapse_of(fence: Fence) -> Lapse | None:
     return getattr(fence, "lapse", None)
 
 
+def is_held_resumably(fence: Fence) -> bool:
+    """Whether its holder knows of no loss, and would suspend the work on hearing of one."""
+    return getattr(fence, "is_held_resumably", False)
+
+
 def require_fences(fences: Sequence[Fence]) -> None:
     """Raises `LeaseLost` unless a write whose precondition is their grants may be sent now."""
     for fence in fences:
@@ -67,9 +72,20 @@ def require_fences(fences: Sequence[Fence]) -> None:
 async def may_write_again(fences: Sequence[Fence], generations: Sequence[int], error: Exception) -> bool:
     """Whether to resend a write that failed with that error. It waits while the work under a fence is suspended."""
     is_held_back = error in _held_back
+    for fence, generation in zip(fences, generations, strict=True):
+        if isinstance(error, LeaseLost) and error.closed_grant == fence.key:
+            await _until_holder_has_heard(fence, generation)
     if any([await _goes_on(fence, old, is_held_back) for fence, old in zip(fences, generations, strict=True)]):
         return True
     return is_held_back and (not _is_refused(fences) or Lapse.UNRENEWED in map(lapse_of, fences))
+
+
+async def _until_holder_has_heard(fence: Fence, generation: int) -> None:
+    """The log may tell a write of a loss first, but only the holder can say whether that ends the work."""
+    for _ in range(_LOOKS_FOR_THE_LOOP):
+        if not is_held_resumably(fence) or fence.generation != generation:
+            return
+        await asyncio.sleep(_LOOK_S)
 
 
 async def _goes_on(fence: Fence, generation: int, is_held_back: bool) -> bool:

@@ -37,7 +37,9 @@ def _error_for(decision: Decision, request: Request) -> Error:
         case Verdict.CONFLICT:
             return Conflict("The log has moved on, so nothing was changed. Try again.")
         case Verdict.LEASE_LOST:
-            return LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
+            lost = LeaseLost(f"The grant of {key!r} has closed, so nothing was written. Stop the work done under it.")
+            lost.closed_grant = decision.key
+            return lost
         case Verdict.OLD_LINEAGE:
             return lineage_ended()
         case Verdict.NOT_A_NUMBER:
