@@ -237,6 +237,22 @@ async def test_a_maker_whose_spare_is_late_reads_the_anchor_again():
 
 
 @virtual
+async def test_a_late_spare_is_checked_again_if_the_anchor_could_not_be_read_before_it():
+    with World() as world:
+        (maker, ahead), before = await in_step(world, "maker", "ahead")
+        confirmer = checkout_of(maker.db)._log.confirmer
+        confirm_swap = confirmer.confirm_swap
+        confirmer.confirm_swap = lambda *args, **_: confirm_swap(*args, anchor_first=True)  # as for a far poster
+        world.bucket.inject("missing", "GET", names.ANCHOR, client="maker")
+        spare = world.bucket.inject("hold", "PUT", client="maker", when=is_spare)
+        writing = maker.spawn(maker.db.put("owner", "second", if_absent=True))
+        await lose_to_a_collected_rival(world, maker, ahead, before, spare)
+        maker.resume()
+        with pytest.raises(OutcomeUnknown, match="recover"):
+            await writing
+
+
+@virtual
 async def test_a_late_spare_does_not_vouch_for_the_anchor():
     with World() as world:
         (maker, poster, ahead), before = await in_step(world, "maker", "poster", "ahead")

@@ -248,13 +248,13 @@ class Confirmer:
         anchor, asked, earlier = read(), client.env.moment(), []
         recheck = asyncio.create_task(seems_absent(client, self._old_spare)) if is_own and self._old_spare else None
 
-        is_anchored = False
+        anchored: Moment | None = None  # when the anchor, or the traces that stand in for it, were asked for
 
         def read_again_after(age_s: float) -> None:
-            nonlocal anchor, asked, is_anchored
+            nonlocal anchor, asked, anchored
             if client.env.age_s(asked) > age_s and not (anchor.done() and not anchor.result()):
                 earlier.append(anchor)
-                anchor, asked, is_anchored = read(), client.env.moment(), False
+                anchor, asked, anchored = read(), client.env.moment(), None
 
         async def require_anchored(has_spare: bool, may_be_collected: bool = False) -> None:
             if not (stated := await anchor) and is_needless():
@@ -270,9 +270,10 @@ class Confirmer:
             await self._require_reached(stated, frame, key, etag, is_own and has_spare, may_stop)
 
         async def before_storing() -> None:
-            nonlocal is_anchored
+            nonlocal anchored
+            began = asked if await anchor else client.env.moment()
             await require_anchored(False, may_be_collected=not is_own and self._is_old(frame))
-            is_anchored = True
+            anchored = began
 
         def before_each_try() -> None:
             """A slow link saves a trip by that. Retries after refusals must not add reads."""
@@ -284,7 +285,7 @@ class Confirmer:
             if other := await _answered(self._claim_spare(key, frame, checks, makers_until, role, *hooks)):
                 await self._give_way(frame, other, etag, is_own, may_stop)
             read_again_after(PROMPT_SPARE_S)
-            if not is_anchored:
+            if anchored is None or not self._is_recent(anchored):
                 await require_anchored(True)
         finally:
             await stop(recheck, anchor, *earlier)
