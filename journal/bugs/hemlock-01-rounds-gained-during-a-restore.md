@@ -8,10 +8,10 @@ Showed: A process was stopped with a reply in hand, and the bucket was put back 
 After the restore the checkout called that record absent, where it should have raised `Diverged`. Full checkouts do it too.
 Thin rounds and answers do the same if they come between a restore's last check and its switch of files, so that a write is called saved and is then absent.
 
-Cause: The copy's own position is proved only as a restore begins, and `switch_to` replaces any copy that is behind it. [walnut-01](walnut-01-answer-during-a-restore.md) and
-[walnut-03](walnut-03-thin-rounds-during-a-restore.md) check answers and thin rounds again, but before the switch and not as part of it.
+Cause: `switch_to` replaces any copy that is behind it. The checks of [walnut-01](walnut-01-answer-during-a-restore.md) and [walnut-03](walnut-03-thin-rounds-during-a-restore.md) come before the switch,
+and are no part of it. The copy's own position was proved only as a restore began. It is now proved again with those, if a neighbour has moved it, so whole rounds that come during the downloads are noticed.
 
-Why it is open: The rule would be that a switch replaces only what was proved. The copy's state, the thin rounds and the owed round are three files with no common lock, so every answer and thin append would have to take one.
-And each proof is a request, which a restore beside a sound neighbour would make too.
+Why it is open: What comes during those last checks, or the switch, is still dropped. The rule would be that a switch replaces only what was proved. But the copy's state, the thin rounds and the owed round
+are three files with no common lock, so every answer and thin append would have to take one.
 
-Test: `tests/known_issues/test_open_restores.py`.
+Test: `tests/known_issues/test_open_restores.py`, and `tests/replica/test_restores_beside_a_neighbour.py` for the part that is fixed.

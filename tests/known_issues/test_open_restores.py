@@ -2,18 +2,17 @@
 
 import asyncio
 from contextlib import suppress
-from random import Random
 
 import pytest
 from narrow.narrow_stores import OWN, busy_store
 from narrow.test_narrow_writes import regrow_and_stall_a_restore
 from open_bugs import expect, open_bug
+from replica.test_restores_beside_a_neighbour import RESTORING, any_copy, stall_a_restore
 from waiting import until_async
 
 from bucketlog import Diverged
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
-from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -40,40 +39,15 @@ async def expect_no_absence(node, key):
 
 
 @open_bug("hemlock-01")
-@pytest.mark.parametrize("joining", [{}, {"on_demand": True, "keep": ["lost"]}], ids=["full", "on demand"])
-@pytest.mark.parametrize("is_at_the_switch", [False, True])
+@any_copy
 @virtual
-async def test_whole_rounds_that_a_neighbour_shows_while_a_restore_passes_them_are_checked(is_at_the_switch, joining):
-    with World(tuning=Tuning(replay_bias_bytes=0, layer_log_bytes=100, inline_max_bytes=2000)) as world:
-        bucket, writer = world.bucket, await world.start("writer", follow=False)
-        await writer.run(writer.db.put("first", 1))
-        node, other = (machine := world.machine("laptop")).new_node(), machine.new_node()
-        await node.run(node.join(**joining))
-        for each in node, other:
-            await each.run(each.open(follow=False, max_staleness=0))
-        backup, twin = dict(bucket.objects), writer.machine.clone("twin")
-        await writer.run(writer.db.put("lost", 1))
-        reply = bucket.inject("hold_reply", "GET", names.HEAD, client=other.name)
-        reading = other.spawn(other.db.get("lost"))
-        await asyncio.wait_for(reply.reached(), 5)
-        other.pause()
-        bucket.heal(reply)
-        writer.crash()
-        bucket.objects = backup
-        writer = await world.start(twin.name, follow=False)
-        for n in range(40):
-            await writer.run(writer.db.put("other", Random(n).randbytes(600).hex()))
-        await writer.run(writer.db.snapshot())
-        hold = bucket.inject("hold", "GET", client=node.name, when=lambda key: "/snapshots/" in key)
-        node.spawn(node.db.sync())
-        await asyncio.wait_for(hold.reached(), 5)
-        if is_at_the_switch:
-            bucket.heal(hold)
-        may_switch = await stop_at_the_switch(node) if is_at_the_switch else asyncio.Event()
-        other.resume()
-        assert (await reading).exists
-        other.crash()
-        bucket.heal(), may_switch.set()
+async def test_whole_rounds_that_a_neighbour_shows_during_the_switch_are_checked(joining):
+    with World(tuning=RESTORING) as world:
+        node, hold, show_lost = await stall_a_restore(world, joining)
+        world.bucket.heal(hold)
+        may_switch = await stop_at_the_switch(node)
+        await show_lost()
+        may_switch.set()
         await expect_no_absence(node, "lost")
 
 

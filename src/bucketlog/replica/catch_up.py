@@ -47,6 +47,7 @@ class CatchUp:
         self._local = local
         self._tailfuls = 0.0  # applied by this catch-up since it last compacted
         self._has_asked_again = False
+        self.replayed: tuple[Position, Position] | None = None  # how far the last replay came, and its `head`
         self.left_uncompacted = False  # it made runs, and did not merge them
         self.lost_snapshots = LostSnapshots(client, client.env.tuning.streamed_bytes)  # a tail is held in memory
         self.progress: Progress | None = None
@@ -352,5 +353,5 @@ class CatchUp:
                 if any(frame.needs_snapshot for frame in frames):
                     return False
                 await self.apply(frames, held.store_id, confirmation)
-                held = frames[-1].position(held.store_id)
+                self.replayed = (held := frames[-1].position(held.store_id)), head.position
         return True

@@ -398,6 +398,10 @@ class Replica:
         """For what the checkout has saved or shown during a restore's downloads."""
         await self.catch_up.check_newly_owed(owed, found.header.position, partial(self._require_owed, found))
         await self._require_thin(found, held, checked=thin)
+        at, goal = self._local.identity()[1], found.header.position
+        neighbour_moved_it = held and at != held.position and self.catch_up.replayed != (at, goal)
+        if neighbour_moved_it and at and at.store_id == goal.store_id and at.round < goal.round:
+            await self._require_shown(found, at)
 
     async def _require_thin(
         self, found: Finding, held: CopyStatus | None, checked: Position | None = None
@@ -435,7 +439,7 @@ class Replica:
         return False
 
     async def _require_shown(self, found: Finding, shown: Position) -> None:
-        """The copy is about to pass its thin rounds, which a bucket that went back may have replaced."""
+        """The copy is about to pass rounds that it has shown, which a bucket that went back may have replaced."""
         if frames := [frame for frame in found.frames if frame.round == shown.round]:
             if frames[0].chain != shown.chain:
                 raise divergence.other_history(shown)
