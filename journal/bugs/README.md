@@ -1208,3 +1208,4 @@ Each has an entry: who found it, how it showed, its cause, any fix, and its test
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
 | [spent-01](spent-01-write-hears-of-the-loss-first.md) | a job fails because its write hears of a lapse before its runner does | fixed |
 | [hemlock-03](hemlock-03-late-spare-old-traces.md) | a late spare is confirmed by a listing from before a collection | fixed |
+| [hemlock-04](hemlock-04-late-maker-calls-its-round-unsaved.md) | a late maker marks as unsaved a round that others have built on | fixed |

@@ -300,6 +300,24 @@ async def test_a_maker_does_not_call_a_round_unsaved_that_a_poster_may_have_repo
 
 
 @virtual
+async def test_a_late_maker_does_not_call_a_round_unsaved_that_others_have_built_on():
+    with World() as world:
+        (maker, other), _ = await in_step(world, "maker", "other")
+        spare = world.bucket.inject("hold", "PUT", client="maker", when=is_spare)
+        writing = maker.spawn(maker.db.put("k", 1))
+        await spare.reached()
+        maker.pause()
+        head = world.bucket.read(names.HEAD)
+        await go_on(other)
+        await other.db.gc(keep_history=0)
+        world.bucket.write(names.HEAD, head)
+        world.bucket.heal()
+        maker.resume()
+        await asyncio.gather(writing, return_exceptions=True)
+        assert b"was put back" in (notice := world.bucket.read(names.HEAD)) and b"/segments/" not in notice
+
+
+@virtual
 async def test_in_a_large_fleets_busy_log_writers_take_the_next_round_for_proof():
     with World(bucket=VirtualBucket(profile="s3")) as world:
         nodes, random = [await world.start(f"m{number}") for number in range(40)], world.bucket.random

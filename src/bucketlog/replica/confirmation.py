@@ -267,7 +267,8 @@ class Confirmer:
                 )
             if not stated or may_be_collected or (recheck and await recheck):
                 stated = await _answered(find_reached(client, at, stated))
-            await self._require_reached(stated, frame, key, etag, is_own and has_spare, may_stop)
+            is_first_to_know = is_own and has_spare and not earlier  # or others may have built on its round by now
+            await self._require_reached(stated, frame, key, etag, is_first_to_know, may_stop)
 
         async def before_storing() -> None:
             nonlocal anchored
